@@ -1,0 +1,29 @@
+//! Proofs that output may leave the host. Only this crate can construct them.
+
+use understudy_protocol::ids::{Epoch, Step};
+use understudy_protocol::time::HostTime;
+
+/// Proof that the backup has produced the same outputs as the primary up to a step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CommittedStep(pub(crate) Step);
+
+impl CommittedStep {
+    /// Returns the last step whose outputs may be released.
+    pub fn get_step(self) -> Step {
+        self.0
+    }
+}
+
+/// Proof that no other copy of the match may send before the lease expires.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SendLease {
+    pub(crate) epoch: Epoch,
+    pub(crate) expires_at: HostTime,
+}
+
+impl SendLease {
+    /// Returns the epoch in which the holder may send at `now`, or `None` if the lease has expired.
+    pub fn authorize_send(&self, now: HostTime) -> Option<Epoch> {
+        (now < self.expires_at).then_some(self.epoch)
+    }
+}

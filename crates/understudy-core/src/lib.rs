@@ -1,0 +1,4 @@
+//! Sans-I/O state machines. They receive time and seeds as parameters, so the agent and the simulator
+//! drive the same code.
+
+pub mod authority;

@@ -1,0 +1,20 @@
+//! Identifiers and versioned formats: log records, step outputs, peer messages, player packets,
+//! tokens and arbiter records.
+//!
+//! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
+
+pub mod codec;
+
+pub mod files;
+
+pub mod ids;
+
+pub mod log;
+
+pub mod output;
+
+pub mod program;
+
+pub mod records;
+
+pub mod time;

@@ -1,0 +1,129 @@
+//! Log records. A match process is a pure function of its sequence of records.
+//!
+//! A record is an encoded [`RecordHeader`] followed by any number of encoded [`Event`]s.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
+use crate::files::FileResult;
+use crate::ids::{PlayerIndex, Step};
+use crate::program::{Port, ProgramSpec};
+use crate::time::{GuestTime, WallTime};
+
+/// The largest encoded record.
+pub const MAX_RECORD_BYTES: usize = 8 << 20;
+
+/// The fixed part of a record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordHeader {
+    /// The index of the record.
+    pub step: Step,
+    /// The monotonic clock sample. It never decreases, and never passes the `next_timer` of the
+    /// preceding step. Every timer at or before this time fires.
+    pub time: GuestTime,
+    /// The wall clock at `time`.
+    pub wall_time: WallTime,
+}
+
+/// One nondeterministic fact that enters a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event<'a> {
+    /// Loads and starts the program. It is the only event of step 1.
+    Start {
+        /// The program.
+        program: Box<ProgramSpec>,
+        /// The seed of all randomness in the match.
+        seed: [u8; 32],
+    },
+    /// A player joins. For a TCP port, a connection enters the accept queue.
+    Join {
+        /// The new session.
+        player: PlayerIndex,
+        /// The port that the player joins.
+        port: Port,
+        /// The identity of the session in the player protocol. The match process ignores it.
+        #[serde(with = "serde_bytes")]
+        identity: &'a [u8],
+    },
+    /// The next datagram or stream segment of a player. The virtual kernel never drops it; the
+    /// sender bounds the inputs that are not consumed yet.
+    Input {
+        /// The sender.
+        player: PlayerIndex,
+        /// The bytes. Only a datagram may be empty.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// A TCP player has shut down its sending direction. It counts as an input, which is consumed
+    /// once all earlier inputs are.
+    InputEnd {
+        /// The sender.
+        player: PlayerIndex,
+    },
+    /// The session is over. Later updates to the player are discarded, and a TCP connection is reset
+    /// once its buffered inputs are read.
+    Leave {
+        /// The session.
+        player: PlayerIndex,
+    },
+    /// A player has received a prefix of its updates, which frees space in a TCP send buffer.
+    UpdatesAcknowledged {
+        /// The receiver.
+        player: PlayerIndex,
+        /// The number of updates in the prefix.
+        update_count: u64,
+        /// The total payload length of the prefix.
+        byte_count: u64,
+    },
+    /// Sends the signal with this number to the process.
+    Signal(u8),
+    /// Answers the file request of the preceding step.
+    FileResult(FileResult),
+    /// Asks for a digest of the next bounded slice of memory at the end of this step.
+    DigestMemory,
+}
+
+/// A borrowed, encoded record with its decoded header.
+#[derive(Debug, Clone, Copy)]
+pub struct Record<'a> {
+    /// The fixed part.
+    pub header: RecordHeader,
+    events: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    /// Decodes the header of the record in `bytes`.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let (header, events) = decode_prefix(bytes)?;
+        Ok(Self { header, events })
+    }
+
+    /// Returns the events in log order.
+    pub fn iterate_events(&self) -> SequenceDecoder<'a, Event<'a>> {
+        SequenceDecoder::new(self.events)
+    }
+}
+
+/// Appends one record to a buffer.
+#[derive(Debug)]
+pub struct RecordWriter<'a> {
+    buffer: &'a mut Vec<u8>,
+}
+
+impl<'a> RecordWriter<'a> {
+    /// Appends `header` to `buffer`.
+    pub fn new(buffer: &'a mut Vec<u8>, header: RecordHeader) -> Self {
+        encode_into(&header, buffer);
+        Self { buffer }
+    }
+
+    /// Appends `event`.
+    pub fn write_event(&mut self, event: &Event<'_>) {
+        encode_into(event, self.buffer);
+    }
+
+    /// Appends events that are already encoded and concatenated.
+    pub fn write_encoded_events(&mut self, events: &[u8]) {
+        self.buffer.extend_from_slice(events);
+    }
+}

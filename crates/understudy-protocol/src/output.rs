@@ -1,0 +1,109 @@
+//! Step outputs: what a match process reports after it has run one record.
+//!
+//! A step output is an encoded [`StepStatus`] followed by any number of encoded [`Output`]s. Replicas
+//! in exact step produce the same output bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{DecodeError, SequenceDecoder, decode_prefix};
+use crate::files::FileRequest;
+use crate::ids::{PlayerIndex, Step};
+use crate::program::{ExitStatus, Port};
+use crate::time::GuestTime;
+
+/// The largest encoded step output. A process that approaches it ends the step early, with a
+/// `next_timer` that is already due.
+pub const MAX_STEP_OUTPUT_BYTES: usize = 8 << 20;
+
+/// What a match process waits for after a step.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepStatus {
+    /// The step that ran.
+    pub step: Step,
+    /// The time of the earliest timer.
+    pub next_timer: Option<GuestTime>,
+    /// Whether a join or an input could unblock a thread before `next_timer`.
+    pub wakes_on_input: bool,
+    /// A request that suspends the whole process. The next record must hold the result.
+    pub file_request: Option<FileRequest>,
+    /// The answer to [`crate::log::Event::DigestMemory`]. It is not part of the output digest.
+    pub memory_digest: Option<u64>,
+    /// Whether a thread was preempted at a point that another replica cannot reproduce.
+    pub was_preempted: bool,
+    /// How the process ended. Later records are accepted and produce no output.
+    pub exit_status: Option<ExitStatus>,
+}
+
+/// A standard stream of the program.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConsoleStream {
+    /// Descriptor 1.
+    Stdout,
+    /// Descriptor 2.
+    Stderr,
+}
+
+/// One effect of a step on the outside world.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output<'a> {
+    /// The next datagram or stream segment for a player.
+    Update {
+        /// The receiver.
+        player: PlayerIndex,
+        /// The bytes, at most 65,507. Only a datagram may be empty.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// The program has read a longer prefix of the inputs of a player.
+    InputsConsumed {
+        /// The sender.
+        player: PlayerIndex,
+        /// The number of completely read inputs since the join.
+        input_count: u64,
+    },
+    /// The program has shut down its sending direction of a TCP connection.
+    UpdateEnd {
+        /// The receiver.
+        player: PlayerIndex,
+    },
+    /// The program has closed the TCP connection, or nothing listens on the joined port. The
+    /// session ends once the earlier updates are delivered.
+    Closed {
+        /// The session.
+        player: PlayerIndex,
+    },
+    /// Bytes written to a standard stream.
+    Console {
+        /// The stream.
+        stream: ConsoleStream,
+        /// The bytes.
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// The program accepts players on this port.
+    Listening(Port),
+    /// The program used this unsupported syscall or feature for the first time.
+    Unsupported(&'a str),
+}
+
+/// A borrowed, encoded step output with its decoded status.
+#[derive(Debug, Clone)]
+pub struct StepOutput<'a> {
+    /// What the process waits for.
+    pub status: StepStatus,
+    /// The concatenated encodings of the outputs.
+    pub encoded_outputs: &'a [u8],
+}
+
+impl<'a> StepOutput<'a> {
+    /// Decodes the status of the step output in `bytes`.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let (status, encoded_outputs) = decode_prefix(bytes)?;
+        Ok(Self { status, encoded_outputs })
+    }
+
+    /// Returns the outputs in program order.
+    pub fn iterate_outputs(&self) -> SequenceDecoder<'a, Output<'a>> {
+        SequenceDecoder::new(self.encoded_outputs)
+    }
+}

@@ -1,0 +1,99 @@
+//! The description of the program that a match runs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The kind of socket through which the program sees a player.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Transport {
+    /// Each input and each update is one datagram.
+    Udp,
+    /// Inputs and updates are segments of a byte stream.
+    Tcp,
+}
+
+/// A virtual port of a match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Port {
+    /// The kind of socket.
+    pub transport: Transport,
+    /// The port number that the program binds.
+    pub number: u16,
+}
+
+impl fmt::Display for Port {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let transport = match self.transport {
+            Transport::Udp => "udp",
+            Transport::Tcp => "tcp",
+        };
+        write!(formatter, "{transport}/{}", self.number)
+    }
+}
+
+/// Everything that determines how a match process starts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramSpec {
+    /// The absolute path of the executable or `#!` script on the host that starts the match.
+    pub program: String,
+    /// The arguments that follow the program name.
+    pub arguments: Vec<String>,
+    /// Environment variables. They override the defaults for `HOME`, `PATH` and `USER`.
+    pub environment: Vec<(String, String)>,
+    /// Absolute paths of files and directories that the match may read.
+    pub read_paths: Vec<String>,
+    /// The initial working directory. `None` selects the empty, writable home directory.
+    pub working_directory: Option<String>,
+    /// The ports that players can join.
+    pub ports: Vec<Port>,
+    /// The limit on the private memory and written files of the match.
+    pub memory_limit_bytes: u64,
+    /// The CPU time after which a single step counts as hung.
+    pub hang_timeout_seconds: u32,
+}
+
+impl ProgramSpec {
+    /// The default of `memory_limit_bytes`.
+    pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;
+    /// The default of `hang_timeout_seconds`.
+    pub const DEFAULT_HANG_TIMEOUT_SECONDS: u32 = 60;
+
+    /// Creates a specification with default limits and no ports, paths or environment.
+    pub fn new(program: impl Into<String>, arguments: Vec<String>) -> Self {
+        Self {
+            program: program.into(),
+            arguments,
+            environment: Vec::new(),
+            read_paths: Vec::new(),
+            working_directory: None,
+            ports: Vec::new(),
+            memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
+            hang_timeout_seconds: Self::DEFAULT_HANG_TIMEOUT_SECONDS,
+        }
+    }
+}
+
+/// How a match process ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExitStatus {
+    /// The program exited with this code.
+    Exited(u8),
+    /// This signal terminated the program.
+    Signaled(u8),
+    /// The runtime ended the program for this reason: it could not be loaded, it hung, or it
+    /// exceeded a limit.
+    Aborted(String),
+}
+
+impl fmt::Display for ExitStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Exited(code) => write!(formatter, "exited with code {code}"),
+            Self::Signaled(signal) => write!(formatter, "was terminated by signal {signal}"),
+            Self::Aborted(reason) => write!(formatter, "was aborted: {reason}"),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The values that the arbiter stores, as versioned JSON.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AgentId, Epoch, MatchId, ReplicaId};
+use crate::program::{ExitStatus, Port};
+use crate::time::WallTime;
+
+/// The format version that this release writes.
+pub const RECORD_FORMAT_VERSION: u32 = 1;
+
+/// The reason why a stored value could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// The value is not the expected JSON.
+    #[error("malformed arbiter record: {0}")]
+    Malformed(#[from] serde_json::Error),
+    /// A later release wrote the value.
+    #[error(
+        "arbiter record has format version {0}; this release reads version {RECORD_FORMAT_VERSION}"
+    )]
+    UnsupportedVersion(u32),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    version: u32,
+    value: T,
+}
+
+/// A value that is stored under `KEY_PREFIX` followed by a match name or a host name.
+pub trait StoredRecord: Serialize + DeserializeOwned {
+    /// The prefix of all keys of this type.
+    const KEY_PREFIX: &'static str;
+
+    /// Returns the key for `name`.
+    fn format_key(name: &str) -> String {
+        format!("{}{name}", Self::KEY_PREFIX)
+    }
+
+    /// Returns the stored form.
+    fn encode_record(&self) -> Vec<u8> {
+        serde_json::to_vec(&Envelope { version: RECORD_FORMAT_VERSION, value: self })
+            .expect("records contain only string-keyed maps")
+    }
+
+    /// Parses the stored form, after checking its version.
+    fn decode_record(bytes: &[u8]) -> Result<Self, RecordError> {
+        let envelope: Envelope<&serde_json::value::RawValue> = serde_json::from_slice(bytes)?;
+        if envelope.version != RECORD_FORMAT_VERSION {
+            return Err(RecordError::UnsupportedVersion(envelope.version));
+        }
+        Ok(serde_json::from_str(envelope.value.get())?)
+    }
+}
+
+/// The identity and addresses of one run of an agent.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HostIdentity {
+    /// The run of the agent.
+    pub agent: AgentId,
+    /// The name of the host.
+    pub name: String,
+    /// The rack of the host.
+    pub rack: String,
+    /// The UDP and TCP address for other agents.
+    pub peer_address: SocketAddr,
+    /// The UDP address for players.
+    pub player_address: SocketAddr,
+}
+
+/// The registration of a host. It is written when the agent starts and when `is_cordoned` changes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRecord {
+    /// The latest run of the agent.
+    pub identity: HostIdentity,
+    /// The TCP address of the operator API.
+    pub api_address: SocketAddr,
+    /// Hosts are paired only if this is equal. It covers the peer protocol version, the snapshot
+    /// format and the CPU fingerprint.
+    pub compatibility_class: String,
+    /// The largest number of primaries and backups together.
+    pub replica_capacity: u32,
+    /// The memory that replicas and spares may use.
+    pub memory_capacity_bytes: u64,
+    /// Whether the host refuses new replicas and spares.
+    pub is_cordoned: bool,
+}
+
+impl StoredRecord for HostRecord {
+    const KEY_PREFIX: &'static str = "hosts/";
+}
+
+/// The current use of a host.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostLoad {
+    /// The number of primaries.
+    pub primary_count: u32,
+    /// The number of backups, including replicas that are being seeded.
+    pub backup_count: u32,
+    /// The number of spares.
+    pub spare_count: u32,
+    /// The memory that the replicas and spares have reserved.
+    pub memory_bytes: u64,
+}
+
+/// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostLiveness {
+    /// The run of the agent.
+    pub agent: AgentId,
+    /// The load at the latest renewal.
+    pub load: HostLoad,
+}
+
+impl StoredRecord for HostLiveness {
+    const KEY_PREFIX: &'static str = "liveness/";
+}
+
+/// A replica and the host that it runs on.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The replica.
+    pub replica: ReplicaId,
+    /// The host.
+    pub host: HostIdentity,
+}
+
+/// The facts about a match that never change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchDescriptor {
+    /// The unique identifier.
+    pub id: MatchId,
+    /// The name that the operator chose.
+    pub name: String,
+    /// The ports that players can join.
+    pub ports: Vec<Port>,
+    /// The labels that the operator attached.
+    pub labels: BTreeMap<String, String>,
+    /// A hash of the start request, which distinguishes a retry from a name conflict.
+    pub request_hash: String,
+    /// The memory that placement reserves on each host of the match.
+    pub memory_request_bytes: u64,
+    /// Whether the members keep a recording of the log.
+    pub is_recorded: bool,
+    /// When the match was requested.
+    pub created_at: WallTime,
+}
+
+/// Why a match is over.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MatchOutcome {
+    /// The program ended, and both members verified it.
+    Ended(ExitStatus),
+    /// Both members are gone.
+    Lost,
+}
+
+/// The end of a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchEnd {
+    /// Why the match is over.
+    pub outcome: MatchOutcome,
+    /// The start of the retention time.
+    pub ended_at: WallTime,
+}
+
+/// Why the members of a match changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReconfigurationCause {
+    /// The match received its first backup.
+    Start,
+    /// The primary stopped responding, or players could not hear it.
+    PrimaryLost,
+    /// The backup stopped responding or fell behind.
+    BackupLost,
+    /// The output digests of the members differed.
+    Drift,
+    /// A thread was preempted at a point that the backup cannot reproduce.
+    Preemption,
+    /// An operator or the rebalancer moved a replica.
+    Migration,
+}
+
+/// The configuration of a match. Every write is a compare-and-swap that increments `epoch`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchRecord {
+    /// The facts that never change.
+    pub descriptor: MatchDescriptor,
+    /// The number of this configuration.
+    pub epoch: Epoch,
+    /// The member that appends to the log.
+    pub primary: Member,
+    /// The member that verifies the outputs.
+    pub backup: Member,
+    /// Why this configuration replaced the preceding one.
+    pub cause: ReconfigurationCause,
+    /// The number of backups that were replaced because of drift.
+    pub drift_count: u32,
+    /// The number of backups that were replaced because of a preemption.
+    pub preemption_count: u32,
+    /// Present once the match is over.
+    pub end: Option<MatchEnd>,
+}
+
+impl StoredRecord for MatchRecord {
+    const KEY_PREFIX: &'static str = "matches/";
+}
+
+/// One completed reconfiguration. Durations are microseconds since the last message from the lost
+/// member, or since the request if no member was lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReconfigurationReport {
+    /// The epoch that was claimed.
+    pub epoch: Epoch,
+    /// Why the members changed.
+    pub cause: ReconfigurationCause,
+    /// The host of the new primary.
+    pub primary_host: String,
+    /// The host of the new backup.
+    pub backup_host: String,
+    /// When output resumed.
+    pub completed_at: WallTime,
+    /// The time until the reconfiguration was decided.
+    pub detected_microseconds: u64,
+    /// The time until the new backup confirmed the sealed state.
+    pub seeded_microseconds: u64,
+    /// The time until the claim was known to have won.
+    pub claimed_microseconds: u64,
+    /// The time until output resumed.
+    pub resumed_microseconds: u64,
+    /// The time during which the primary could release no output.
+    pub freeze_microseconds: u64,
+    /// The snapshot bytes that were sent to the new backup.
+    pub seeded_bytes: u64,
+    /// The first step whose outputs differed, if the cause is drift.
+    pub drift_step: Option<u64>,
+}
+
+/// Advisory facts about a match, which its primary overwrites. No takeover depends on them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchStatus {
+    /// The match. The status is obsolete if this or `epoch` differs from the [`MatchRecord`].
+    pub id: MatchId,
+    /// The epoch of the writer.
+    pub epoch: Epoch,
+    /// The host of the staged spare.
+    pub spare_host: Option<String>,
+    /// The first step at which the memory digests of the members differed in this epoch.
+    pub memory_drift_step: Option<u64>,
+    /// The unsupported syscalls and features that the program has used.
+    pub unsupported_features: Vec<String>,
+    /// The latest reconfigurations, oldest first.
+    pub history: Vec<ReconfigurationReport>,
+}
+
+impl StoredRecord for MatchStatus {
+    const KEY_PREFIX: &'static str = "status/";
+}

@@ -1,0 +1,47 @@
+//! Time values. State machines receive time as a parameter and never read a clock.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_time {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl Add<Duration> for $name {
+            type Output = Self;
+
+            /// Saturates at `u64::MAX` nanoseconds.
+            fn add(self, duration: Duration) -> Self {
+                Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+            }
+        }
+
+        impl Sub for $name {
+            type Output = Duration;
+
+            /// Saturates at zero.
+            fn sub(self, earlier: Self) -> Duration {
+                Duration::from_nanos(self.0.saturating_sub(earlier.0))
+            }
+        }
+    };
+}
+
+define_time! {
+    /// Nanoseconds on the monotonic clock of one host. Values of different hosts are not comparable.
+    HostTime
+}
+
+define_time! {
+    /// Nanoseconds on the monotonic clock of a match, which stands still during a freeze.
+    GuestTime
+}
+
+define_time! {
+    /// Nanoseconds since the Unix epoch.
+    WallTime
+}
