@@ -2,3 +2,7 @@
 //! drive the same code.
 
 pub mod authority;
+
+pub mod clock;
+
+pub mod digest;

@@ -18,3 +18,5 @@ pub mod program;
 pub mod records;
 
 pub mod time;
+
+pub mod peer;

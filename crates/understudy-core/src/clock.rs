@@ -1,0 +1,114 @@
+//! The rule that maps host time to the clock samples in the log.
+
+use std::time::Duration;
+
+use understudy_protocol::ids::Step;
+use understudy_protocol::log::RecordHeader;
+use understudy_protocol::time::{GuestTime, HostTime, WallTime};
+
+/// The largest lateness of a timer that later steps make up. Beyond it the clocks have stood still.
+const MAX_RECOVERED_LATENESS: Duration = Duration::from_millis(50);
+
+/// The wall clock corrects its error by one part in this many of the elapsed guest time.
+const WALL_SLEW_DIVISOR: u64 = 50;
+
+/// The monotonic clock at step 1. Programs subtract intervals from it, so it is not zero.
+const INITIAL_TIME: GuestTime = GuestTime(3_600_000_000_000);
+
+/// The clocks of one match.
+#[derive(Debug, Clone)]
+pub struct MatchClock {
+    latest: RecordHeader,
+    /// The host time to which `latest.time` corresponds.
+    anchor: HostTime,
+}
+
+impl MatchClock {
+    /// Creates the clocks of a match that has no record yet.
+    pub fn new(now: HostTime, wall_time: WallTime) -> Self {
+        Self::resume(now, RecordHeader { step: Step(0), time: INITIAL_TIME, wall_time })
+    }
+
+    /// Creates clocks that continue from the record `latest`, which another replica appended.
+    pub fn resume(now: HostTime, latest: RecordHeader) -> Self {
+        Self { latest, anchor: now }
+    }
+
+    /// Returns the header of the latest record.
+    pub fn get_latest_header(&self) -> RecordHeader {
+        self.latest
+    }
+
+    /// Returns the host time at which `timer` is due.
+    pub fn get_due_time(&self, timer: GuestTime) -> HostTime {
+        self.anchor + (timer - self.latest.time)
+    }
+
+    /// Returns the header of the next record. Its time never passes `next_timer`.
+    pub fn sample_header(
+        &mut self,
+        now: HostTime,
+        wall_time: WallTime,
+        next_timer: Option<GuestTime>,
+    ) -> RecordHeader {
+        let unlimited_time = self.latest.time + (now - self.anchor);
+        let time = next_timer
+            .map_or(unlimited_time, |timer| timer.clamp(self.latest.time, unlimited_time));
+        let elapsed = time - self.latest.time;
+        let lateness = unlimited_time - time;
+        self.anchor = if lateness > MAX_RECOVERED_LATENESS { now } else { self.anchor + elapsed };
+
+        let unslewed = (self.latest.wall_time + elapsed).0;
+        let max_slew = (time.0 - self.latest.time.0) / WALL_SLEW_DIVISOR;
+        let actual = wall_time.0.saturating_sub(now.0.saturating_sub(self.anchor.0));
+        let wall_time =
+            WallTime(actual.clamp(unslewed - max_slew, unslewed.saturating_add(max_slew)));
+
+        self.latest = RecordHeader { step: self.latest.step.get_next(), time, wall_time };
+        self.latest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(30);
+    const WALL_START: WallTime = WallTime(1_700_000_000_000_000_000);
+
+    fn sample_at(clock: &mut MatchClock, elapsed: Duration, timer: GuestTime) -> RecordHeader {
+        clock.sample_header(HostTime(0) + elapsed, WALL_START + elapsed, Some(timer))
+    }
+
+    #[test]
+    fn makes_up_small_lateness() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let header = sample_at(&mut clock, TICK + Duration::from_millis(10), INITIAL_TIME + TICK);
+        assert_eq!(header.time, INITIAL_TIME + TICK);
+        assert_eq!(header.wall_time, WALL_START + TICK);
+        assert_eq!(clock.get_due_time(header.time + TICK), HostTime(0) + 2 * TICK);
+    }
+
+    #[test]
+    fn stands_still_during_a_freeze_and_slews_wall_time_afterwards() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let mut elapsed = Duration::from_secs(1);
+        let mut header = sample_at(&mut clock, elapsed, INITIAL_TIME + TICK);
+        assert_eq!(header.time, INITIAL_TIME + TICK);
+        assert_eq!(clock.get_due_time(header.time + TICK), HostTime(0) + elapsed + TICK);
+        for _ in 0..2_000 {
+            elapsed += TICK;
+            let next = sample_at(&mut clock, elapsed, header.time + TICK);
+            assert!(next.wall_time - header.wall_time <= TICK + TICK / 50);
+            header = next;
+        }
+        assert_eq!(header.wall_time, WALL_START + elapsed);
+    }
+
+    #[test]
+    fn never_decreases_for_an_overdue_timer_or_an_earlier_wall_clock() {
+        let mut clock = MatchClock::new(HostTime(0), WALL_START);
+        let header = clock.sample_header(HostTime(5), WallTime(0), Some(GuestTime(0)));
+        assert_eq!((header.time, header.wall_time), (INITIAL_TIME, WALL_START));
+    }
+}
