@@ -1,0 +1,107 @@
+//! The services that the kernel needs from the runtime.
+
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::output::Output;
+use understudy_protocol::time::{GuestTime, WallTime};
+
+use crate::outcome::Errno;
+
+/// The id of a guest thread, as `gettid` returns it.
+pub type ThreadId = u32;
+
+/// A dequeued signal, as `signalfd` reports it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SignalInformation {
+    /// `si_signo`.
+    pub number: u32,
+    /// `si_code`.
+    pub code: i32,
+    /// `si_pid`.
+    pub sender_process_id: u32,
+    /// `si_uid`.
+    pub sender_user_id: u32,
+    /// `si_value`.
+    pub value: u64,
+}
+
+/// The state of the process that `/proc` shows. It must be a function of the log alone.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ProcessStatistics {
+    /// The live threads, in ascending order.
+    pub thread_ids: Vec<ThreadId>,
+    /// The total length of all mappings.
+    pub virtual_bytes: u64,
+    /// The value to report as the resident set size.
+    pub resident_bytes: u64,
+    /// The value of `CLOCK_PROCESS_CPUTIME_ID`.
+    pub cpu_nanoseconds: u64,
+    /// The initial stack pointer of the main thread.
+    pub stack_start: u64,
+}
+
+/// A file in `/proc/self` whose content only the runtime knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ProcessFile {
+    /// `maps`.
+    Maps,
+    /// `cmdline`: the arguments, each followed by a NUL byte.
+    CommandLine,
+    /// `environ`: the variables, each followed by a NUL byte.
+    Environment,
+    /// `auxv`.
+    AuxiliaryVector,
+}
+
+/// The guest process and its surroundings. Every answer must be a function of the log alone.
+pub trait Guest {
+    /// Fills `buffer` from `address`, or returns `EFAULT`. An empty `buffer` always succeeds.
+    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno>;
+
+    /// Copies `bytes` to `address`, or returns `EFAULT`. Empty `bytes` always succeed.
+    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno>;
+
+    /// Fills `buffer` from a store allocation or a shared file mapping, whatever its protection.
+    fn read_mapping(&mut self, address: u64, buffer: &mut [u8]);
+
+    /// Copies `bytes` into a store allocation or a shared file mapping, whatever its protection.
+    fn write_mapping(&mut self, address: u64, bytes: &[u8]);
+
+    /// Maps `length` zero bytes for the data of a written file, and returns their address.
+    ///
+    /// `length` is a multiple of 4,096 and at most 4 MiB. The memory is part of the snapshot, like
+    /// an anonymous mapping, and outlives `execve`. Returns `None` at the memory limit.
+    fn allocate_store(&mut self, length: u64) -> Option<u64>;
+
+    /// Unmaps one whole allocation of [`Guest::allocate_store`].
+    fn free_store(&mut self, address: u64, length: u64);
+
+    /// Fills `buffer` from `offset` of cached host content. The range is within `content.size`.
+    fn read_content(&mut self, content: &ContentReference, offset: u64, buffer: &mut [u8]);
+
+    /// Returns the value of `CLOCK_MONOTONIC`, without advancing it.
+    fn get_time(&self) -> GuestTime;
+
+    /// Returns the value of `CLOCK_REALTIME`, without advancing it.
+    fn get_wall_time(&self) -> WallTime;
+
+    /// Fills `buffer` from the seeded random generator.
+    fn fill_random(&mut self, buffer: &mut [u8]);
+
+    /// Appends `output` to the step output.
+    fn emit_output(&mut self, output: &Output<'_>);
+
+    /// Makes `signal` pending for the calling thread.
+    fn raise_signal(&mut self, signal: i32);
+
+    /// Returns the signals pending for the process or the calling thread. Bit 0 is signal 1.
+    fn get_pending_signals(&self) -> u64;
+
+    /// Removes the first pending signal in `mask`.
+    fn dequeue_signal(&mut self, mask: u64) -> Option<SignalInformation>;
+
+    /// Returns the figures for `/proc`.
+    fn get_process_statistics(&self) -> ProcessStatistics;
+
+    /// Returns the current content of `file`.
+    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8>;
+}
