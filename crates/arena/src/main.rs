@@ -1,0 +1,5 @@
+//! The `arena` executable.
+
+fn main() -> std::process::ExitCode {
+    arena::run_command_line()
+}
