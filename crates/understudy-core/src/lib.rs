@@ -6,3 +6,5 @@ pub mod authority;
 pub mod clock;
 
 pub mod digest;
+
+pub mod sink;

@@ -20,3 +20,5 @@ pub mod records;
 pub mod time;
 
 pub mod peer;
+
+pub mod token;
