@@ -1,0 +1,190 @@
+//! The SQLite schema and the execution of requests.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rusqlite::{Connection, OptionalExtension, Row, params};
+use understudy_protocol::ids::Revision;
+
+use super::wire::{Request, Response};
+use crate::request::{
+    Batch, BatchResult, Condition, Entry, Outcome, Scan, ScanResult, Selection, Transaction, Write,
+};
+
+/// The value of `PRAGMA user_version` for [`SCHEMA`].
+const SCHEMA_VERSION: i64 = 1;
+
+const SCHEMA: &str = "
+    CREATE TABLE store (revision INTEGER NOT NULL) STRICT;
+    INSERT INTO store VALUES (1);
+    CREATE TABLE entries (
+        key TEXT PRIMARY KEY,
+        revision INTEGER NOT NULL,
+        expiry_unix_milliseconds INTEGER,
+        value BLOB NOT NULL
+    ) STRICT;
+    CREATE INDEX expiring_entries ON entries (expiry_unix_milliseconds)
+        WHERE expiry_unix_milliseconds IS NOT NULL;";
+
+/// A scan page ends at the first entry after its values reach this size.
+const MAX_PAGE_VALUE_BYTES: usize = 16 * 1024 * 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum OpenError {
+    #[error(transparent)]
+    Sqlite(#[from] rusqlite::Error),
+    #[error("schema version is {0}; this release reads version {SCHEMA_VERSION}")]
+    UnsupportedVersion(i64),
+}
+
+pub(super) struct Database {
+    connection: Connection,
+}
+
+impl Database {
+    /// Opens or creates the database, and locks it against other servers until it is dropped.
+    pub(super) fn open(path: &Path) -> Result<Self, OpenError> {
+        let mut connection = Connection::open(path)?;
+        // A server that was just killed may hold the lock until its exit completes.
+        connection.busy_timeout(Duration::from_secs(1))?;
+        connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+        connection.pragma_update(None, "journal_mode", "WAL")?;
+        connection.pragma_update(None, "synchronous", "FULL")?;
+        let transaction = connection.transaction()?;
+        match transaction.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 => {
+                transaction.execute_batch(SCHEMA)?;
+                transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+            }
+            SCHEMA_VERSION => {}
+            version => return Err(OpenError::UnsupportedVersion(version)),
+        }
+        transaction.commit()?;
+        Ok(Self { connection })
+    }
+
+    /// Executes `requests` in order in one transaction, which is durable on return.
+    pub(super) fn execute_requests(
+        &mut self,
+        requests: &[Request],
+    ) -> rusqlite::Result<Vec<Response>> {
+        let transaction = self.connection.transaction()?;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        transaction
+            .prepare_cached("DELETE FROM entries WHERE expiry_unix_milliseconds < ?")?
+            .execute([now.as_millis() as i64])?;
+        let execute_request = |request: &Request| match request {
+            Request::Batch(batch) => execute_batch(&transaction, batch, now).map(Response::Batch),
+            Request::Scan(scan) => scan_keys(&transaction, scan).map(Response::Scan),
+        };
+        let responses = requests.iter().map(execute_request).collect::<Result<_, _>>()?;
+        transaction.commit()?;
+        Ok(responses)
+    }
+}
+
+fn execute_batch(
+    connection: &Connection,
+    batch: &Batch,
+    now: Duration,
+) -> rusqlite::Result<BatchResult> {
+    let expiry = batch.time_to_live.map(|time| now.saturating_add(time).as_millis() as i64);
+    let initial_revision = read_store_revision(connection)?;
+    let mut revision = initial_revision;
+    let mut outcomes = Vec::with_capacity(batch.transactions.len());
+    for transaction in &batch.transactions {
+        if is_applicable(connection, transaction)? {
+            revision = Revision(initial_revision.0 + 1);
+            for write in &transaction.writes {
+                apply_write(connection, write, revision, expiry)?;
+            }
+            outcomes.push(Outcome::Written(revision));
+        } else {
+            let entry = connection
+                .prepare_cached("SELECT key, value, revision FROM entries WHERE key = ?")?
+                .query_row([&transaction.key], read_entry);
+            outcomes.push(Outcome::Read(entry.optional()?));
+        }
+    }
+    if revision != initial_revision {
+        connection.prepare_cached("UPDATE store SET revision = ?")?.execute([revision.0 as i64])?;
+    }
+    Ok(BatchResult { outcomes, revision })
+}
+
+fn is_applicable(connection: &Connection, transaction: &Transaction) -> rusqlite::Result<bool> {
+    let mut statement = connection.prepare_cached("SELECT revision FROM entries WHERE key = ?")?;
+    let mut read_revision = |key: &str| {
+        let revision = statement.query_row([key], |row| read_revision_column(row, 0));
+        revision.optional().map(Option::unwrap_or_default)
+    };
+    for condition in &transaction.conditions {
+        let holds = match condition {
+            Condition::Equal { key, revision } => read_revision(key)? == *revision,
+            Condition::AtMost { key, revision } => read_revision(key)? <= *revision,
+        };
+        if !holds {
+            return Ok(false);
+        }
+    }
+    Ok(!transaction.writes.is_empty())
+}
+
+fn apply_write(
+    connection: &Connection,
+    write: &Write,
+    revision: Revision,
+    expiry: Option<i64>,
+) -> rusqlite::Result<()> {
+    match write {
+        Write::Put { key, value } => connection
+            .prepare_cached("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)")?
+            .execute(params![key, revision.0 as i64, expiry, value])?,
+        Write::Delete { key } => {
+            connection.prepare_cached("DELETE FROM entries WHERE key = ?")?.execute([key])?
+        }
+    };
+    Ok(())
+}
+
+fn scan_keys(connection: &Connection, scan: &Scan) -> rusqlite::Result<ScanResult> {
+    let mut result =
+        ScanResult { revision: read_store_revision(connection)?, ..Default::default() };
+    let Selection::Entries { limit, changed_since } = scan.selection else {
+        result.key_count = connection
+            .prepare_cached("SELECT count(*) FROM entries WHERE key >= ? AND key < ?")?
+            .query_row([&scan.start, &scan.end], |row| row.get::<_, i64>(0))?
+            as u64;
+        return Ok(result);
+    };
+    let mut statement = connection.prepare_cached(
+        "SELECT key, value, revision FROM entries
+         WHERE key >= ? AND key < ? AND revision > ? ORDER BY key",
+    )?;
+    let changed_since = i64::try_from(changed_since.0).unwrap_or(i64::MAX);
+    let mut value_bytes = 0;
+    for entry in statement.query_map(params![scan.start, scan.end, changed_since], read_entry)? {
+        let entry = entry?;
+        if result.entries.len() >= limit as usize || value_bytes >= MAX_PAGE_VALUE_BYTES {
+            result.has_more = true;
+            break;
+        }
+        value_bytes += entry.value.len();
+        result.entries.push(entry);
+    }
+    Ok(result)
+}
+
+fn read_store_revision(connection: &Connection) -> rusqlite::Result<Revision> {
+    connection
+        .prepare_cached("SELECT revision FROM store")?
+        .query_row([], |row| read_revision_column(row, 0))
+}
+
+fn read_entry(row: &Row) -> rusqlite::Result<Entry> {
+    Ok(Entry { key: row.get(0)?, value: row.get(1)?, revision: read_revision_column(row, 2)? })
+}
+
+fn read_revision_column(row: &Row, index: usize) -> rusqlite::Result<Revision> {
+    Ok(Revision(row.get::<_, i64>(index)? as u64))
+}

@@ -1,0 +1,19 @@
+//! The compare-and-swap store that decides the members of each match.
+//!
+//! [`Arbiter`] is the client of both backends: etcd for fleets, and the SQLite server of
+//! [`serve_builtin`] for one machine.
+
+mod backend;
+mod batcher;
+mod builtin;
+mod client;
+mod config;
+mod error;
+mod listing;
+mod request;
+
+pub use builtin::{ServeError, serve_builtin};
+pub use client::{Arbiter, CALL_TIMEOUT, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versioned};
+pub use config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
+pub use error::ArbiterError;
+pub use listing::{ListOptions, RecordList};

@@ -1,0 +1,109 @@
+//! The requests that both backends execute. They are also the wire format of the built-in server.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::Revision;
+
+/// A predicate on the revision of a key, which is 0 if the key is absent.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Condition {
+    Equal { key: String, revision: Revision },
+    AtMost { key: String, revision: Revision },
+}
+
+/// A change to one key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Write {
+    Put {
+        key: String,
+        #[serde(with = "serde_bytes")]
+        value: Vec<u8>,
+    },
+    Delete {
+        key: String,
+    },
+}
+
+impl Write {
+    pub(crate) fn get_key(&self) -> &str {
+        match self {
+            Self::Put { key, .. } | Self::Delete { key } => key,
+        }
+    }
+}
+
+/// Applies `writes` if there are any and all `conditions` hold; otherwise reads `key`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Transaction {
+    pub(crate) key: String,
+    pub(crate) conditions: Vec<Condition>,
+    pub(crate) writes: Vec<Write>,
+}
+
+/// Independent transactions, of which no two write the same key.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub(crate) transactions: Vec<Transaction>,
+    /// The lifetime of every value that the batch puts.
+    pub(crate) time_to_live: Option<Duration>,
+}
+
+/// A stored key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub(crate) key: String,
+    #[serde(with = "serde_bytes")]
+    pub(crate) value: Vec<u8>,
+    pub(crate) revision: Revision,
+}
+
+/// The result of a [`Transaction`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// The writes were applied at this revision.
+    Written(Revision),
+    /// Nothing was written, and the key has this entry.
+    Read(Option<Entry>),
+}
+
+/// The result of a [`Batch`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BatchResult {
+    /// One outcome per transaction, in order.
+    pub(crate) outcomes: Vec<Outcome>,
+    /// The revision of the store after the batch.
+    pub(crate) revision: Revision,
+}
+
+/// A read of the keys in `start..end`, in ascending order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub(crate) start: String,
+    pub(crate) end: String,
+    pub(crate) selection: Selection,
+}
+
+/// What a [`Scan`] returns.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Selection {
+    /// Only the number of keys.
+    Count,
+    /// The first `limit` entries whose revision exceeds `changed_since`. `limit` is not 0.
+    Entries { limit: u32, changed_since: Revision },
+}
+
+/// The result of a [`Scan`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ScanResult {
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) has_more: bool,
+    /// Meaningful only for [`Selection::Count`].
+    pub(crate) key_count: u64,
+    /// The revision of the store at the time of the scan.
+    pub(crate) revision: Revision,
+}
+
+/// A refusal that a resend would not change. The text names the endpoint and the cause.
+#[derive(Debug, Clone)]
+pub(crate) struct Rejection(pub(crate) String);
