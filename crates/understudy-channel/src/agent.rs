@@ -1,0 +1,245 @@
+//! The end of the channel inside the agent.
+
+use std::collections::VecDeque;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::pipe::PipeFlags;
+use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::output::MAX_STEP_OUTPUT_BYTES;
+
+use crate::content::ContentServer;
+use crate::descriptors::send_descriptors;
+use crate::frames::{FrameError, FrameReader, FrameWriter};
+use crate::shared_memory::SharedMemory;
+
+/// The limit on records that the process has not read: half an hour of 2,000 inputs/s. Beyond it
+/// the channel fails.
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+/// The limit on diagnostic text that has not been taken. The oldest bytes are dropped.
+const MAX_DIAGNOSTIC_BYTES: usize = 128 << 10;
+const PIPE_READ_BYTES: usize = 4096;
+/// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
+/// written later, and so raises another readiness event.
+const MAX_PIPE_READ_COUNT: usize = 18;
+
+/// The reason why a channel is unusable.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ChannelError {
+    /// The process has exited.
+    #[error("the channel is closed")]
+    Closed,
+    /// The process has corrupted shared memory.
+    #[error("corrupt shared memory: {0}")]
+    Corrupt(#[from] FrameError),
+    /// The process has sent more outputs than it was given records.
+    #[error("a step output answers no record")]
+    UnexpectedOutput,
+    /// A record exceeds [`MAX_RECORD_BYTES`].
+    #[error("record of {0} bytes exceeds the limit of {MAX_RECORD_BYTES}")]
+    RecordTooLarge(usize),
+    /// The process does not read its records.
+    #[error("more than {MAX_BACKLOG_BYTES} bytes of records are unread")]
+    BacklogFull,
+}
+
+/// The descriptors that a new process inherits.
+#[derive(Debug)]
+pub struct ProcessDescriptors {
+    /// Its standard input.
+    pub control: OwnedFd,
+    /// Its standard output and error. Zero bytes are notifications, and the rest is diagnostic text.
+    pub notification: OwnedFd,
+}
+
+/// The parts of the agent end, which may be used from different threads.
+pub struct AgentEnd {
+    /// Records and step outputs.
+    pub steps: StepEnd,
+    /// Snapshot requests.
+    pub control: ControlEnd,
+    /// File content.
+    pub content: ContentServer,
+}
+
+struct SharedState {
+    memory: SharedMemory,
+    /// The trusted copy of the generation in `memory`.
+    generation: AtomicU32,
+}
+
+/// Creates a channel for one process.
+pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
+    let (memory, memory_file) = SharedMemory::create()?;
+    let (stream, process_stream) = UnixStream::pair()?;
+    let (content, process_content) = rustix::net::socketpair(
+        AddressFamily::UNIX,
+        SocketType::SEQPACKET,
+        SocketFlags::CLOEXEC,
+        None,
+    )?;
+    let (notification, process_notification) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC)?;
+    rustix::fs::fcntl_setfl(&notification, OFlags::NONBLOCK)?;
+    send_descriptors(stream.as_fd(), 0, &[memory_file.as_fd(), process_content.as_fd()])?;
+
+    let shared = Arc::new(SharedState { memory, generation: AtomicU32::new(0) });
+    let steps = StepEnd {
+        shared: shared.clone(),
+        notification,
+        records: FrameWriter::default(),
+        outputs: FrameReader::default(),
+        unanswered_count: 0,
+        diagnostics: VecDeque::new(),
+        failure: None,
+    };
+    let control = ControlEnd { shared, stream };
+    Ok((
+        AgentEnd { steps, control, content: ContentServer(content) },
+        ProcessDescriptors { control: process_stream.into(), notification: process_notification },
+    ))
+}
+
+/// Sends records and receives step outputs. No method blocks, and every error is permanent.
+pub struct StepEnd {
+    shared: Arc<SharedState>,
+    notification: OwnedFd,
+    records: FrameWriter,
+    outputs: FrameReader,
+    /// An upper bound on the outputs to come, so that the process cannot keep a poll loop busy.
+    unanswered_count: u64,
+    diagnostics: VecDeque<u8>,
+    failure: Option<ChannelError>,
+}
+
+impl StepEnd {
+    /// Queues `record`. A failure is reported by the next flush or poll.
+    pub fn submit_record(&mut self, record: &[u8]) {
+        let _ = self.latch_failure(|this| {
+            if record.len() > MAX_RECORD_BYTES {
+                return Err(ChannelError::RecordTooLarge(record.len()));
+            }
+            if this.records.get_backlog_bytes() > MAX_BACKLOG_BYTES {
+                return Err(ChannelError::BacklogFull);
+            }
+            this.unanswered_count += 1;
+            let generation = this.shared.generation.load(SeqCst);
+            let ring = this.shared.memory.get_record_ring();
+            Ok(this.records.write_frame(ring, generation, &[record])?)
+        });
+    }
+
+    /// Publishes the queued records with at most one syscall. What exceeds the ring follows
+    /// during later calls of [`Self::poll_output`].
+    pub fn flush_records(&mut self) -> Result<(), ChannelError> {
+        self.latch_failure(Self::publish_records)
+    }
+
+    /// Returns a descriptor for edge-triggered epoll. After an event, call [`Self::poll_output`]
+    /// until it returns `false`.
+    pub fn get_event_descriptor(&self) -> BorrowedFd<'_> {
+        self.notification.as_fd()
+    }
+
+    /// Replaces the content of `buffer` with the next step output, and returns whether there was one.
+    pub fn poll_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ChannelError> {
+        self.latch_failure(|this| {
+            if this.read_output(buffer)? {
+                return Ok(true);
+            }
+            let is_closed = this.drain_notifications();
+            this.publish_records()?;
+            match this.read_output(buffer)? {
+                false if is_closed => Err(ChannelError::Closed),
+                has_output => Ok(has_output),
+            }
+        })
+    }
+
+    /// Removes and returns what the runtime has written to its standard output and error.
+    pub fn take_diagnostics(&mut self) -> String {
+        String::from_utf8_lossy(std::mem::take(&mut self.diagnostics).make_contiguous())
+            .into_owned()
+    }
+
+    fn latch_failure<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<T, ChannelError>,
+    ) -> Result<T, ChannelError> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        operation(self).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    fn publish_records(&mut self) -> Result<(), ChannelError> {
+        let memory = &self.shared.memory;
+        memory.is_agent_waiting.store(1, SeqCst);
+        if self.records.flush_frames(memory.get_record_ring())? {
+            memory.wake_process();
+        }
+        Ok(())
+    }
+
+    fn read_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ChannelError> {
+        let memory = &self.shared.memory;
+        loop {
+            let outcome =
+                self.outputs.read_frame(memory.get_output_ring(), MAX_STEP_OUTPUT_BYTES, buffer)?;
+            if outcome.must_wake_writer {
+                memory.wake_process();
+            }
+            let Some(generation) = outcome.generation else { return Ok(false) };
+            self.unanswered_count =
+                self.unanswered_count.checked_sub(1).ok_or(ChannelError::UnexpectedOutput)?;
+            if generation == self.shared.generation.load(SeqCst) {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Empties the pipe, and returns whether the process has closed it.
+    fn drain_notifications(&mut self) -> bool {
+        let mut space = [MaybeUninit::uninit(); PIPE_READ_BYTES];
+        for _ in 0..MAX_PIPE_READ_COUNT {
+            match rustix::io::read(&self.notification, &mut space) {
+                Err(Errno::AGAIN) => break,
+                Ok(([], _)) | Err(_) => return true,
+                Ok((bytes, _)) => {
+                    self.diagnostics.extend(bytes.iter().filter(|&&byte| byte != 0));
+                    let excess = self.diagnostics.len().saturating_sub(MAX_DIAGNOSTIC_BYTES);
+                    self.diagnostics.drain(..excess);
+                }
+            }
+        }
+        false
+    }
+}
+
+/// Sends control requests, which the process serves between steps.
+pub struct ControlEnd {
+    shared: Arc<SharedState>,
+    stream: UnixStream,
+}
+
+impl ControlEnd {
+    /// Makes the process read one request, and returns the stream to write that request to.
+    pub fn announce_request(&mut self) -> &UnixStream {
+        self.shared.memory.control_request_count.fetch_add(1, SeqCst);
+        self.shared.memory.wake_process();
+        &self.stream
+    }
+
+    /// Discards the records that have not started, and the outputs of all records submitted so far.
+    pub fn discard_steps(&mut self) {
+        let generation = self.shared.generation.fetch_add(1, SeqCst).wrapping_add(1);
+        self.shared.memory.generation.store(generation, SeqCst);
+    }
+}

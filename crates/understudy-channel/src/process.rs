@@ -1,0 +1,136 @@
+//! The end of the channel inside the match process.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use rustix::thread::futex;
+use understudy_protocol::log::MAX_RECORD_BYTES;
+
+use crate::agent::ProcessDescriptors;
+use crate::content::ContentClient;
+use crate::descriptors::receive_descriptors;
+use crate::frames::{FrameReader, FrameWriter};
+use crate::shared_memory::SharedMemory;
+
+/// The capacity that the record buffer keeps after a large record.
+const RETAINED_BUFFER_BYTES: usize = 64 << 10;
+
+/// What the agent asks for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Request {
+    /// Run the record in the buffer, and answer with one [`ProcessChannel::send_output`].
+    Record,
+    /// Serve one request from [`ProcessChannel::get_control_stream`].
+    Control,
+}
+
+/// The process end. It reads no clock, so it works while `rdtsc` traps.
+pub struct ProcessChannel {
+    memory: SharedMemory,
+    control: UnixStream,
+    notification: std::os::fd::OwnedFd,
+    records: FrameReader,
+    /// Its backlog holds at most one step output: no record is read until it is empty.
+    outputs: FrameWriter,
+    record_generation: u32,
+    control_request_count: u32,
+}
+
+impl ProcessChannel {
+    /// Connects to the agent through the standard input and error of this process.
+    pub fn connect() -> io::Result<(Self, ContentClient)> {
+        Self::from_descriptors(ProcessDescriptors {
+            control: rustix::stdio::stdin().try_clone_to_owned()?,
+            notification: rustix::stdio::stderr().try_clone_to_owned()?,
+        })
+    }
+
+    /// Connects to the agent end that created `descriptors`.
+    pub fn from_descriptors(descriptors: ProcessDescriptors) -> io::Result<(Self, ContentClient)> {
+        let [memory, content] = receive_descriptors(descriptors.control.as_fd())?;
+        let channel = Self {
+            memory: SharedMemory::map_file(memory.as_fd())?,
+            control: descriptors.control.into(),
+            notification: descriptors.notification,
+            records: FrameReader::default(),
+            outputs: FrameWriter::default(),
+            record_generation: 0,
+            control_request_count: 0,
+        };
+        Ok((channel, ContentClient(Rc::new(content))))
+    }
+
+    /// Sleeps until the agent asks for something. For [`Request::Record`], the encoded record
+    /// replaces the content of `record`. An error means that the process must exit.
+    pub fn receive_request(&mut self, record: &mut Vec<u8>) -> io::Result<Request> {
+        record.clear();
+        record.shrink_to(RETAINED_BUFFER_BYTES);
+        loop {
+            if let Some(request) = self.poll_request(record)? {
+                return Ok(request);
+            }
+            // Work that is published after this store finds the flag set and wakes the futex.
+            self.memory.is_process_sleeping.store(1, SeqCst);
+            if let Some(request) = self.poll_request(record)? {
+                self.memory.is_process_sleeping.store(0, SeqCst);
+                return Ok(request);
+            }
+            // EAGAIN and EINTR both call for another poll.
+            let _ = futex::wait(&self.memory.is_process_sleeping, futex::Flags::empty(), 1, None);
+        }
+    }
+
+    /// Sends the concatenation of `parts` as the output of the latest record. It never blocks: what
+    /// exceeds the ring is sent during the next [`Self::receive_request`].
+    pub fn send_output(&mut self, parts: &[&[u8]]) -> io::Result<()> {
+        self.outputs
+            .write_frame(self.memory.get_output_ring(), self.record_generation, parts)
+            .map_err(io::Error::other)?;
+        self.flush_outputs()
+    }
+
+    /// Returns the socket that carries control requests and their replies.
+    pub fn get_control_stream(&self) -> &UnixStream {
+        &self.control
+    }
+
+    fn poll_request(&mut self, record: &mut Vec<u8>) -> io::Result<Option<Request>> {
+        self.flush_outputs()?;
+        if self.memory.control_request_count.load(SeqCst) != self.control_request_count {
+            self.control_request_count = self.control_request_count.wrapping_add(1);
+            return Ok(Some(Request::Control));
+        }
+        while self.outputs.get_backlog_bytes() == 0 {
+            let outcome = self
+                .records
+                .read_frame(self.memory.get_record_ring(), MAX_RECORD_BYTES, record)
+                .map_err(io::Error::other)?;
+            if outcome.must_wake_writer {
+                self.notify_agent()?;
+            }
+            let Some(generation) = outcome.generation else { break };
+            if generation == self.memory.generation.load(SeqCst) {
+                self.record_generation = generation;
+                return Ok(Some(Request::Record));
+            }
+        }
+        Ok(None)
+    }
+
+    fn flush_outputs(&mut self) -> io::Result<()> {
+        if self.outputs.flush_frames(self.memory.get_output_ring()).map_err(io::Error::other)? {
+            self.notify_agent()?;
+        }
+        Ok(())
+    }
+
+    fn notify_agent(&self) -> io::Result<()> {
+        if self.memory.is_agent_waiting.swap(0, SeqCst) != 0 {
+            rustix::io::retry_on_intr(|| rustix::io::write(&self.notification, &[0]))?;
+        }
+        Ok(())
+    }
+}

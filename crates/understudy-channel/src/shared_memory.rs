@@ -1,0 +1,153 @@
+//! The memory that an agent shares with one match process.
+
+use std::cell::UnsafeCell;
+use std::io;
+use std::ops::Deref;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::mm::{MapFlags, ProtFlags};
+use rustix::thread::futex;
+
+/// Holds half a second of 2,000 inputs/s. Larger records and batches stream through.
+const RECORD_RING_BYTES: usize = 64 << 10;
+/// Holds one tick of 64 updates of 1,400 bytes. Larger outputs stream through.
+const OUTPUT_RING_BYTES: usize = 128 << 10;
+
+/// The positions of one ring. They count bytes since the start, modulo 2^32.
+#[repr(C, align(64))]
+pub(crate) struct RingPositions {
+    pub written: AtomicU32,
+    pub read: AtomicU32,
+    /// Nonzero while the writer waits for free space.
+    pub has_backlog: AtomicU32,
+}
+
+/// The layout of the mapping. Every bit pattern is a valid value, and zero is the initial one.
+#[repr(C)]
+pub(crate) struct SharedLayout {
+    /// The futex word: nonzero while the process sleeps or is about to.
+    pub is_process_sleeping: AtomicU32,
+    /// Nonzero if the agent expects a notification for the next output.
+    pub is_agent_waiting: AtomicU32,
+    /// The number of requests that the agent has announced on the control socket.
+    pub control_request_count: AtomicU32,
+    /// Frames that carry another generation are discarded.
+    pub generation: AtomicU32,
+    record_positions: RingPositions,
+    output_positions: RingPositions,
+    record_bytes: UnsafeCell<[u8; RECORD_RING_BYTES]>,
+    output_bytes: UnsafeCell<[u8; OUTPUT_RING_BYTES]>,
+}
+
+impl SharedLayout {
+    pub fn get_record_ring(&self) -> Ring<'_> {
+        Ring { positions: &self.record_positions, bytes: &self.record_bytes }
+    }
+
+    pub fn get_output_ring(&self) -> Ring<'_> {
+        Ring { positions: &self.output_positions, bytes: &self.output_bytes }
+    }
+
+    /// Wakes the process if it sleeps. The caller has published its work with `SeqCst` ordering.
+    pub fn wake_process(&self) {
+        if self.is_process_sleeping.swap(0, Ordering::SeqCst) != 0 {
+            // FUTEX_WAKE fails only for an invalid address, and this one is mapped and aligned.
+            let _ = futex::wake(&self.is_process_sleeping, futex::Flags::empty(), 1);
+        }
+    }
+}
+
+/// One direction of the channel. The capacity is a power of two.
+#[derive(Clone, Copy)]
+pub(crate) struct Ring<'a> {
+    pub positions: &'a RingPositions,
+    bytes: &'a UnsafeCell<[u8]>,
+}
+
+impl Ring<'_> {
+    pub fn get_capacity(&self) -> usize {
+        self.bytes.get().len()
+    }
+
+    /// Returns the offset of `position` and how many of `length` bytes precede the wrap-around.
+    fn split_span(&self, position: u32, length: usize) -> (usize, usize) {
+        assert!(length <= self.get_capacity());
+        let offset = position as usize % self.get_capacity();
+        (offset, length.min(self.get_capacity() - offset))
+    }
+
+    pub fn write_bytes(&self, position: u32, source: &[u8]) {
+        let (offset, first_length) = self.split_span(position, source.len());
+        let (first, second) = source.split_at(first_length);
+        let base = self.bytes.get().cast::<u8>();
+        // SAFETY: `split_span` keeps both parts inside the ring, and no reference to it exists.
+        unsafe {
+            ptr::copy_nonoverlapping(first.as_ptr(), base.add(offset), first.len());
+            ptr::copy_nonoverlapping(second.as_ptr(), base, second.len());
+        }
+    }
+
+    /// Appends `length` bytes from `position` to `destination`.
+    pub fn read_bytes(&self, position: u32, length: usize, destination: &mut Vec<u8>) {
+        let (offset, first_length) = self.split_span(position, length);
+        let base = self.bytes.get().cast::<u8>();
+        destination.reserve(length);
+        // SAFETY: `split_span` keeps both parts inside the ring, and `reserve` made room for them.
+        // A concurrent write by the peer changes only the copied values, which are untrusted.
+        unsafe {
+            let end = destination.as_mut_ptr().add(destination.len());
+            ptr::copy_nonoverlapping(base.add(offset), end, first_length);
+            ptr::copy_nonoverlapping(base, end.add(first_length), length - first_length);
+            destination.set_len(destination.len() + length);
+        }
+    }
+}
+
+/// An owned mapping of a [`SharedLayout`].
+pub(crate) struct SharedMemory(NonNull<SharedLayout>);
+
+// SAFETY: the mapping is not tied to a thread.
+unsafe impl Send for SharedMemory {}
+// SAFETY: the flags are atomic, and each end of a ring is used through one exclusive reference.
+unsafe impl Sync for SharedMemory {}
+
+impl SharedMemory {
+    /// Creates the memory, sealed so that the process cannot cause SIGBUS by truncating it.
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = rustix::fs::memfd_create("understudy-channel", flags)?;
+        rustix::fs::ftruncate(&file, size_of::<SharedLayout>() as u64)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok((Self::map_file(file.as_fd())?, file))
+    }
+
+    /// Maps a file that [`Self::create`] returned.
+    pub fn map_file(file: BorrowedFd<'_>) -> io::Result<Self> {
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        let length = size_of::<SharedLayout>();
+        // SAFETY: the kernel chooses an unused address range.
+        let address = unsafe {
+            rustix::mm::mmap(ptr::null_mut(), length, protection, MapFlags::SHARED, file, 0)?
+        };
+        Ok(Self(NonNull::new(address.cast()).expect("mmap does not choose address zero")))
+    }
+}
+
+impl Deref for SharedMemory {
+    type Target = SharedLayout;
+
+    fn deref(&self) -> &SharedLayout {
+        // SAFETY: the mapping lives as long as `self`, and all fields have interior mutability.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl Drop for SharedMemory {
+    fn drop(&mut self) {
+        // SAFETY: `self` owns the mapping, and no borrow of it outlives `self`.
+        let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), size_of::<SharedLayout>()) };
+    }
+}
