@@ -1,0 +1,3 @@
+//! Bots, history checker, fault runner and benchmarks.
+
+pub mod history;
