@@ -3,19 +3,21 @@
 use crate::builtin::BuiltinClient;
 use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
+use crate::etcd::EtcdClient;
 use crate::request::{Batch, BatchResult, Rejection, Scan, ScanResult};
 
 /// A connection to a store. Each request is resent until it is answered or its future is dropped,
 /// so the store may execute it more than once, and at any later time.
 pub(crate) enum Backend {
+    Etcd(EtcdClient),
     Builtin(BuiltinClient),
 }
 
 impl Backend {
     pub(crate) async fn connect(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
         Ok(match config {
-            ArbiterConfig::Etcd { .. } => {
-                return Err(ArbiterError::InvalidConfig("this build has no etcd backend".into()));
+            ArbiterConfig::Etcd { endpoints, key_prefix, tls } => {
+                Self::Etcd(EtcdClient::connect(endpoints, key_prefix, tls.as_ref()).await?)
             }
             ArbiterConfig::Builtin { socket_path } => {
                 Self::Builtin(BuiltinClient::new(socket_path.clone()))
@@ -25,12 +27,14 @@ impl Backend {
 
     pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {
         match self {
+            Self::Etcd(client) => client.execute_batch(batch).await,
             Self::Builtin(client) => client.execute_batch(batch).await,
         }
     }
 
     pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, Rejection> {
         match self {
+            Self::Etcd(client) => client.scan_keys(scan).await,
             Self::Builtin(client) => client.scan_keys(scan).await,
         }
     }
@@ -38,6 +42,7 @@ impl Backend {
     /// Returns each endpoint with its latest failure.
     pub(crate) fn describe_endpoints(&self) -> String {
         match self {
+            Self::Etcd(client) => client.describe_endpoints(),
             Self::Builtin(client) => client.describe_endpoint(),
         }
     }

@@ -9,7 +9,9 @@ mod builtin;
 mod client;
 mod config;
 mod error;
+mod etcd;
 mod listing;
+mod local_etcd;
 mod request;
 
 pub use builtin::{ServeError, serve_builtin};
@@ -17,3 +19,4 @@ pub use client::{Arbiter, CALL_TIMEOUT, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versio
 pub use config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
 pub use error::ArbiterError;
 pub use listing::{ListOptions, RecordList};
+pub use local_etcd::{LocalEtcd, LocalEtcdOptions};

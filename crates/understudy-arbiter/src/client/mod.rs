@@ -284,3 +284,6 @@ pub(crate) fn decode_entry<T: StoredRecord>(entry: &Entry) -> Result<Versioned<T
         .map_err(|cause| ArbiterError::InvalidRecord { key: entry.key.clone(), cause })?;
     Ok(Versioned { value, revision: entry.revision })
 }
+
+#[cfg(test)]
+mod duplicate_tests;

@@ -1,0 +1,212 @@
+//! The translation of batches and scans to etcd requests.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use understudy_protocol::ids::Revision;
+
+use super::cluster::Cluster;
+use super::member::create_members;
+use super::messages::{
+    COMPARE_RESULT_EQUAL, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD, Compare, DeleteRangeRequest,
+    KeyValue, LeaseGrantRequest, LeaseKeepAliveRequest, Operation, PutRequest, RangeRequest,
+    RequestOp, ResponseOp, TxnRequest,
+};
+use crate::config::TlsFiles;
+use crate::error::ArbiterError;
+use crate::request::{
+    Batch, BatchResult, Condition, Entry, Outcome, Rejection, Scan, ScanResult, Selection,
+    Transaction, Write,
+};
+
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Longer than `HEDGE_DELAY`, since a page is expensive and no takeover waits for one.
+const SCAN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+
+const MAX_KEY_PREFIX_BYTES: usize = 256;
+
+/// The lease of a key that does not expire.
+const NO_LEASE: i64 = 0;
+
+pub(crate) struct EtcdClient {
+    cluster: Cluster,
+    key_prefix: String,
+    /// The lease that holds this client's expiring records.
+    lease: Mutex<Option<Lease>>,
+}
+
+#[derive(Clone, Copy)]
+struct Lease {
+    id: i64,
+    requested_seconds: i64,
+}
+
+impl EtcdClient {
+    pub(crate) async fn connect(
+        endpoints: &[String],
+        key_prefix: &str,
+        tls: Option<&TlsFiles>,
+    ) -> Result<Self, ArbiterError> {
+        if key_prefix.len() > MAX_KEY_PREFIX_BYTES {
+            return Err(ArbiterError::InvalidConfig(format!(
+                "key_prefix has {} bytes; the limit is {MAX_KEY_PREFIX_BYTES}",
+                key_prefix.len()
+            )));
+        }
+        let cluster = Cluster::start(create_members(endpoints, tls).await?);
+        Ok(Self { cluster, key_prefix: key_prefix.to_owned(), lease: Mutex::default() })
+    }
+
+    pub(crate) fn describe_endpoints(&self) -> String {
+        self.cluster.describe_endpoints()
+    }
+
+    pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {
+        let lease = match batch.time_to_live {
+            Some(time_to_live) => self.renew_lease(time_to_live).await?,
+            None => NO_LEASE,
+        };
+        let create_request = |is_resend| {
+            let transactions = batch.transactions.iter();
+            let encode = |transaction| self.encode_transaction(transaction, lease, is_resend);
+            TxnRequest { success: transactions.map(encode).collect(), ..Default::default() }
+        };
+        let response = self.cluster.send_hedged(HEDGE_DELAY, create_request).await?;
+        let revision = Revision(response.header.revision as u64);
+        let outcomes = response.responses.into_iter();
+        let outcomes: Vec<_> =
+            outcomes.filter_map(|response| self.decode_outcome(response, revision)).collect();
+        if outcomes.len() != batch.transactions.len() {
+            return Err(Rejection(format!(
+                "etcd returned {} results for {} transactions",
+                outcomes.len(),
+                batch.transactions.len()
+            )));
+        }
+        Ok(BatchResult { outcomes, revision })
+    }
+
+    pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, Rejection> {
+        let mut request = RangeRequest {
+            key: self.encode_key(&scan.start),
+            range_end: self.encode_key(&scan.end),
+            ..Default::default()
+        };
+        match scan.selection {
+            Selection::Count => request.count_only = true,
+            Selection::Entries { limit, changed_since } => {
+                request.limit = limit.into();
+                // With a revision filter, etcd reads the whole range before it applies the limit.
+                if changed_since != Revision(0) {
+                    request.min_mod_revision = encode_revision(changed_since).saturating_add(1);
+                }
+            }
+        }
+        let response = self.cluster.send_hedged(SCAN_HEDGE_DELAY, |_| request.clone()).await?;
+        Ok(ScanResult {
+            entries: response.kvs.into_iter().map(|entry| self.decode_entry(entry)).collect(),
+            has_more: response.more,
+            key_count: response.count as u64,
+            revision: Revision(response.header.revision as u64),
+        })
+    }
+
+    /// Returns a lease with at least `time_to_live` remaining. The lease of a duplicate grant, or of
+    /// an earlier `time_to_live`, is left to expire.
+    async fn renew_lease(&self, time_to_live: Duration) -> Result<i64, Rejection> {
+        let requested_seconds = time_to_live.as_secs_f64().ceil() as i64;
+        let current = *self.lease.lock().unwrap();
+        if let Some(Lease { id, .. }) =
+            current.filter(|lease| lease.requested_seconds == requested_seconds)
+        {
+            let renewal = self.cluster.send_hedged(HEDGE_DELAY, |_| LeaseKeepAliveRequest { id });
+            if renewal.await?.ttl > 0 {
+                return Ok(id);
+            }
+        }
+        let request = LeaseGrantRequest { ttl: requested_seconds };
+        let id = self.cluster.send_hedged(HEDGE_DELAY, |_| request.clone()).await?.id;
+        *self.lease.lock().unwrap() = Some(Lease { id, requested_seconds });
+        Ok(id)
+    }
+
+    fn encode_transaction(
+        &self,
+        transaction: &Transaction,
+        lease: i64,
+        is_resend: bool,
+    ) -> RequestOp {
+        let key = self.encode_key(&transaction.key);
+        let read = Operation::Range(RangeRequest { key, ..Default::default() }).into();
+        if transaction.writes.is_empty() {
+            if !is_resend {
+                return read;
+            }
+            // A member serves plain reads one ReadIndex at a time, and a ReadIndex that is dropped
+            // during an election stalls them all. A nested transaction goes through the log instead.
+            return Operation::Txn(TxnRequest { success: vec![read], ..Default::default() }).into();
+        }
+        let conditions = transaction.conditions.iter();
+        Operation::Txn(TxnRequest {
+            compare: conditions.map(|condition| self.encode_condition(condition)).collect(),
+            success: transaction
+                .writes
+                .iter()
+                .map(|write| self.encode_write(write, lease))
+                .collect(),
+            failure: vec![read],
+        })
+        .into()
+    }
+
+    fn encode_condition(&self, condition: &Condition) -> Compare {
+        let (key, result, mod_revision) = match condition {
+            Condition::Equal { key, revision } => {
+                (key, COMPARE_RESULT_EQUAL, encode_revision(*revision))
+            }
+            Condition::AtMost { key, revision } => {
+                (key, COMPARE_RESULT_LESS, encode_revision(*revision).saturating_add(1))
+            }
+        };
+        Compare { result, target: COMPARE_TARGET_MOD, key: self.encode_key(key), mod_revision }
+    }
+
+    fn encode_write(&self, write: &Write, lease: i64) -> RequestOp {
+        let key = self.encode_key(write.get_key());
+        match write {
+            Write::Put { value, .. } => {
+                Operation::Put(PutRequest { key, value: value.clone(), lease }).into()
+            }
+            Write::Delete { .. } => Operation::DeleteRange(DeleteRangeRequest { key }).into(),
+        }
+    }
+
+    fn encode_key(&self, key: &str) -> Vec<u8> {
+        [self.key_prefix.as_bytes(), key.as_bytes()].concat()
+    }
+
+    /// Returns `None` if `response` has a shape that no request of this client produces.
+    fn decode_outcome(&self, response: ResponseOp, revision: Revision) -> Option<Outcome> {
+        let range = match response.txn {
+            Some(nested) => match nested.responses.into_iter().next()?.range {
+                Some(range) => range,
+                None => return nested.succeeded.then_some(Outcome::Written(revision)),
+            },
+            None => response.range?,
+        };
+        Some(Outcome::Read(range.kvs.into_iter().next().map(|entry| self.decode_entry(entry))))
+    }
+
+    fn decode_entry(&self, entry: KeyValue) -> Entry {
+        let key = entry.key.strip_prefix(self.key_prefix.as_bytes()).unwrap_or(&entry.key);
+        Entry {
+            key: String::from_utf8_lossy(key).into_owned(),
+            value: entry.value,
+            revision: Revision(entry.mod_revision as u64),
+        }
+    }
+}
+
+fn encode_revision(revision: Revision) -> i64 {
+    i64::try_from(revision.0).unwrap_or(i64::MAX)
+}

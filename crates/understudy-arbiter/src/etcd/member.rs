@@ -1,0 +1,141 @@
+//! The channel to one etcd member.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tonic::client::Grpc;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::messages::{Method, StatusRequest};
+use crate::config::TlsFiles;
+use crate::error::ArbiterError;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The largest response: a scan page whose records average 32 KiB.
+const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
+
+pub(crate) struct Member {
+    url: String,
+    endpoint: Endpoint,
+    state: Mutex<MemberState>,
+}
+
+struct MemberState {
+    channel: Channel,
+    /// The term in which the member was the leader, if it was at the latest probe.
+    leader_term: Option<u64>,
+    last_failure: Option<String>,
+}
+
+/// Validates the configuration and returns one unconnected member per URL.
+pub(crate) async fn create_members(
+    urls: &[String],
+    tls: Option<&TlsFiles>,
+) -> Result<Vec<Member>, ArbiterError> {
+    if urls.is_empty() {
+        return Err(ArbiterError::InvalidConfig("endpoints is empty".into()));
+    }
+    let tls_config = match tls {
+        Some(files) => Some(
+            ClientTlsConfig::new()
+                .ca_certificate(Certificate::from_pem(read_pem(&files.ca_path).await?))
+                .identity(Identity::from_pem(
+                    read_pem(&files.certificate_path).await?,
+                    read_pem(&files.key_path).await?,
+                )),
+        ),
+        None => None,
+    };
+    let create_member = |url: &String| {
+        let endpoint = create_endpoint(url, tls_config.clone()).map_err(|cause| {
+            ArbiterError::InvalidConfig(format!("etcd endpoint {url:?}: {cause}"))
+        })?;
+        let channel = endpoint.connect_lazy();
+        let state = Mutex::new(MemberState { channel, leader_term: None, last_failure: None });
+        Ok(Member { url: url.clone(), endpoint, state })
+    };
+    urls.iter().map(create_member).collect()
+}
+
+async fn read_pem(path: &Path) -> Result<Vec<u8>, ArbiterError> {
+    tokio::fs::read(path).await.map_err(|error| {
+        ArbiterError::InvalidConfig(format!("cannot read TLS file {}: {error}", path.display()))
+    })
+}
+
+fn create_endpoint(url: &str, tls_config: Option<ClientTlsConfig>) -> Result<Endpoint, String> {
+    let endpoint = Endpoint::from_shared(url.to_owned())
+        .map_err(|error| describe_root_cause(&error))?
+        .connect_timeout(CONNECT_TIMEOUT);
+    match (endpoint.uri().scheme_str(), tls_config) {
+        (Some("http"), None) => Ok(endpoint),
+        (Some("https"), Some(tls_config)) => endpoint
+            .tls_config(tls_config)
+            .map_err(|error| format!("invalid TLS files: {}", describe_root_cause(&error))),
+        (_, Some(_)) => Err("expected an https:// URL, since tls is set".into()),
+        (_, None) => Err("expected an http:// URL, since tls is not set".into()),
+    }
+}
+
+impl Member {
+    /// Sends `request` once. There is no timeout; dropping the future cancels the request.
+    pub(super) async fn send_request<M: Method>(&self, request: M) -> Result<M::Response, Status> {
+        let channel = self.state.lock().unwrap().channel.clone();
+        let mut client = Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        let result = async {
+            client.ready().await.map_err(|error| Status::from_error(error.into()))?;
+            let path = M::PATH.parse().expect("method paths are valid");
+            client.unary(Request::new(request), path, ProstCodec::default()).await
+        }
+        .await;
+        self.state.lock().unwrap().last_failure = result.as_ref().err().map(describe_status);
+        Ok(result?.into_inner())
+    }
+
+    /// Asks the member for its status, which involves no other member and no disk.
+    /// Returns its term if it is the leader.
+    pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
+        let status = self.send_request(StatusRequest {}).await?;
+        let mut state = self.state.lock().unwrap();
+        state.leader_term = (status.leader == status.header.member_id).then_some(status.raft_term);
+        if status.leader == 0 {
+            state.last_failure = Some("no leader".into());
+        }
+        Ok(state.leader_term)
+    }
+
+    pub(super) fn get_leader_term(&self) -> Option<u64> {
+        self.state.lock().unwrap().leader_term
+    }
+
+    /// Makes later requests use a new connection. After a partition, the old one would stay silent
+    /// until TCP's retransmission backoff ends.
+    pub(super) fn replace_channel(&self) {
+        self.state.lock().unwrap().channel = self.endpoint.connect_lazy();
+    }
+
+    pub(super) fn describe_last_failure(&self) -> String {
+        let state = self.state.lock().unwrap();
+        format!("{}: {}", self.url, state.last_failure.as_deref().unwrap_or("no response"))
+    }
+
+    pub(super) fn describe_failure(&self, status: &Status) -> String {
+        format!("{}: {}", self.url, describe_status(status))
+    }
+}
+
+fn describe_status(status: &Status) -> String {
+    status.source().map_or_else(|| status.message().to_owned(), describe_root_cause)
+}
+
+fn describe_root_cause(mut error: &dyn Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

@@ -1,0 +1,201 @@
+//! The messages and fields of etcd's `rpc.proto` and `kv.proto` that this client uses.
+
+use prost::{Message, Oneof};
+
+/// A request message, with its method and response.
+pub(super) trait Method: Message + Clone + 'static {
+    const PATH: &'static str;
+    type Response: Message + Default + 'static;
+}
+
+#[derive(Clone, Copy, Message)]
+pub(super) struct ResponseHeader {
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct KeyValue {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes = "vec", tag = "5")]
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct RangeRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    #[prost(bool, tag = "9")]
+    pub count_only: bool,
+    #[prost(int64, tag = "10")]
+    pub min_mod_revision: i64,
+}
+
+impl Method for RangeRequest {
+    const PATH: &'static str = "/etcdserverpb.KV/Range";
+    type Response = RangeResponse;
+}
+
+#[derive(Clone, Message)]
+pub(super) struct RangeResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = "2")]
+    pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = "3")]
+    pub more: bool,
+    #[prost(int64, tag = "4")]
+    pub count: i64,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct PutRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub value: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub lease: i64,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct DeleteRangeRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+}
+
+pub(super) const COMPARE_RESULT_EQUAL: i32 = 0;
+pub(super) const COMPARE_RESULT_LESS: i32 = 2;
+pub(super) const COMPARE_TARGET_MOD: i32 = 2;
+
+#[derive(Clone, Message)]
+pub(super) struct Compare {
+    #[prost(int32, tag = "1")]
+    pub result: i32,
+    #[prost(int32, tag = "2")]
+    pub target: i32,
+    #[prost(bytes = "vec", tag = "3")]
+    pub key: Vec<u8>,
+    /// A member of a oneof upstream, so 0 must be encoded too.
+    #[prost(int64, required, tag = "6")]
+    pub mod_revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct RequestOp {
+    #[prost(oneof = "Operation", tags = "1, 2, 3, 4")]
+    pub request: Option<Operation>,
+}
+
+#[derive(Clone, Oneof)]
+pub(super) enum Operation {
+    #[prost(message, tag = "1")]
+    Range(RangeRequest),
+    #[prost(message, tag = "2")]
+    Put(PutRequest),
+    #[prost(message, tag = "3")]
+    DeleteRange(DeleteRangeRequest),
+    #[prost(message, tag = "4")]
+    Txn(TxnRequest),
+}
+
+impl From<Operation> for RequestOp {
+    fn from(operation: Operation) -> Self {
+        Self { request: Some(operation) }
+    }
+}
+
+/// A oneof upstream. Both fields are absent in the response to a put or a delete.
+#[derive(Clone, Message)]
+pub(super) struct ResponseOp {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<RangeResponse>,
+    #[prost(message, optional, tag = "4")]
+    pub txn: Option<TxnResponse>,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct TxnRequest {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<RequestOp>,
+}
+
+impl Method for TxnRequest {
+    const PATH: &'static str = "/etcdserverpb.KV/Txn";
+    type Response = TxnResponse;
+}
+
+#[derive(Clone, Message)]
+pub(super) struct TxnResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub responses: Vec<ResponseOp>,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct LeaseGrantRequest {
+    #[prost(int64, tag = "1")]
+    pub ttl: i64,
+}
+
+impl Method for LeaseGrantRequest {
+    const PATH: &'static str = "/etcdserverpb.Lease/LeaseGrant";
+    type Response = LeaseResponse;
+}
+
+#[derive(Clone, Message)]
+pub(super) struct LeaseKeepAliveRequest {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+}
+
+/// A bidirectional stream upstream. With one message each way, it equals a unary call on the wire.
+impl Method for LeaseKeepAliveRequest {
+    const PATH: &'static str = "/etcdserverpb.Lease/LeaseKeepAlive";
+    type Response = LeaseResponse;
+}
+
+/// The common fields of `LeaseGrantResponse` and `LeaseKeepAliveResponse`.
+#[derive(Clone, Message)]
+pub(super) struct LeaseResponse {
+    #[prost(int64, tag = "2")]
+    pub id: i64,
+    /// 0 if the lease has expired.
+    #[prost(int64, tag = "3")]
+    pub ttl: i64,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct StatusRequest {}
+
+impl Method for StatusRequest {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/Status";
+    type Response = StatusResponse;
+}
+
+#[derive(Clone, Message)]
+pub(super) struct StatusResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    /// 0 if the member knows no leader.
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
+    #[prost(uint64, tag = "6")]
+    pub raft_term: u64,
+}

@@ -1,0 +1,9 @@
+//! The backend for fleets: etcd's v3 gRPC API.
+
+mod client;
+mod cluster;
+mod member;
+mod messages;
+
+pub(crate) use client::EtcdClient;
+pub(crate) use member::{Member, create_members};

@@ -1,0 +1,238 @@
+//! A temporary etcd cluster on this machine, for tests and fault injection.
+
+mod certificates;
+
+use std::fs::{File, Permissions};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
+use crate::etcd::{Member, create_members};
+
+/// The settings that docs/arbiter.md recommends.
+const RECOMMENDED_FLAGS: [&str; 6] = [
+    "--heartbeat-interval=25",
+    "--election-timeout=250",
+    "--pre-vote=true",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5m",
+    "--quota-backend-bytes=8589934592",
+];
+
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The shape of a [`LocalEtcd`]. The default is three members on loopback without TLS.
+#[derive(Debug, Clone)]
+pub struct LocalEtcdOptions {
+    /// The number of members.
+    pub member_count: usize,
+    /// Whether clients must use mutual TLS.
+    pub use_tls: bool,
+    /// The address for clients, such as that of a bridge to network namespaces. The default is a
+    /// random loopback address, so that concurrent clusters do not compete for ports.
+    pub client_ip: Option<IpAddr>,
+}
+
+impl Default for LocalEtcdOptions {
+    fn default() -> Self {
+        Self { member_count: 3, use_tls: false, client_ip: None }
+    }
+}
+
+/// Processes of the `etcd` on `PATH`. Dropping it kills them and removes their data.
+///
+/// Methods that take a member `index` panic if it is not below the member count.
+pub struct LocalEtcd {
+    members: Vec<LocalMember>,
+    tls: Option<TlsFiles>,
+    _directory: TempDir,
+}
+
+struct LocalMember {
+    client_url: String,
+    command: Command,
+    log_path: PathBuf,
+    /// `None` while the member is killed.
+    process: Option<Child>,
+}
+
+impl LocalEtcd {
+    /// Starts the members, and returns once all of them serve and one is the leader.
+    pub async fn start(options: LocalEtcdOptions) -> io::Result<Self> {
+        let directory = tempfile::Builder::new()
+            .prefix("understudy-etcd-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
+        let peer_ip = IpAddr::V4(Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000)));
+        let client_ip = options.client_ip.unwrap_or(peer_ip);
+        let tls = options
+            .use_tls
+            .then(|| certificates::write_tls_files(directory.path(), client_ip))
+            .transpose()?;
+
+        // The listeners stay open until every port is chosen, so that the ports differ.
+        let mut listeners = Vec::new();
+        let mut reserve_urls = |scheme: &str, ip: IpAddr| {
+            let reserve_url = |_| {
+                let listener = TcpListener::bind((ip, 0))?;
+                let url = format!("{scheme}://{}", listener.local_addr()?);
+                listeners.push(listener);
+                Ok(url)
+            };
+            (0..options.member_count).map(reserve_url).collect::<io::Result<Vec<_>>>()
+        };
+        let peer_urls = reserve_urls("http", peer_ip)?;
+        let client_urls = reserve_urls(if options.use_tls { "https" } else { "http" }, client_ip)?;
+        drop(listeners);
+
+        let peers = peer_urls.iter().enumerate().map(|(index, url)| format!("member{index}={url}"));
+        let initial_cluster = peers.collect::<Vec<_>>().join(",");
+        let mut members = Vec::new();
+        for (index, (client_url, peer_url)) in client_urls.into_iter().zip(peer_urls).enumerate() {
+            let name = format!("member{index}");
+            let mut command = Command::new("etcd");
+            command
+                .args(RECOMMENDED_FLAGS)
+                .args(["--name", &name, "--initial-cluster", &initial_cluster])
+                .args(["--listen-peer-urls", &peer_url])
+                .args(["--initial-advertise-peer-urls", &peer_url])
+                .args(["--listen-client-urls", &client_url])
+                .args(["--advertise-client-urls", &client_url])
+                .arg("--data-dir")
+                .arg(directory.path().join(&name));
+            if let Some(files) = &tls {
+                command.arg("--client-cert-auth");
+                command.arg("--trusted-ca-file").arg(&files.ca_path);
+                command.arg("--cert-file").arg(&files.certificate_path);
+                command.arg("--key-file").arg(&files.key_path);
+            }
+            let log_path = directory.path().join(format!("{name}.log"));
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log_path)?);
+            members.push(LocalMember { client_url, command, log_path, process: None });
+        }
+
+        let mut etcd = Self { members, tls, _directory: directory };
+        for index in 0..options.member_count {
+            etcd.restart_member(index)?;
+        }
+        etcd.wait_for_leader(options.member_count).await?;
+        Ok(etcd)
+    }
+
+    /// Returns the configuration of a client of all members.
+    pub fn get_config(&self) -> ArbiterConfig {
+        ArbiterConfig::Etcd {
+            endpoints: self.get_endpoints(),
+            key_prefix: DEFAULT_KEY_PREFIX.to_owned(),
+            tls: self.tls.clone(),
+        }
+    }
+
+    /// Returns the client URL of each member, by index.
+    pub fn get_endpoints(&self) -> Vec<String> {
+        self.members.iter().map(|member| member.client_url.clone()).collect()
+    }
+
+    /// Returns the process id of a member, or `None` if it was killed.
+    pub fn get_process_id(&self, index: usize) -> Option<u32> {
+        self.members[index].process.as_ref().map(Child::id)
+    }
+
+    /// Waits until a running member is the leader, and returns its index.
+    pub async fn find_leader(&self) -> io::Result<usize> {
+        self.wait_for_leader(1).await
+    }
+
+    /// Sends SIGSTOP to a member, and returns once it has stopped. Its connections stay open.
+    pub fn stop_member(&self, index: usize) -> io::Result<()> {
+        let process_id = self.signal_member(index, Signal::STOP)?;
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        rustix::process::waitid(WaitId::Pid(process_id), options)?;
+        Ok(())
+    }
+
+    /// Sends SIGCONT to a member.
+    pub fn continue_member(&self, index: usize) -> io::Result<()> {
+        self.signal_member(index, Signal::CONT).map(drop)
+    }
+
+    /// Sends SIGKILL to a member and waits for its exit, unless it was already killed.
+    pub fn kill_member(&mut self, index: usize) -> io::Result<()> {
+        if let Some(mut process) = self.members[index].process.take() {
+            process.kill()?;
+            process.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Kills a member and starts it with the same data and ports. It does not wait until it serves.
+    pub fn restart_member(&mut self, index: usize) -> io::Result<()> {
+        self.kill_member(index)?;
+        let member = &mut self.members[index];
+        member.process = Some(member.command.spawn().map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot run etcd from PATH: {error}"))
+        })?);
+        Ok(())
+    }
+
+    fn signal_member(&self, index: usize, signal: Signal) -> io::Result<Pid> {
+        let process = self.members[index].process.as_ref();
+        let process_id = process
+            .map(Pid::from_child)
+            .ok_or_else(|| io::Error::other(format!("etcd member {index} is not running")))?;
+        rustix::process::kill_process(process_id, signal)?;
+        Ok(process_id)
+    }
+
+    /// Returns the index of the leader, once at least `min_serving_count` members answer.
+    async fn wait_for_leader(&self, min_serving_count: usize) -> io::Result<usize> {
+        let members = create_members(&self.get_endpoints(), self.tls.as_ref()).await;
+        let members = members.map_err(io::Error::other)?;
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(index) = probe_leader(&members, min_serving_count).await {
+                return Ok(index);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let last_lines = self.members.iter().map(|member| {
+            let log = std::fs::read_to_string(&member.log_path).unwrap_or_default();
+            format!("{}: {}", member.client_url, log.lines().last().unwrap_or("empty log"))
+        });
+        let last_lines = last_lines.collect::<Vec<_>>().join("; ");
+        let message = format!("etcd has no leader after {LEADER_TIMEOUT:?} ({last_lines})");
+        Err(io::Error::new(io::ErrorKind::TimedOut, message))
+    }
+}
+
+async fn probe_leader(members: &[Member], min_serving_count: usize) -> Option<usize> {
+    let mut leader_terms = Vec::new();
+    for (index, member) in members.iter().enumerate() {
+        if let Ok(Ok(leader_term)) = timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
+            leader_terms.push((leader_term, index));
+        }
+    }
+    // A deposed leader may not know of its successor yet, so the highest term decides.
+    let &(leader_term, index) = leader_terms.iter().max()?;
+    (leader_term.is_some() && leader_terms.len() >= min_serving_count).then_some(index)
+}
+
+impl Drop for LocalEtcd {
+    fn drop(&mut self) {
+        for index in 0..self.members.len() {
+            if let Err(error) = self.kill_member(index) {
+                tracing::warn!(%error, index, "cannot kill an etcd member");
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Restarts, permissions and misbehaving clients of the built-in server.
+
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::task::JoinSet;
+use understudy_arbiter::{ArbiterError, serve_builtin};
+
+use crate::race::Race;
+use crate::support::*;
+
+#[tokio::test]
+async fn keeps_claims_across_restarts() {
+    let mut server = BuiltinServer::start().await;
+    let race = Race::start(&server.get_config()).await;
+    for _ in 0..3 {
+        race.wait_for_progress().await;
+        server.restart_task().await;
+    }
+    race.wait_for_progress().await;
+    race.finish_claimants().await;
+}
+
+#[tokio::test]
+async fn reports_outage_and_bounds_queue() {
+    let mut server = BuiltinServer::start().await;
+    server.stop_task().await;
+    let arbiter = connect_client(&server.get_config()).await;
+    let mut calls = JoinSet::new();
+    for _ in 0..10_000 {
+        let arbiter = arbiter.clone();
+        calls.spawn(async move { arbiter.get_record::<Claim>("m").await.unwrap_err() });
+    }
+    let errors = calls.join_all().await;
+    assert!(errors.iter().all(|error| matches!(error, ArbiterError::Unavailable(_))));
+    for expected in ["request queue of", "arbiter.socket: Connection refused"] {
+        assert!(errors.iter().any(|error| error.to_string().contains(expected)), "{expected}");
+    }
+    server.restart_task().await;
+    assert_eq!(read_claim(&arbiter, "m").await, None);
+}
+
+#[tokio::test]
+async fn restricts_socket_to_owner() {
+    let server = BuiltinServer::start().await;
+    assert_eq!(server.socket_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn serves_despite_stalled_and_malformed_clients() {
+    let server = BuiltinServer::start().await;
+    let directory = tempfile::tempdir().unwrap();
+    let short_path = directory.path().join("socket");
+    symlink(&server.socket_path, &short_path).unwrap();
+    let mut stalled = UnixStream::connect(&short_path).await.unwrap();
+    stalled.write_all(&[1, 0, 0, 0, 9, 0]).await.unwrap();
+    for frame in [&[2][..], &[1, 255, 255, 255, 255], &[1, 0, 0, 0, 1, 99]] {
+        let mut malformed = UnixStream::connect(&short_path).await.unwrap();
+        malformed.write_all(frame).await.unwrap();
+        assert_eq!(malformed.read(&mut [0]).await.unwrap(), 0);
+    }
+    crate::conformance::swaps_only_expected_revision(&server.get_config()).await;
+}
+
+#[tokio::test]
+async fn refuses_database_or_socket_in_use() {
+    let server = BuiltinServer::start().await;
+    let other_path = |name| server.socket_path.with_file_name(name);
+    std::fs::write(other_path("regular"), "content").unwrap();
+    for (socket_path, database_path, expected) in [
+        (other_path("other.socket"), server.database_path.clone(), "locked"),
+        (server.socket_path.clone(), other_path("first.sqlite"), "already in use"),
+        (other_path("regular"), other_path("second.sqlite"), "already in use"),
+    ] {
+        let error = serve_builtin(&socket_path, &database_path).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    crate::conformance::swaps_only_expected_revision(&server.get_config()).await;
+}
+
+#[tokio::test]
+async fn refuses_later_schema_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let database_path = directory.path().join("arbiter.sqlite");
+    let connection = rusqlite::Connection::open(&database_path).unwrap();
+    connection.pragma_update(None, "user_version", 2).unwrap();
+    drop(connection);
+    let error = serve_builtin(&directory.path().join("socket"), &database_path).await.unwrap_err();
+    assert!(error.to_string().contains("schema version is 2"), "{error}");
+}

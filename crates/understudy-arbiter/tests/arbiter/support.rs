@@ -1,0 +1,119 @@
+//! Servers, records and wait helpers.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+use understudy_arbiter::{
+    Arbiter, ArbiterConfig, ArbiterError, LocalEtcd, LocalEtcdOptions, Versioned, serve_builtin,
+};
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::StoredRecord;
+
+pub const ABSENT: Revision = Revision(0);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub epoch: u64,
+    pub owner: String,
+}
+
+impl StoredRecord for Claim {
+    const KEY_PREFIX: &'static str = "claims/";
+}
+
+pub fn create_claim(epoch: u64, owner: impl ToString) -> Claim {
+    Claim { epoch, owner: owner.to_string() }
+}
+
+pub struct BuiltinServer {
+    pub socket_path: PathBuf,
+    pub database_path: PathBuf,
+    task: Option<JoinHandle<()>>,
+    _directory: TempDir,
+}
+
+impl BuiltinServer {
+    /// Starts a server whose socket path is longer than `sun_path`.
+    pub async fn start() -> Self {
+        let directory = tempfile::Builder::new().prefix(&"d".repeat(150)).tempdir().unwrap();
+        let mut server = Self {
+            socket_path: directory.path().join("arbiter.socket"),
+            database_path: directory.path().join("arbiter.sqlite"),
+            task: None,
+            _directory: directory,
+        };
+        server.restart_task().await;
+        wait_until(async || server.socket_path.exists(), TIMEOUT).await;
+        server
+    }
+
+    pub async fn stop_task(&mut self) {
+        if let Some(task) = self.task.take() {
+            task.abort();
+            assert!(task.await.unwrap_err().is_cancelled());
+        }
+    }
+
+    pub async fn restart_task(&mut self) {
+        self.stop_task().await;
+        let (socket_path, database_path) = (self.socket_path.clone(), self.database_path.clone());
+        let serve = async move { serve_builtin(&socket_path, &database_path).await.unwrap() };
+        self.task = Some(tokio::spawn(serve));
+    }
+
+    pub fn get_config(&self) -> ArbiterConfig {
+        ArbiterConfig::Builtin { socket_path: self.socket_path.clone() }
+    }
+}
+
+pub async fn start_etcd() -> LocalEtcd {
+    LocalEtcd::start(LocalEtcdOptions::default()).await.unwrap()
+}
+
+pub async fn connect_client(config: &ArbiterConfig) -> Arbiter {
+    Arbiter::connect(config).await.unwrap()
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "condition is still false after {timeout:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Repeats `call` while it fails as unavailable, as every caller of the arbiter does.
+pub async fn retry_call<T, F: Future<Output = Result<T, ArbiterError>>>(call: impl Fn() -> F) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match call().await {
+            Err(ArbiterError::Unavailable(_)) if Instant::now() < deadline => {}
+            result => return result.unwrap(),
+        }
+    }
+}
+
+pub async fn read_claim(arbiter: &Arbiter, name: &str) -> Option<Versioned<Claim>> {
+    retry_call(|| arbiter.get_record(name)).await
+}
+
+pub async fn swap_claim(
+    arbiter: &Arbiter,
+    name: &str,
+    expected: Revision,
+    claim: &Claim,
+) -> Option<Versioned<Claim>> {
+    retry_call(|| arbiter.compare_and_swap(name, expected, claim)).await
+}
+
+pub async fn put_claim(arbiter: &Arbiter, name: &str, claim: &Claim) {
+    retry_call(|| arbiter.put_record(name, claim)).await;
+}
+
+pub async fn delete_claim(arbiter: &Arbiter, name: &str, expected: Option<Revision>) -> bool {
+    retry_call(|| arbiter.delete_record::<Claim>(name, expected)).await
+}
