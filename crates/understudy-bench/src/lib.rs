@@ -1,3 +1,11 @@
 //! Bots, history checker, fault runner and benchmarks.
 
+pub mod clock;
 pub mod history;
+pub mod recording;
+pub mod report;
+
+/// Returns the number of cores that this process may use.
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

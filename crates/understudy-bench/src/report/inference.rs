@@ -1,0 +1,95 @@
+//! Works out failures and their affected matches from a recording of hosts that nobody controlled.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::time::WallTime;
+
+use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
+
+/// Losses of members that are at most this far apart belong to one failure.
+const FAILURE_SEPARATION: Duration = Duration::from_secs(1);
+/// The longest window after a failure in which stalls are attributed to it.
+const MAX_FAILURE_WINDOW: Duration = Duration::from_secs(30);
+/// The largest difference between a stated failure time and the first loss that it explains.
+const FAILURE_TIME_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// Returns one record for each burst of lost members.
+pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
+    let mut losses: Vec<(WallTime, AffectedMatch)> = Vec::new();
+    for recorded in &recording.matches {
+        let affected = |(epoch, time)| (time, AffectedMatch { name: recorded.name.clone(), epoch });
+        losses.extend(find_member_losses(recorded).into_iter().map(affected));
+    }
+    losses.sort_by_key(|&(time, _)| time);
+
+    let mut faults: Vec<FaultRecord> = Vec::new();
+    for burst in losses.chunk_by(|earlier, later| later.0 - earlier.0 <= FAILURE_SEPARATION) {
+        let (started_at, last_loss_at) = (burst[0].0, burst[burst.len() - 1].0);
+        if let Some(previous) = faults.last_mut() {
+            previous.ended_at = previous.ended_at.min(started_at);
+        }
+        faults.push(FaultRecord {
+            description: format!(
+                "inferred at {:.3}, spread {} ms",
+                started_at.0 as f64 / 1e9,
+                (last_loss_at - started_at).as_millis()
+            ),
+            started_at,
+            ended_at: last_loss_at + MAX_FAILURE_WINDOW,
+            affected_matches: burst.iter().map(|(_, affected)| affected.clone()).collect(),
+            ..FaultRecord::default()
+        });
+    }
+    faults
+}
+
+/// Returns, for each time in `failure_times`, the nearby fault that affected the most matches.
+pub fn select_faults(
+    faults: &[FaultRecord],
+    failure_times: &[WallTime],
+) -> Result<Vec<FaultRecord>> {
+    let select_fault = |&time: &WallTime| {
+        let is_near = |fault: &&FaultRecord| {
+            (fault.started_at - time).max(time - fault.started_at) <= FAILURE_TIME_TOLERANCE
+        };
+        let fault = faults.iter().filter(is_near).max_by_key(|fault| fault.affected_matches.len());
+        fault.cloned().with_context(|| {
+            format!(
+                "no match lost a member within {FAILURE_TIME_TOLERANCE:?} of --failure-at {}",
+                time.0 as f64 / 1e9
+            )
+        })
+    };
+    failure_times.iter().map(select_fault).collect()
+}
+
+/// Returns the time at which each epoch of the match lost a member. The players' clock is used
+/// where they saw the epoch end, since the stalls are on that clock.
+fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
+    let spans = &recorded.timeline.epochs;
+    let mut losses: BTreeMap<Epoch, WallTime> =
+        spans.windows(2).map(|pair| (pair[0].epoch, pair[0].last_received_at)).collect();
+    for report in &recorded.reconfigurations {
+        let previous_epoch = Epoch(report.epoch.0.saturating_sub(1));
+        if matches!(
+            report.cause,
+            ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
+        ) {
+            let lost_at = report
+                .completed_at
+                .0
+                .saturating_sub(report.resumed_microseconds.saturating_mul(1000));
+            losses.entry(previous_epoch).or_insert(WallTime(lost_at));
+        } else {
+            losses.remove(&previous_epoch);
+        }
+    }
+    if let Some(stall) = recorded.timeline.stalls.iter().find(|stall| stall.ended_at.is_none()) {
+        losses.insert(spans.last().map_or(Epoch(0), |span| span.epoch), stall.started_at);
+    }
+    losses
+}

@@ -1,0 +1,161 @@
+//! The result of a benchmark, as text, JSON and SVG plots.
+
+pub mod distribution;
+pub mod freeze;
+pub mod inference;
+pub mod overhead;
+pub mod plot;
+pub mod promises;
+
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::recording::Recording;
+use freeze::FreezeReport;
+use overhead::{LatencyReport, ResourceSample, UsageRow};
+use promises::Verdict;
+
+const REPORT_FORMAT_VERSION: u32 = 1;
+
+/// A measured figure beside its target.
+#[derive(Debug, Clone, Serialize)]
+pub struct TargetResult {
+    /// What was measured, with its unit.
+    pub name: String,
+    /// The figure. In JSON an infinite one is null.
+    pub value: f64,
+    /// The largest value that meets the target.
+    pub limit: f64,
+    /// Whether the target is met.
+    pub is_met: bool,
+}
+
+/// The result of a benchmark. Each scenario fills the parts that it measures.
+#[derive(Debug, Clone, Serialize)]
+pub struct Report {
+    version: u32,
+    /// The command line that produced the report.
+    pub command: String,
+    /// The number of cores that the benchmark could use.
+    pub core_count: usize,
+    /// Whether the promises held.
+    pub verdict: Verdict,
+    /// The freeze.
+    pub freeze: Option<FreezeReport>,
+    /// The added latency.
+    pub latency: Option<LatencyReport>,
+    /// The CPU and memory overhead.
+    pub usage: Vec<UsageRow>,
+    /// The use of resources over time.
+    pub resources: Vec<ResourceSample>,
+    /// Leaks, crashed agents and clusters that did not settle. Each one fails the run.
+    pub problems: Vec<String>,
+    /// The figures that have targets. A missed target does not fail the run.
+    pub targets: Vec<TargetResult>,
+    /// The observations behind `freeze`.
+    #[serde(skip)]
+    pub recording: Option<Recording>,
+}
+
+impl Default for Report {
+    fn default() -> Self {
+        Self {
+            version: REPORT_FORMAT_VERSION,
+            command: std::env::args().collect::<Vec<_>>().join(" "),
+            core_count: crate::count_cores(),
+            verdict: Verdict::default(),
+            freeze: None,
+            latency: None,
+            usage: Vec::new(),
+            resources: Vec::new(),
+            problems: Vec::new(),
+            targets: Vec::new(),
+            recording: None,
+        }
+    }
+}
+
+impl Report {
+    /// Checks `recording` and summarizes its faults.
+    pub fn add_recording(&mut self, recording: Recording) -> FreezeReport {
+        self.verdict.check_recording(&recording);
+        let freeze = FreezeReport::summarize_recording(&recording);
+        self.recording = Some(recording);
+        self.freeze.insert(freeze).clone()
+    }
+
+    /// Adds a figure that should be at most `limit`.
+    pub fn add_target(&mut self, name: &str, value: f64, limit: f64) {
+        self.targets.push(TargetResult { name: name.into(), value, limit, is_met: value <= limit });
+    }
+
+    /// Returns whether the promises held and no other problem was found.
+    pub fn has_passed(&self) -> bool {
+        self.verdict.has_passed() && self.problems.is_empty()
+    }
+
+    /// Writes `report.txt`, `report.json`, `recording.json` and the plots into `directory`.
+    pub fn write_files(&self, directory: &Path) -> Result<()> {
+        let write_all = || {
+            std::fs::create_dir_all(directory)?;
+            std::fs::write(directory.join("report.txt"), self.to_string())?;
+            std::fs::write(directory.join("report.json"), serde_json::to_vec_pretty(self)?)?;
+            if let Some(recording) = &self.recording {
+                recording.write_file(&directory.join("recording.json"))?;
+                plot::draw_freezes(recording, &directory.join("freeze.svg"))?;
+                plot::draw_gaps(recording, &directory.join("gaps.svg"))?;
+            }
+            if let Some(latency) = &self.latency {
+                plot::draw_latencies(latency, directory)?;
+            }
+            if !self.resources.is_empty() {
+                plot::draw_memory(&self.resources, &directory.join("memory.svg"))?;
+            }
+            anyhow::Ok(())
+        };
+        write_all().with_context(|| format!("write the report to {}", directory.display()))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(freeze) = &self.freeze {
+            freeze.fmt(formatter)?;
+        }
+        if let Some(latency) = &self.latency {
+            latency.fmt(formatter)?;
+        }
+        if !self.usage.is_empty() {
+            overhead::write_usage_table(formatter, &self.usage)?;
+        }
+        if let Some((first, last)) = self.resources.first().zip(self.resources.last()) {
+            let cpu_percent_sum: f64 =
+                self.resources.iter().map(|sample| sample.machine_cpu_percent).sum();
+            writeln!(
+                formatter,
+                "\nOver {:.0} s: agents {:.1} to {:.1} MiB, match processes {:.1} to {:.1} MiB, machine CPU {:.0}%",
+                last.elapsed_seconds,
+                first.agent_mib,
+                last.agent_mib,
+                first.replica_mib,
+                last.replica_mib,
+                cpu_percent_sum / self.resources.len() as f64
+            )?;
+        }
+        if !self.targets.is_empty() {
+            writeln!(formatter, "\n{:<53}{:>9}{:>9}", "Targets", "measured", "limit")?;
+        }
+        for TargetResult { name, value, limit, is_met } in &self.targets {
+            let result = if *is_met { "met" } else { "missed" };
+            writeln!(formatter, "  {name:<51}{value:>9.2}{limit:>9.2}  {result}")?;
+        }
+        self.verdict.fmt(formatter)?;
+        self.problems.iter().try_for_each(|problem| writeln!(formatter, "  PROBLEM: {problem}"))
+    }
+}

@@ -1,0 +1,210 @@
+//! SVG plots.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::Result;
+use plotters::prelude::*;
+
+use super::freeze::FreezeSamples;
+use super::overhead::{LatencyReport, ResourceSample};
+use crate::history::latency::{LatencyHistogram, Measurements};
+use crate::recording::Recording;
+
+/// Keeps a plot of a large run to about a megabyte. The highest points are kept.
+const MAX_POINT_COUNT: usize = 4000;
+const QUANTILE_COUNT: u32 = 200;
+/// A palette that stays distinct under the common kinds of colour blindness.
+const COLORS: [RGBColor; 6] = [
+    RGBColor(0, 114, 178),
+    RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
+    RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
+    RGBColor(86, 180, 233),
+];
+
+struct Series {
+    label: String,
+    points: Vec<(f64, f64)>,
+    is_line: bool,
+}
+
+struct Plot<'a> {
+    title: &'a str,
+    x_label: &'a str,
+    y_label: &'a str,
+    format_x: fn(&f64) -> String,
+    series: Vec<Series>,
+}
+
+impl Plot<'_> {
+    /// Draws the plot. An infinite value is drawn at the upper edge.
+    fn draw_file(&self, path: &Path) -> Result<()> {
+        let points = || self.series.iter().flat_map(|series| &series.points);
+        let x_end = points().map(|point| point.0).fold(1.0, f64::max);
+        let y_end =
+            points().map(|point| point.1).filter(|y| y.is_finite()).fold(0.1, f64::max) * 1.25;
+
+        let area = SVGBackend::new(path, (900, 480)).into_drawing_area();
+        area.fill(&WHITE)?;
+        let mut chart = ChartBuilder::on(&area)
+            .caption(self.title, ("sans-serif", 22))
+            .margin(16)
+            .x_label_area_size(44)
+            .y_label_area_size(60)
+            .build_cartesian_2d(0.0..x_end, 0.0..y_end)?;
+        chart
+            .configure_mesh()
+            .max_light_lines(0)
+            .x_desc(self.x_label)
+            .y_desc(self.y_label)
+            .x_label_formatter(&self.format_x)
+            .label_style(("sans-serif", 15))
+            .draw()?;
+        for (series, &color) in self.series.iter().zip(COLORS.iter().cycle()) {
+            let points = series.points.iter().map(|&(x, y)| (x, y.min(y_end)));
+            let drawn = if series.is_line {
+                chart.draw_series(LineSeries::new(points, color.stroke_width(2)))?
+            } else {
+                chart.draw_series(
+                    points.map(|point| Circle::new(point, 3, color.mix(0.7).filled())),
+                )?
+            };
+            drawn
+                .label(&series.label)
+                .legend(move |(x, y)| Circle::new((x + 8, y), 4, color.filled()));
+        }
+        chart
+            .configure_series_labels()
+            .position(SeriesLabelPosition::UpperLeft)
+            .background_style(WHITE.mix(0.85))
+            .label_font(("sans-serif", 15))
+            .draw()?;
+        Ok(area.present()?)
+    }
+}
+
+fn format_number(value: &f64) -> String {
+    format!("{}", (value * 100.0).round() / 100.0)
+}
+
+/// Draws the distribution of the freeze, pooled over the faults of `recording`.
+pub fn draw_freezes(recording: &Recording, path: &Path) -> Result<()> {
+    let mut pooled = FreezeSamples::default();
+    for fault in &recording.faults {
+        let samples = FreezeSamples::collect_samples(recording, fault);
+        pooled.affected.extend(samples.affected);
+        pooled.unaffected.extend(samples.unaffected);
+    }
+    let groups = [("unaffected matches", pooled.unaffected), ("affected matches", pooled.affected)];
+    let series = groups.map(|(label, mut samples)| {
+        samples.sort_by(f64::total_cmp);
+        let points = (0..=QUANTILE_COUNT).filter_map(|index| {
+            let quantile = f64::from(index) / f64::from(QUANTILE_COUNT);
+            let rank = (quantile * samples.len() as f64).ceil() as usize;
+            Some((quantile * 100.0, *samples.get(rank.saturating_sub(1))?))
+        });
+        Series { label: label.into(), points: points.collect(), is_line: true }
+    });
+    let title = "Freeze at the players";
+    Plot {
+        title,
+        x_label: "percentile of matches",
+        y_label: "longest gap (ms)",
+        format_x: format_number,
+        series: series.into(),
+    }
+    .draw_file(path)
+}
+
+/// Draws every recorded gap between updates over time, with the faults.
+pub fn draw_gaps(recording: &Recording, path: &Path) -> Result<()> {
+    let get_seconds = |time| (time - recording.started_at).as_secs_f64();
+    let affected_names: Vec<HashSet<&str>> = (recording.faults.iter())
+        .map(|fault| fault.affected_matches.iter().map(|affected| affected.name.as_str()).collect())
+        .collect();
+    let mut groups = [Vec::new(), Vec::new()];
+    for recorded in &recording.matches {
+        for stall in &recorded.timeline.stalls {
+            let is_affected = recording.faults.iter().zip(&affected_names).any(|(fault, names)| {
+                stall.overlaps_interval(fault.started_at, fault.ended_at)
+                    && names.contains(recorded.name.as_str())
+            });
+            let x = get_seconds(stall.ended_at.unwrap_or(recording.ended_at));
+            groups[usize::from(is_affected)].push((x, stall.get_milliseconds()));
+        }
+    }
+    for points in &mut groups {
+        points.sort_by(|left, right| right.1.total_cmp(&left.1));
+        points.truncate(MAX_POINT_COUNT);
+    }
+    let [unaffected, affected] = groups;
+    let tick_milliseconds = arena::profile::TICK_INTERVAL.as_secs_f64() * 1e3;
+    let tick_line = [0.0, get_seconds(recording.ended_at)].map(|x| (x, tick_milliseconds));
+    let failures = recording.faults.iter().map(|fault| (get_seconds(fault.started_at), 0.0));
+    let series = vec![
+        Series { label: "gap in an unaffected match".into(), points: unaffected, is_line: false },
+        Series { label: "gap in an affected match".into(), points: affected, is_line: false },
+        Series { label: "tick interval".into(), points: tick_line.into(), is_line: true },
+        Series { label: "failure".into(), points: failures.collect(), is_line: false },
+    ];
+    Plot {
+        title: "Gaps between updates",
+        x_label: "time (s)",
+        y_label: "gap (ms)",
+        format_x: format_number,
+        series,
+    }
+    .draw_file(path)
+}
+
+/// Draws `update-latency.svg` and `reply-latency.svg` in `directory`.
+pub fn draw_latencies(report: &LatencyReport, directory: &Path) -> Result<()> {
+    type Chart = (&'static str, &'static str, fn(&Measurements) -> &LatencyHistogram);
+    let charts: [Chart; 2] = [
+        ("update-latency.svg", "Tick update latency", |measurements| &measurements.update_latency),
+        ("reply-latency.svg", "Reply latency", |measurements| &measurements.reply_latency),
+    ];
+    for (file_name, title, get_histogram) in charts {
+        // The x value counts nines: 2 is the 99th percentile.
+        let series = report.list_rows().map(|row| {
+            let nines = (0..=QUANTILE_COUNT)
+                .map(|index| 4.0 * f64::from(index) / f64::from(QUANTILE_COUNT));
+            let histogram = get_histogram(&row.measurements);
+            let points = nines.map(|x| (x, histogram.compute_quantile(1.0 - 10f64.powf(-x))));
+            Series { label: row.condition.clone(), points: points.collect(), is_line: true }
+        });
+        let format_x = |x: &f64| format_number(&(100.0 - 100.0 * 10f64.powf(-x)));
+        Plot {
+            title,
+            x_label: "percentile",
+            y_label: "latency (ms)",
+            format_x,
+            series: series.collect(),
+        }
+        .draw_file(&directory.join(file_name))?;
+    }
+    Ok(())
+}
+
+/// Draws the memory of all hosts over time.
+pub fn draw_memory(samples: &[ResourceSample], path: &Path) -> Result<()> {
+    let collect_series = |label: &str, get_mib: fn(&ResourceSample) -> f64| Series {
+        label: label.into(),
+        points: samples.iter().map(|sample| (sample.elapsed_seconds, get_mib(sample))).collect(),
+        is_line: true,
+    };
+    let series = vec![
+        collect_series("agents", |sample| sample.agent_mib),
+        collect_series("match processes", |sample| sample.replica_mib),
+    ];
+    Plot {
+        title: "Memory of all hosts",
+        x_label: "time (s)",
+        y_label: "proportional set size (MiB)",
+        format_x: format_number,
+        series,
+    }
+    .draw_file(path)
+}

@@ -1,0 +1,139 @@
+//! The verdict on a recording: what the players saw, and the checks that need the faults.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+use understudy_protocol::time::WallTime;
+
+use crate::history::RECOVERY_LIMIT;
+use crate::history::timeline::{Stall, Timeline};
+use crate::history::violation::{PROMISES, Violation, ViolationKind, ViolationLog};
+use crate::recording::{AffectedMatch, FaultRecord, Recording};
+
+/// Covers the delivery of a stop signal and the rounding of the clock of a match.
+const STOP_MARGIN: Duration = Duration::from_millis(20);
+/// Output that was committed before a stop reaches a player within this time, retransmissions to a
+/// lossy player included.
+const DELIVERY_MARGIN: Duration = Duration::from_secs(1);
+
+/// Whether the promises held.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Verdict {
+    /// The violations of P1 to P5.
+    pub violations: ViolationLog,
+    /// The number of times that replicas drifted.
+    pub drift_count: u32,
+    /// The number of updates that were checked and timed.
+    pub update_count: u64,
+    /// The number of inputs that were checked and timed.
+    pub input_count: u64,
+    /// The total time for which matches were played.
+    pub match_hours: f64,
+}
+
+impl Verdict {
+    /// Checks `recording`, and adds the result.
+    pub fn check_recording(&mut self, recording: &Recording) {
+        let mut faults_by_match: HashMap<&str, Vec<(&FaultRecord, &AffectedMatch)>> =
+            HashMap::new();
+        for fault in &recording.faults {
+            for affected in &fault.affected_matches {
+                faults_by_match.entry(&affected.name).or_default().push((fault, affected));
+            }
+        }
+
+        for recorded in &recording.matches {
+            self.violations.merge_log(&recorded.violations);
+            self.drift_count += recorded.drift_count;
+            self.match_hours += recorded.timeline.get_play_duration().as_secs_f64() / 3600.0;
+            let mut report_violation = |kind, observed_at, detail| {
+                self.violations.add_violation(Violation {
+                    kind,
+                    match_name: recorded.name.clone(),
+                    observed_at,
+                    detail,
+                });
+            };
+            for stall in recorded
+                .timeline
+                .stalls
+                .iter()
+                .filter(|stall| is_too_long(stall, &recording.faults))
+            {
+                let detail =
+                    format!("a player received no update for {:.0} ms", stall.get_milliseconds());
+                report_violation(ViolationKind::SlowRecovery, stall.started_at, detail);
+            }
+            for (fault, affected) in
+                faults_by_match.get(recorded.name.as_str()).into_iter().flatten()
+            {
+                if has_unprotected_output(&recorded.timeline, fault, affected) {
+                    let detail = format!(
+                        "epoch {} released new ticks during: {}",
+                        affected.epoch, fault.description
+                    );
+                    report_violation(ViolationKind::UnprotectedOutput, fault.started_at, detail);
+                }
+            }
+        }
+        self.update_count += recording.measurements.update_latency.get_sample_count();
+        self.input_count += recording.measurements.input_latency.get_sample_count();
+    }
+
+    /// Returns whether updates were checked, with no violation and no drift.
+    pub fn has_passed(&self) -> bool {
+        self.violations.is_empty() && self.drift_count == 0 && self.update_count > 0
+    }
+}
+
+/// Returns whether `stall` went on for more than the limit after the conditions of P5 held.
+fn is_too_long(stall: &Stall, faults: &[FaultRecord]) -> bool {
+    let Some(ended_at) = stall.ended_at else { return true };
+    let mut counted_from = stall.started_at;
+    for fault in faults {
+        // A fault that starts after the limit has passed is no excuse.
+        if let Some(blocked_until) = fault.blocked_until
+            && fault.started_at < ended_at.min(counted_from + RECOVERY_LIMIT)
+        {
+            counted_from = counted_from.max(blocked_until);
+        }
+    }
+    ended_at - counted_from > RECOVERY_LIMIT
+}
+
+/// Returns whether an epoch released a tick that one of its members, being stopped, cannot have run.
+fn has_unprotected_output(
+    timeline: &Timeline,
+    fault: &FaultRecord,
+    affected: &AffectedMatch,
+) -> bool {
+    let span = timeline.epochs.iter().find(|span| span.epoch == affected.epoch);
+    let Some((span, stopped_until)) = span.zip(fault.stopped_until) else { return false };
+    if span.last_received_at < stopped_until {
+        return span.last_due_at > fault.started_at + STOP_MARGIN;
+    }
+    // The epoch outlived the stop, so its players must have seen a stall of about that length.
+    let silent_from: WallTime = fault.started_at + DELIVERY_MARGIN;
+    silent_from < stopped_until
+        && !timeline.stalls.iter().any(|stall| stall.overlaps_interval(silent_from, silent_from))
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "\nPromises, checked on {} updates and {} inputs in {:.2} match-hours",
+            self.update_count, self.input_count, self.match_hours
+        )?;
+        for (promise, summary) in PROMISES {
+            match self.violations.count_violations(promise) {
+                0 => writeln!(formatter, "  {promise} {summary:<52}held")?,
+                count => writeln!(formatter, "  {promise} {summary:<52}VIOLATED {count} times")?,
+            }
+        }
+        writeln!(formatter, "  {:<55}{}", "drift between replicas", self.drift_count)?;
+        self.violations.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))
+    }
+}
