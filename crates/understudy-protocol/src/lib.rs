@@ -13,6 +13,8 @@ pub mod log;
 
 pub mod output;
 
+pub mod player;
+
 pub mod program;
 
 pub mod records;

@@ -1,0 +1,121 @@
+//! The protocol between players and agents. `docs/protocol.md` specifies it.
+//!
+//! Each direction of a session is a reliable byte stream of frames ([`stream`]). Encrypted packets
+//! ([`packet`]) carry ranges of the streams and acknowledgements ([`message`]). Any agent answers
+//! the question where a match runs ([`locate`]).
+
+pub mod locate;
+pub mod message;
+pub mod packet;
+pub mod stream;
+mod wire;
+
+use std::fmt;
+use std::net::SocketAddr;
+
+pub use self::locate::{LocateAnswer, LocateRequest, decode_locate_request, encode_locate_reply};
+use self::packet::PacketType;
+use self::wire::Reader;
+use crate::ids::{Epoch, MatchId};
+use crate::program::ExitStatus;
+
+/// The largest UDP payload that either side sends.
+pub const MAX_PACKET_BYTES: usize = 1400;
+
+/// The largest input or update. It is the largest payload of a UDP datagram over IPv4.
+pub const MAX_MESSAGE_BYTES: usize = 65_507;
+
+/// The offset of the match identifier in every client packet: 8 big-endian bytes, not encrypted.
+pub const MATCH_ID_OFFSET: usize = 1;
+
+/// The identifier of a session in packets. It is derived from the token and the client's salt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
+
+/// The player addresses of the hosts that hold a match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Route {
+    /// The configuration that these addresses belong to.
+    pub epoch: Epoch,
+    /// The host that sends updates.
+    pub primary: SocketAddr,
+    /// The host that takes over if the primary fails.
+    pub backup: SocketAddr,
+    /// The host that is likely to be the next backup.
+    pub spare: Option<SocketAddr>,
+}
+
+/// Why an agent ended or refused a session.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum CloseReason {
+    /// The player asked to leave.
+    Left,
+    /// The program closed the TCP connection, or does not listen on the port.
+    ClosedByProgram,
+    /// The program ended.
+    MatchEnded(ExitStatus),
+    /// Both replicas of the match are gone.
+    MatchLost,
+    /// The player did not read its updates.
+    TooSlow,
+    /// The agent received nothing from the player for too long.
+    IdleTimeout,
+    /// The player sent an invalid frame.
+    ProtocolViolation,
+    /// The session ended earlier, and the agent no longer has the reason.
+    UnknownSession,
+    /// The token had expired at the time of the join.
+    TokenExpired,
+    /// The player already has as many sessions as its token permits.
+    SessionLimit,
+    /// The match has the largest possible number of sessions.
+    MatchFull,
+    /// The match has no such port.
+    UnknownPort,
+}
+
+impl fmt::Display for CloseReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::MatchEnded(status) => {
+                return write!(formatter, "the match ended: its program {status}");
+            }
+            Self::Left => "the player left",
+            Self::ClosedByProgram => "the program closed the connection",
+            Self::MatchLost => "the match is lost: both of its replicas are gone",
+            Self::TooSlow => "the player did not read its updates",
+            Self::IdleTimeout => "the agent received no packet from the player before the timeout",
+            Self::ProtocolViolation => "the player sent an invalid frame",
+            Self::UnknownSession => "the match no longer has this session",
+            Self::TokenExpired => "the connect token has expired",
+            Self::SessionLimit => "the player has reached the session limit of its connect token",
+            Self::MatchFull => "the match has reached its session limit",
+            Self::UnknownPort => "the match does not have the requested port",
+        })
+    }
+}
+
+/// The part of an agent that handles a client packet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PacketClass {
+    /// The replica of the match on this host, if there is one.
+    Session,
+    /// [`decode_locate_request`].
+    Locate,
+}
+
+/// Returns the match and the class of a client packet, without authenticating it.
+pub fn classify_packet(packet: &[u8]) -> Option<(MatchId, PacketClass)> {
+    let mut reader = Reader::new(packet);
+    let class = match PacketType::from_byte(reader.read_byte()?)? {
+        PacketType::ClientData | PacketType::Join => PacketClass::Session,
+        PacketType::LocateRequest => PacketClass::Locate,
+        _ => return None,
+    };
+    Some((MatchId(reader.read_integer(8)?), class))
+}
+
+/// Returns the session that a packet from an agent is addressed to, without authenticating it.
+pub fn get_recipient_session(packet: &[u8]) -> Option<SessionId> {
+    Reader::new(packet.get(1..)?).read_integer(8).map(SessionId)
+}
