@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use plotters::prelude::*;
+use understudy_protocol::time::WallTime;
 
 use super::freeze::FreezeSamples;
 use super::overhead::{LatencyReport, ResourceSample};
@@ -120,7 +121,7 @@ pub fn draw_freezes(recording: &Recording, path: &Path) -> Result<()> {
 
 /// Draws every recorded gap between updates over time, with the faults.
 pub fn draw_gaps(recording: &Recording, path: &Path) -> Result<()> {
-    let get_seconds = |time| (time - recording.started_at).as_secs_f64();
+    let get_seconds = |time: WallTime| (time - recording.started_at).as_secs_f64();
     let affected_names: Vec<HashSet<&str>> = (recording.faults.iter())
         .map(|fault| fault.affected_matches.iter().map(|affected| affected.name.as_str()).collect())
         .collect();
