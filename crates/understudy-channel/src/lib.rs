@@ -12,8 +12,10 @@
 
 pub mod agent;
 pub mod content;
+pub mod control;
 mod descriptors;
 mod frames;
+pub mod manifest;
 pub mod process;
 mod shared_memory;
 

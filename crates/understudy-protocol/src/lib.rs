@@ -17,6 +17,8 @@ pub mod player;
 
 pub mod program;
 
+pub mod recording;
+
 pub mod records;
 
 pub mod time;
