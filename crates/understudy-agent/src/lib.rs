@@ -1,1 +1,3 @@
 //! The per-host agent of Understudy.
+
+pub mod metrics;

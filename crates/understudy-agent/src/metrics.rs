@@ -1,0 +1,252 @@
+//! The Prometheus metrics of an agent. No metric has a label for each match.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+use understudy_protocol::records::{
+    HostLoad, MatchOutcome, ReconfigurationCause, ReconfigurationReport,
+};
+
+type Label = [(&'static str, &'static str); 1];
+type HistogramFamily = Family<Label, Histogram, fn() -> Histogram>;
+
+/// The upper bounds, in seconds, of the buckets of all durations.
+const DURATION_BUCKETS: [f64; 12] =
+    [0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 3.0, 10.0, 60.0];
+
+const CAUSES: [ReconfigurationCause; 6] = [
+    ReconfigurationCause::Start,
+    ReconfigurationCause::PrimaryLost,
+    ReconfigurationCause::BackupLost,
+    ReconfigurationCause::Drift,
+    ReconfigurationCause::Preemption,
+    ReconfigurationCause::Migration,
+];
+
+/// A kind of network traffic.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TrafficClass {
+    /// Datagrams to and from players.
+    Player,
+    /// Log records and acknowledgements between members.
+    Replication,
+    /// Snapshots for new backups.
+    Seeding,
+    /// Pages for spares.
+    Staging,
+}
+
+/// Amounts of traffic since the preceding report.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// The number of datagrams or frames that were received.
+    pub received_packets: u64,
+    /// Their total length.
+    pub received_bytes: u64,
+    /// The number of datagrams or frames that were sent.
+    pub sent_packets: u64,
+    /// Their total length.
+    pub sent_bytes: u64,
+}
+
+/// Where the members of a match differed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DriftKind {
+    /// In the output, so the backup is replaced.
+    Output,
+    /// In memory only.
+    Memory,
+}
+
+/// The values that are sampled when the metrics are scraped.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct HostSample {
+    /// The number of members on this host whose match is paused for lack of the other member.
+    pub unprotected_replica_count: usize,
+    /// The number of players of the primaries on this host.
+    pub player_count: usize,
+    /// Whether the arbiter answered a read.
+    pub is_arbiter_reachable: bool,
+    /// Whether the host refuses new replicas.
+    pub is_cordoned: bool,
+    /// The largest number of primaries and backups together.
+    pub replica_capacity: u32,
+    /// The memory that replicas and spares may reserve.
+    pub memory_capacity_bytes: u64,
+}
+
+/// The metrics of one agent. Any thread may update them. An update takes a read lock, so an event
+/// loop reports traffic in batches and not for each packet.
+#[derive(Debug)]
+pub struct Metrics {
+    registry: Registry,
+    replicas: Family<Label, Gauge>,
+    unprotected_replicas: Gauge,
+    players: Gauge,
+    arbiter_reachable: Gauge,
+    cordoned: Gauge,
+    replica_capacity: Gauge,
+    memory_capacity_bytes: Gauge,
+    memory_reserved_bytes: Gauge,
+    reconfigurations: Family<Label, Counter>,
+    freeze_seconds: HistogramFamily,
+    drifts: Family<Label, Counter>,
+    match_ends: Family<Label, Counter>,
+    received_packets: Family<Label, Counter>,
+    received_bytes: Family<Label, Counter>,
+    sent_packets: Family<Label, Counter>,
+    sent_bytes: Family<Label, Counter>,
+    api_requests: Family<[(&'static str, u16); 1], Counter>,
+}
+
+fn register_metric<M: Metric + Clone + Default>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Returns the name that the API, the logs and the metrics use for `cause`.
+fn get_cause_label(cause: ReconfigurationCause) -> Label {
+    let name = match cause {
+        ReconfigurationCause::Start => "start",
+        ReconfigurationCause::PrimaryLost => "primary_lost",
+        ReconfigurationCause::BackupLost => "backup_lost",
+        ReconfigurationCause::Drift => "drift",
+        ReconfigurationCause::Preemption => "preemption",
+        ReconfigurationCause::Migration => "migration",
+    };
+    [("cause", name)]
+}
+
+fn set_gauge(gauge: &Gauge, value: impl TryInto<i64>) {
+    gauge.set(value.try_into().unwrap_or(i64::MAX));
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let mut registry = Registry::with_prefix("understudy");
+        let freeze_seconds =
+            HistogramFamily::new_with_constructor(|| Histogram::new(DURATION_BUCKETS));
+        let help = "Time during which a reconfiguration held the output of a match";
+        registry.register("freeze_seconds", help, freeze_seconds.clone());
+        macro_rules! register_metrics {
+            ($($name:ident: $help:literal,)*) => {
+                Self {
+                    $($name: register_metric(&mut registry, stringify!($name), $help),)*
+                    freeze_seconds,
+                    registry,
+                }
+            };
+        }
+        let metrics = register_metrics! {
+            replicas: "Replicas on this host, by role",
+            unprotected_replicas: "Members on this host whose match waits for a new backup",
+            players: "Players of the primaries on this host",
+            arbiter_reachable: "Whether the arbiter answered a read during this scrape",
+            cordoned: "Whether this host refuses new replicas",
+            replica_capacity: "Largest number of primaries and backups together",
+            memory_capacity_bytes: "Memory that replicas and spares may reserve",
+            memory_reserved_bytes: "Memory that replicas and spares have reserved",
+            reconfigurations: "Epochs that this host claimed, by cause",
+            drifts: "Differences between the members of a match, by kind",
+            match_ends: "Ends of matches that this host recorded, by outcome",
+            received_packets: "Datagrams and frames received, by class",
+            received_bytes: "Bytes received, by class",
+            sent_packets: "Datagrams and frames sent, by class",
+            sent_bytes: "Bytes sent, by class",
+            api_requests: "Operator API responses, by HTTP status",
+        };
+        // `increase` misses the first event of a series that was absent before it.
+        for label in CAUSES.map(get_cause_label) {
+            drop(metrics.reconfigurations.get_or_create(&label));
+            drop(metrics.freeze_seconds.get_or_create(&label));
+        }
+        for kind in ["output", "memory"] {
+            drop(metrics.drifts.get_or_create(&[("kind", kind)]));
+        }
+        for outcome in ["ended", "lost"] {
+            drop(metrics.match_ends.get_or_create(&[("outcome", outcome)]));
+        }
+        metrics.set_load(&HostLoad::default());
+        metrics
+    }
+}
+
+impl Metrics {
+    /// Counts a reconfiguration that this host has won.
+    pub fn record_reconfiguration(&self, report: &ReconfigurationReport) {
+        let label = get_cause_label(report.cause);
+        self.reconfigurations.get_or_create(&label).inc();
+        self.freeze_seconds.get_or_create(&label).observe(report.freeze_microseconds as f64 / 1e6);
+    }
+
+    /// Counts a difference between the members of a match.
+    pub fn record_drift(&self, kind: DriftKind) {
+        let kind = match kind {
+            DriftKind::Output => "output",
+            DriftKind::Memory => "memory",
+        };
+        self.drifts.get_or_create(&[("kind", kind)]).inc();
+    }
+
+    /// Counts the end of a match that this host has written to the arbiter.
+    pub fn record_match_end(&self, outcome: &MatchOutcome) {
+        let outcome = match outcome {
+            MatchOutcome::Ended(_) => "ended",
+            MatchOutcome::Lost => "lost",
+        };
+        self.match_ends.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    /// Counts a response of the operator API.
+    pub fn record_api_response(&self, status: u16) {
+        self.api_requests.get_or_create(&[("code", status)]).inc();
+    }
+
+    /// Adds to the traffic counters of `class`.
+    pub fn add_traffic(&self, class: TrafficClass, traffic: &Traffic) {
+        let class = match class {
+            TrafficClass::Player => "player",
+            TrafficClass::Replication => "replication",
+            TrafficClass::Seeding => "seeding",
+            TrafficClass::Staging => "staging",
+        };
+        let label = [("class", class)];
+        self.received_packets.get_or_create(&label).inc_by(traffic.received_packets);
+        self.received_bytes.get_or_create(&label).inc_by(traffic.received_bytes);
+        self.sent_packets.get_or_create(&label).inc_by(traffic.sent_packets);
+        self.sent_bytes.get_or_create(&label).inc_by(traffic.sent_bytes);
+    }
+
+    /// Sets the numbers of replicas and their reserved memory.
+    pub fn set_load(&self, load: &HostLoad) {
+        for (role, count) in [
+            ("primary", load.primary_count),
+            ("backup", load.backup_count),
+            ("spare", load.spare_count),
+        ] {
+            set_gauge(&self.replicas.get_or_create(&[("role", role)]), count);
+        }
+        set_gauge(&self.memory_reserved_bytes, load.memory_bytes);
+    }
+
+    /// Returns all metrics in the OpenMetrics text format.
+    pub fn encode_text(&self, sample: &HostSample) -> String {
+        set_gauge(&self.unprotected_replicas, sample.unprotected_replica_count);
+        set_gauge(&self.players, sample.player_count);
+        set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);
+        set_gauge(&self.cordoned, sample.is_cordoned);
+        set_gauge(&self.replica_capacity, sample.replica_capacity);
+        set_gauge(&self.memory_capacity_bytes, sample.memory_capacity_bytes);
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("writing to a string does not fail");
+        text
+    }
+}

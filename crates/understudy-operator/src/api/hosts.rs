@@ -1,0 +1,100 @@
+//! Hosts and the summary of a cluster.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Failover, MatchState};
+
+/// Whether a host runs and accepts replicas.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum HostState {
+    /// The agent runs and accepts replicas.
+    Up,
+    /// The agent runs and accepts no new replica or spare.
+    Cordoned,
+    /// The agent is dead, stopped or unreachable.
+    Down,
+}
+
+/// A host of the cluster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostInfo {
+    /// The name of the host.
+    pub name: String,
+    /// The rack of the host.
+    pub rack: String,
+    /// Whether the host runs and accepts replicas.
+    pub state: HostState,
+    /// The identifier of the latest run of the agent. A restart changes it.
+    pub agent_id: String,
+    /// The number of primaries at the latest liveness renewal.
+    pub primary_count: u32,
+    /// The number of backups at the latest liveness renewal.
+    pub backup_count: u32,
+    /// The number of spares at the latest liveness renewal.
+    pub spare_count: u32,
+    /// The largest number of primaries and backups together.
+    pub replica_capacity: u32,
+    /// The memory that replicas and spares have reserved.
+    pub memory_reserved_bytes: u64,
+    /// The memory that replicas and spares may reserve.
+    pub memory_capacity_bytes: u64,
+    /// Hosts are paired only if this is equal.
+    pub compatibility_class: String,
+    /// The address of the operator API.
+    #[schema(value_type = String)]
+    pub api_address: SocketAddr,
+    /// The address for other agents.
+    #[schema(value_type = String)]
+    pub peer_address: SocketAddr,
+    /// The address for players.
+    #[schema(value_type = String)]
+    pub player_address: SocketAddr,
+}
+
+/// A copy of a match on one host.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaInfo {
+    /// The name of the match.
+    pub name: String,
+    /// The identifier of the match.
+    pub id: String,
+    /// `primary`, `backup`, `candidate` or `spare`.
+    pub role: String,
+    /// The epoch that the replica is in.
+    pub epoch: u64,
+    /// Whether the replica is in step with the other member.
+    pub is_protected: bool,
+    /// The latest executed step.
+    pub step: u64,
+    /// The number of connected players.
+    pub player_count: u64,
+    /// The process that runs the replica.
+    pub process_id: u32,
+}
+
+/// A failover and the match that it happened to.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecentFailover {
+    /// The name of the match.
+    pub name: String,
+    /// The failover.
+    #[serde(flatten)]
+    pub failover: Failover,
+}
+
+/// The summary of a cluster that the status page shows.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// All hosts, sorted by name.
+    pub hosts: Vec<HostInfo>,
+    /// The number of matches in each state that has any.
+    pub match_counts: BTreeMap<MatchState, u64>,
+    /// The latest failovers and migrations, newest first.
+    pub recent_failovers: Vec<RecentFailover>,
+}

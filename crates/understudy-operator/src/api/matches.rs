@@ -1,0 +1,227 @@
+//! Matches and the commands on them.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_protocol::program::{ExitStatus, Port};
+use understudy_protocol::records::ReconfigurationCause;
+use utoipa::{IntoParams, ToSchema};
+
+/// The condition of a match.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(strum::Display, strum::EnumString, strum::VariantNames)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum MatchState {
+    /// The agents of the primary and of the backup both run.
+    Protected,
+    /// A member is unavailable. The match sends no output until it has a new backup.
+    Recovering,
+    /// The program has ended.
+    Ended,
+    /// Both members are gone.
+    Lost,
+}
+
+/// The summary of a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MatchInfo {
+    /// The name of the match.
+    pub name: String,
+    /// The condition of the match.
+    pub state: MatchState,
+    /// The number of the configuration. Each failover or migration increases it.
+    pub epoch: u64,
+    /// The host of the primary, or null if that replica no longer runs.
+    pub primary: Option<String>,
+    /// The host of the backup, or null if that replica no longer runs.
+    pub backup: Option<String>,
+    /// The host of the staged spare, or null if there is none on a running host.
+    pub spare: Option<String>,
+    /// The number of backups that were replaced because their output differed.
+    pub drift_count: u32,
+    /// The number of backups that were replaced because a thread was preempted.
+    pub preemption_count: u32,
+    /// The identifier of the match, which is never reused.
+    pub id: String,
+    /// The virtual ports, as objects with `transport` (`udp` or `tcp`) and `number`.
+    #[schema(value_type = Vec<Object>)]
+    pub ports: Vec<Port>,
+    /// The labels of the match.
+    pub labels: BTreeMap<String, String>,
+    /// When the match was requested.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: SystemTime,
+    /// When the end or the loss of the match was recorded. Once it is set, `state` is final.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub ended_at: Option<SystemTime>,
+    /// How the program ended: `{"exited": CODE}`, `{"signaled": SIGNAL}` or `{"aborted": REASON}`.
+    #[schema(value_type = Option<Object>)]
+    pub exit_status: Option<ExitStatus>,
+}
+
+/// One change of the members of a match. Each duration but the freeze is counted from the last
+/// message of the lost member, or from the request if no member was lost.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Failover {
+    /// The epoch that began.
+    pub epoch: u64,
+    /// `start`, `primary_lost`, `backup_lost`, `drift`, `preemption` or `migration`.
+    #[schema(value_type = String)]
+    pub cause: ReconfigurationCause,
+    /// The host of the new primary.
+    pub primary: String,
+    /// The host of the new backup.
+    pub backup: String,
+    /// When output resumed.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String, format = DateTime)]
+    pub completed_at: SystemTime,
+    /// The time until the change was decided.
+    pub detected_seconds: f64,
+    /// The time until the new backup held the state.
+    pub seeded_seconds: f64,
+    /// The time until the arbiter had accepted the change.
+    pub claimed_seconds: f64,
+    /// The time until output resumed.
+    pub resumed_seconds: f64,
+    /// The time during which the match could release no output.
+    pub freeze_seconds: f64,
+    /// The snapshot bytes that were sent to the new backup.
+    pub seeded_bytes: u64,
+    /// The first step whose outputs differed, if the cause is drift.
+    pub drift_step: Option<u64>,
+}
+
+/// Everything that the cluster knows about a match.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MatchDetails {
+    /// The summary.
+    #[serde(flatten)]
+    pub summary: MatchInfo,
+    /// The memory that is reserved on each host of the match.
+    pub memory_request_bytes: u64,
+    /// Whether the match has a recording.
+    pub is_recorded: bool,
+    /// The first step of this epoch at which the memory of the members differed.
+    pub memory_drift_step: Option<u64>,
+    /// The unsupported syscalls and features that the program has used.
+    pub unsupported_features: Vec<String>,
+    /// The latest changes of members, oldest first.
+    pub history: Vec<Failover>,
+}
+
+/// The filter and the position of a listing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListMatchesQuery {
+    /// Selects the matches in this state.
+    pub state: Option<MatchState>,
+    /// Selects the matches that have their primary, backup or spare on this host.
+    pub host: Option<String>,
+    /// Selects the matches that have all of these comma-separated `KEY=VALUE` labels.
+    pub labels: Option<String>,
+    /// Starts after this name: the `next_start_after` of the preceding page.
+    pub start_after: Option<String>,
+    /// The number of matches to examine, from 1 to 10,000. The default is 10,000.
+    pub limit: Option<usize>,
+}
+
+/// One page of a listing, sorted by name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MatchPage {
+    /// The selected matches. A page can be empty without being the last.
+    pub matches: Vec<MatchInfo>,
+    /// The `start_after` of the next page, or null on the last page.
+    pub next_start_after: Option<String>,
+}
+
+/// A request for connect tokens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct IssueTokensRequest {
+    /// The number of tokens, from 1 to 10,000. Each admits one player.
+    pub count: u32,
+    /// The virtual port to join, as an object with `transport` and `number`. The default is the
+    /// first port of the match.
+    #[schema(value_type = Option<Object>)]
+    pub port: Option<Port>,
+    /// The time within which the player must join.
+    pub lifetime_seconds: u32,
+}
+
+impl Default for IssueTokensRequest {
+    fn default() -> Self {
+        Self { count: 1, port: None, lifetime_seconds: 3600 }
+    }
+}
+
+/// Connect tokens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    /// The tokens in text form.
+    pub tokens: Vec<String>,
+}
+
+/// A request to end a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct StopRequest {
+    /// The time between SIGTERM and SIGKILL. With 0, the program gets SIGKILL only.
+    pub timeout_seconds: u32,
+}
+
+impl Default for StopRequest {
+    fn default() -> Self {
+        Self { timeout_seconds: 10 }
+    }
+}
+
+/// A request to send a signal to the program of a match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignalRequest {
+    /// The signal number, from 1 to 64.
+    pub signal: u8,
+    /// If present, the request fails unless the match has this identifier.
+    pub id: Option<String>,
+}
+
+/// A request to move a member of a match off its host.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MigrateRequest {
+    /// The host that the member leaves. If the match has no member there, nothing changes.
+    pub from_host: String,
+    /// The host of the new replica. By default the cluster chooses.
+    pub to_host: Option<String>,
+}
+
+/// The position of a request for the standard output and standard error of a match.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct LogsQuery {
+    /// The number of bytes to skip. Offsets are the same on every member.
+    #[param(required = false)]
+    pub offset: u64,
+    /// Whether to wait up to 5 s for output if there is none at `offset`.
+    #[param(required = false)]
+    pub wait: bool,
+    /// If present, the request fails unless the match has this identifier.
+    pub id: Option<String>,
+}
+
+/// Consecutive output of a match.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogChunk {
+    /// At most 1 MiB, starting at the requested offset.
+    pub bytes: Bytes,
+    /// Whether the match is over and no output follows `bytes`.
+    pub is_complete: bool,
+}

@@ -1,0 +1,37 @@
+//! The request and response bodies of the operator API.
+
+mod error;
+mod hosts;
+mod matches;
+mod start;
+
+pub use error::{ApiError, ErrorCode};
+pub use hosts::{HostInfo, HostState, Overview, RecentFailover, ReplicaInfo};
+pub use matches::{
+    Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
+    MatchPage, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
+};
+pub use start::{StartMatchRequest};
+
+/// The response header of a log request that is `true` if no output follows the returned bytes.
+pub const LOG_COMPLETE_HEADER: &str = "understudy-log-complete";
+/// The request header with which an agent tells another to serve a request on its own host.
+pub const FORWARDED_HEADER: &str = "understudy-forwarded";
+/// The largest length of the name of a match, host, rack or label.
+pub const MAX_NAME_LENGTH: usize = 63;
+
+/// Checks that `name` can serve as a file name, a URL path segment and an arbiter key.
+/// `description` names the value in the error.
+pub fn validate_name(description: &str, name: &str) -> Result<(), String> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if is_valid {
+        return Ok(());
+    }
+    let excerpt: String = name.chars().take(2 * MAX_NAME_LENGTH).collect();
+    Err(format!(
+        "invalid {description} {excerpt:?}: expected 1 to {MAX_NAME_LENGTH} ASCII letters, digits, \
+         '-', '_' or '.', starting with a letter or digit"
+    ))
+}

@@ -1,0 +1,229 @@
+//! The client of the operator API.
+
+mod failover;
+pub mod transport;
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use hyper::Method;
+use serde::de::DeserializeOwned;
+
+use self::failover::EndpointSet;
+use self::transport::{ApiRequest, Transport, convert_body_error, decode_body, read_body};
+use crate::AdminConfig;
+use crate::api::{
+    ApiError, ErrorCode, HostInfo, IssueTokensRequest, LOG_COMPLETE_HEADER, ListMatchesQuery,
+    LogChunk, LogsQuery, MatchDetails, MatchInfo, MatchPage, MigrateRequest, ReplicaInfo,
+    SignalRequest, StartMatchRequest, StopRequest, TokenList, validate_name,
+};
+
+/// The reason why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// An agent refused the request or could not complete it.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// No agent answered. A request that changes the cluster may have taken effect.
+    #[error("no agent is reachable ({0})")]
+    Unreachable(String),
+    /// The configuration or an argument is invalid. Nothing was sent.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// A download could not be written.
+    #[error("cannot write the download: {0}")]
+    Output(io::Error),
+}
+
+impl ClientError {
+    /// Returns the class of the error if an agent reported it.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api(error) => Some(error.code),
+            _ => None,
+        }
+    }
+}
+
+/// Returns the URL path of the match `name`, followed by `suffix`.
+pub fn format_match_path(name: &str, suffix: &str) -> Result<String, ClientError> {
+    validate_name("match name", name).map_err(ClientError::InvalidInput)?;
+    Ok(format!("/v1/matches/{name}{suffix}"))
+}
+
+/// Returns the URL path of the host `name`, followed by `suffix`.
+pub fn format_host_path(name: &str, suffix: &str) -> Result<String, ClientError> {
+    validate_name("host name", name).map_err(ClientError::InvalidInput)?;
+    Ok(format!("/v1/hosts/{name}{suffix}"))
+}
+
+/// A client of one cluster. Clones share their connections.
+///
+/// A call goes to another agent when its agent is dead, stopped or cut off from the arbiter.
+#[derive(Clone)]
+pub struct ApiClient {
+    endpoints: Arc<EndpointSet>,
+}
+
+impl ApiClient {
+    /// Creates a client. It connects on the first call, which needs a tokio runtime.
+    pub fn new(config: &AdminConfig) -> Result<Self, ClientError> {
+        if config.endpoints.is_empty() {
+            return Err(ClientError::InvalidInput("endpoints is empty".into()));
+        }
+        let transport = Transport::new(&config.ca_certificate, &config.token)?;
+        Ok(Self { endpoints: Arc::new(EndpointSet::new(transport, config.endpoints.clone())) })
+    }
+
+    /// Starts a match, and returns once it is listening, protected and, if possible, staged.
+    pub async fn start_match(&self, request: &StartMatchRequest) -> Result<MatchInfo, ClientError> {
+        request.validate_values().map_err(ClientError::InvalidInput)?;
+        self.fetch_json(ApiRequest::new(Method::POST, "/v1/matches").set_body(request)).await
+    }
+
+    /// Returns all matches, sorted by name.
+    pub async fn list_matches(&self) -> Result<Vec<MatchInfo>, ClientError> {
+        self.find_matches(ListMatchesQuery::default()).await
+    }
+
+    /// Returns the matches that `query` selects, from all pages, sorted by name.
+    pub async fn find_matches(
+        &self,
+        mut query: ListMatchesQuery,
+    ) -> Result<Vec<MatchInfo>, ClientError> {
+        let mut matches = Vec::new();
+        loop {
+            let request = ApiRequest::new(Method::GET, "/v1/matches").set_query(&query);
+            let page: MatchPage = self.fetch_json(request).await?;
+            matches.extend(page.matches);
+            query.start_after = page.next_start_after;
+            if query.start_after.is_none() {
+                return Ok(matches);
+            }
+        }
+    }
+
+    /// Returns the state and the failover history of a match.
+    pub async fn get_match(&self, name: &str) -> Result<MatchDetails, ClientError> {
+        self.fetch_json(ApiRequest::new(Method::GET, format_match_path(name, "")?)).await
+    }
+
+    /// Returns connect tokens in text form.
+    pub async fn issue_tokens(
+        &self,
+        name: &str,
+        request: &IssueTokensRequest,
+    ) -> Result<Vec<String>, ClientError> {
+        let path = format_match_path(name, "/tokens")?;
+        let request = ApiRequest::new(Method::POST, path).set_body(request);
+        Ok(self.fetch_json::<TokenList>(request).await?.tokens)
+    }
+
+    /// Sends SIGTERM, and SIGKILL after `timeout`. Returns once the match is over.
+    pub async fn stop_match(&self, name: &str, timeout: Duration) -> Result<MatchInfo, ClientError> {
+        let body = StopRequest { timeout_seconds: timeout.as_secs_f64().ceil() as u32 };
+        let path = format_match_path(name, "/stop")?;
+        self.fetch_json(ApiRequest::new(Method::POST, path).set_body(&body)).await
+    }
+
+    /// Sends a signal to the program. If an agent fails meanwhile, it may be delivered twice.
+    pub async fn signal_match(&self, name: &str, signal: u8) -> Result<(), ClientError> {
+        let path = format_match_path(name, "/signal")?;
+        let body = SignalRequest { signal, id: None };
+        self.send_command(ApiRequest::new(Method::POST, path).set_body(&body)).await
+    }
+
+    /// Moves a member of a match off its host, and returns once it has left.
+    pub async fn migrate_match(
+        &self,
+        name: &str,
+        request: &MigrateRequest,
+    ) -> Result<MatchInfo, ClientError> {
+        let path = format_match_path(name, "/migrate")?;
+        self.fetch_json(ApiRequest::new(Method::POST, path).set_body(request)).await
+    }
+
+    /// Removes the record of an ended or lost match, which frees its name.
+    pub async fn remove_match(&self, name: &str) -> Result<(), ClientError> {
+        self.send_command(ApiRequest::new(Method::DELETE, format_match_path(name, "")?)).await
+    }
+
+    /// Returns the standard output and standard error of a match from `query.offset` on.
+    pub async fn read_logs(&self, name: &str, query: &LogsQuery) -> Result<LogChunk, ClientError> {
+        let path = format_match_path(name, "/logs")?;
+        let request = ApiRequest::new(Method::GET, path).set_query(query);
+        let response = self.endpoints.send_request(&request, read_body).await?;
+        let is_complete = response.headers().get(LOG_COMPLETE_HEADER).is_some_and(|v| v == "true");
+        Ok(LogChunk { bytes: response.into_body(), is_complete })
+    }
+
+    /// Writes a tar archive of the files that the match has written to `output`.
+    pub async fn download_files(
+        &self,
+        name: &str,
+        output: &mut impl Write,
+    ) -> Result<(), ClientError> {
+        self.download_body(format_match_path(name, "/files")?, output).await
+    }
+
+    /// Writes the recording of the match to `output`.
+    pub async fn download_recording(
+        &self,
+        name: &str,
+        output: &mut impl Write,
+    ) -> Result<(), ClientError> {
+        self.download_body(format_match_path(name, "/recording")?, output).await
+    }
+
+    /// Returns all hosts, sorted by name.
+    pub async fn list_hosts(&self) -> Result<Vec<HostInfo>, ClientError> {
+        self.fetch_json(ApiRequest::new(Method::GET, "/v1/hosts")).await
+    }
+
+    /// Returns the replicas and spares that a host holds now.
+    pub async fn list_replicas(&self, host: &str) -> Result<Vec<ReplicaInfo>, ClientError> {
+        self.fetch_json(ApiRequest::new(Method::GET, format_host_path(host, "/replicas")?)).await
+    }
+
+    /// Cordons a host, moves every replica off it, and returns once it is empty.
+    pub async fn drain_host(&self, host: &str) -> Result<(), ClientError> {
+        self.send_command(ApiRequest::new(Method::POST, format_host_path(host, "/drain")?)).await
+    }
+
+    /// Makes a host refuse new replicas and spares, or accept them again.
+    pub async fn set_cordoned(&self, host: &str, is_cordoned: bool) -> Result<(), ClientError> {
+        let path = format_host_path(host, if is_cordoned { "/cordon" } else { "/uncordon" })?;
+        self.send_command(ApiRequest::new(Method::POST, path)).await
+    }
+
+    /// Removes the registration of a host that is down.
+    pub async fn remove_host(&self, host: &str) -> Result<(), ClientError> {
+        self.send_command(ApiRequest::new(Method::DELETE, format_host_path(host, "")?)).await
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, request: ApiRequest) -> Result<T, ClientError> {
+        decode_body(self.endpoints.send_request(&request, read_body).await?.body())
+    }
+
+    async fn send_command(&self, request: ApiRequest) -> Result<(), ClientError> {
+        self.endpoints.send_request(&request, read_body).await.map(drop)
+    }
+
+    async fn download_body(
+        &self,
+        path: String,
+        output: &mut impl Write,
+    ) -> Result<(), ClientError> {
+        let request = ApiRequest::new(Method::GET, path);
+        let take_body = |response: hyper::Response<_>| std::future::ready(Ok(response.into_body()));
+        let mut body = self.endpoints.send_request(&request, take_body).await?;
+        while let Some(frame) = body.frame().await {
+            if let Some(bytes) = frame.map_err(convert_body_error)?.data_ref() {
+                output.write_all(bytes).map_err(ClientError::Output)?;
+            }
+        }
+        Ok(())
+    }
+}

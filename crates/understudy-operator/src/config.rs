@@ -1,0 +1,311 @@
+//! The configuration files of agents and of operator tools.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+use crate::SetupError;
+use crate::api::validate_name;
+use crate::files::{PUBLIC_MODE, SECRET_MODE, read_toml, write_toml};
+
+/// The environment variable that names the [`AdminConfig`] file.
+pub const CONFIG_VARIABLE: &str = "UNDERSTUDY_CONFIG";
+/// The default TCP port of the operator API.
+pub const DEFAULT_API_PORT: u16 = 7400;
+/// The default UDP and TCP port for other agents.
+pub const DEFAULT_PEER_PORT: u16 = 7401;
+/// The default UDP port for players.
+pub const DEFAULT_PLAYER_PORT: u16 = 7402;
+
+const MAX_SHARD_COUNT: usize = 256;
+const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// How an operator tool reaches a cluster. The file is self-contained and secret.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    /// The API addresses of some agents. Any one of them suffices.
+    pub endpoints: Vec<SocketAddr>,
+    /// The bearer token of the operator API.
+    pub token: String,
+    /// The certificate authority of the cluster, in PEM form.
+    pub ca_certificate: String,
+}
+
+impl fmt::Debug for AdminConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("AdminConfig");
+        fields.field("endpoints", &self.endpoints).finish_non_exhaustive()
+    }
+}
+
+impl AdminConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, SetupError> {
+        let path = path.as_ref();
+        let config: Self = read_toml(path)?;
+        crate::ApiClient::new(&config).map_err(|error| SetupError::reject_file(path, error))?;
+        Ok(config)
+    }
+
+    /// Writes the file at `path` with mode 0600.
+    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+        write_toml(path, self, SECRET_MODE)
+    }
+}
+
+/// The files with which an agent authenticates to etcd.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdTlsFiles {
+    /// The authority that signed the certificates of the etcd members.
+    pub ca_file: PathBuf,
+    /// The client certificate.
+    pub certificate_file: PathBuf,
+    /// The private key of the client certificate.
+    pub key_file: PathBuf,
+}
+
+/// The store that decides the members of each match.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ArbiterSettings {
+    /// An etcd cluster.
+    Etcd {
+        /// The client URLs of all members.
+        endpoints: Vec<String>,
+        /// The prefix of all keys. Clusters that share an etcd need different prefixes.
+        #[serde(default = "get_default_key_prefix")]
+        key_prefix: String,
+        /// Required for `https` endpoints.
+        tls: Option<EtcdTlsFiles>,
+    },
+    /// The built-in arbiter on this machine.
+    Builtin {
+        /// The Unix socket of `understudy arbiter`.
+        socket_path: PathBuf,
+    },
+}
+
+/// Returns the default of the `key_prefix` of [`ArbiterSettings::Etcd`].
+pub fn get_default_key_prefix() -> String {
+    "understudy/".into()
+}
+
+/// Checks that `url` is an `http` or `https` URL with a host and no path, and returns it parsed.
+pub fn parse_etcd_endpoint(url: &str) -> Result<hyper::Uri, String> {
+    let is_valid = |uri: &hyper::Uri| {
+        matches!(uri.scheme_str(), Some("http" | "https"))
+            && uri.host().is_some_and(|host| !host.is_empty())
+            && uri.path() == "/"
+    };
+    url.parse().ok().filter(is_valid).ok_or_else(|| {
+        format!("etcd endpoint {url:?} is not of the form https://HOST:PORT or http://HOST:PORT")
+    })
+}
+
+/// The limits and timeouts of a host. An absent value selects the default.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostLimits {
+    /// The number of event loop threads. The default is one for every four cores.
+    pub shard_count: Option<NonZeroUsize>,
+    /// The largest number of primaries and backups together. The default is 512.
+    pub replica_capacity: Option<NonZeroU32>,
+    /// The memory that replicas and spares may reserve. The default is all physical memory.
+    pub memory_capacity: Option<ByteSize>,
+    /// The least silence after which a peer counts as failed. The default is 100 ms.
+    #[serde(default, with = "humantime_serde")]
+    pub failure_timeout: Option<Duration>,
+    /// How long the record, output and files of an ended match are kept. The default is 1 hour.
+    #[serde(default, with = "humantime_serde")]
+    pub retention: Option<Duration>,
+    /// How long the drain that SIGTERM starts may take. The default is 60 s.
+    #[serde(default, with = "humantime_serde")]
+    pub drain_timeout: Option<Duration>,
+}
+
+impl HostLimits {
+    /// Returns these limits, with each absent value taken from `defaults`.
+    #[must_use]
+    pub fn merge_defaults(&self, defaults: &Self) -> Self {
+        Self {
+            shard_count: self.shard_count.or(defaults.shard_count),
+            replica_capacity: self.replica_capacity.or(defaults.replica_capacity),
+            memory_capacity: self.memory_capacity.or(defaults.memory_capacity),
+            failure_timeout: self.failure_timeout.or(defaults.failure_timeout),
+            retention: self.retention.or(defaults.retention),
+            drain_timeout: self.drain_timeout.or(defaults.drain_timeout),
+        }
+    }
+
+    /// Returns `shard_count` or its default.
+    pub fn get_shard_count(&self) -> usize {
+        self.shard_count.map_or_else(|| count_cores().div_ceil(4), NonZeroUsize::get)
+    }
+
+    /// Returns `replica_capacity` or its default.
+    pub fn get_replica_capacity(&self) -> u32 {
+        self.replica_capacity.map_or(512, NonZeroU32::get)
+    }
+
+    /// Returns `memory_capacity` or its default.
+    pub fn get_memory_capacity_bytes(&self) -> u64 {
+        self.memory_capacity.map_or_else(get_physical_memory_bytes, |size| size.as_u64())
+    }
+
+    /// Returns `failure_timeout` or its default.
+    pub fn get_failure_timeout(&self) -> Duration {
+        self.failure_timeout.unwrap_or(Duration::from_millis(100))
+    }
+
+    /// Returns `retention` or its default.
+    pub fn get_retention(&self) -> Duration {
+        self.retention.unwrap_or(Duration::from_secs(3600))
+    }
+
+    /// Returns `drain_timeout` or its default.
+    pub fn get_drain_timeout(&self) -> Duration {
+        self.drain_timeout.unwrap_or(Duration::from_secs(60))
+    }
+
+    pub(crate) fn validate_values(&self) -> Result<(), String> {
+        if let Some(count) = self.shard_count.filter(|count| count.get() > MAX_SHARD_COUNT) {
+            return Err(format!("shard_count is {count}; the maximum is {MAX_SHARD_COUNT}"));
+        }
+        let timeout = self.get_failure_timeout();
+        if timeout < MIN_FAILURE_TIMEOUT {
+            return Err(format!(
+                "failure_timeout is {timeout:?}; the minimum is {MIN_FAILURE_TIMEOUT:?}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn get_physical_memory_bytes() -> u64 {
+    let information = rustix::system::sysinfo();
+    information.totalram * u64::from(information.mem_unit)
+}
+
+/// The configuration of one agent. Relative paths are relative to the directory of the file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AgentConfig {
+    /// The name of the host, unique in the cluster.
+    pub name: String,
+    /// The failure domain of the host. The replicas of a match are placed in different racks.
+    pub rack: String,
+    /// The address at which others reach each socket that is bound to an unspecified address.
+    pub advertised_ip: Option<IpAddr>,
+    /// The TCP address of the operator API.
+    #[serde(default = "get_wildcard_address::<DEFAULT_API_PORT>")]
+    pub api_address: SocketAddr,
+    /// The UDP and TCP address for other agents.
+    #[serde(default = "get_wildcard_address::<DEFAULT_PEER_PORT>")]
+    pub peer_address: SocketAddr,
+    /// The UDP address for players.
+    #[serde(default = "get_wildcard_address::<DEFAULT_PLAYER_PORT>")]
+    pub player_address: SocketAddr,
+    /// The directory for the content cache and for the output and files of matches.
+    pub state_directory: PathBuf,
+    /// The directory of the [`HostCredentials`](crate::credentials::HostCredentials).
+    pub credentials_directory: PathBuf,
+    /// Paths that no match can read, besides the state and the credentials of the agent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_paths: Vec<PathBuf>,
+    /// The arbiter of the cluster.
+    pub arbiter: ArbiterSettings,
+    /// The limits and timeouts of the host.
+    #[serde(default)]
+    pub limits: HostLimits,
+}
+
+fn get_wildcard_address<const PORT: u16>() -> SocketAddr {
+    SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), PORT)
+}
+
+impl AgentConfig {
+    /// Reads and validates the file at `path`, and makes the paths in it absolute.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, SetupError> {
+        let path = path.as_ref();
+        let mut config: Self = read_toml(path)?;
+        config.validate_values().map_err(|reason| SetupError::reject_file(path, reason))?;
+        let absolute_path = path::absolute(path).map_err(SetupError::describe_io("find", path))?;
+        let directory = absolute_path.parent().expect("a readable file has a parent");
+        for path in config.list_paths() {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+        write_toml(path, self, PUBLIC_MODE)
+    }
+
+    /// Returns the address at which others reach a socket that is bound to `bound_address`.
+    pub fn get_advertised_address(&self, bound_address: SocketAddr) -> SocketAddr {
+        match self.advertised_ip {
+            Some(ip) if bound_address.ip().is_unspecified() => (ip, bound_address.port()).into(),
+            _ => bound_address,
+        }
+    }
+
+    fn list_paths(&mut self) -> Vec<&mut PathBuf> {
+        let mut paths = vec![&mut self.state_directory, &mut self.credentials_directory];
+        paths.extend(&mut self.hidden_paths);
+        match &mut self.arbiter {
+            ArbiterSettings::Builtin { socket_path } => paths.push(socket_path),
+            ArbiterSettings::Etcd { tls: Some(tls), .. } => {
+                paths.extend([&mut tls.ca_file, &mut tls.certificate_file, &mut tls.key_file]);
+            }
+            ArbiterSettings::Etcd { tls: None, .. } => {}
+        }
+        paths
+    }
+
+    pub(crate) fn validate_values(&self) -> Result<(), String> {
+        validate_name("host name", &self.name)?;
+        validate_name("rack name", &self.rack)?;
+        for (key, address) in [
+            ("api_address", self.api_address),
+            ("peer_address", self.peer_address),
+            ("player_address", self.player_address),
+        ] {
+            if self.get_advertised_address(address).ip().is_unspecified() {
+                return Err(format!(
+                    "{key} is {address}, so advertised_ip must be the address of this host"
+                ));
+            }
+        }
+        let peer_port = self.peer_address.port();
+        if peer_port != 0 && self.peer_address == self.player_address {
+            return Err(format!("peer_address and player_address both have UDP port {peer_port}"));
+        }
+        if let ArbiterSettings::Etcd { endpoints, tls, .. } = &self.arbiter {
+            if endpoints.is_empty() {
+                return Err("arbiter.etcd.endpoints is empty".into());
+            }
+            for endpoint in endpoints {
+                let is_https = parse_etcd_endpoint(endpoint)?.scheme_str() == Some("https");
+                if is_https != tls.is_some() {
+                    return Err(format!(
+                        "etcd endpoint {endpoint} must use https if and only if \
+                         arbiter.etcd.tls is present"
+                    ));
+                }
+            }
+        }
+        self.limits.validate_values()
+    }
+}

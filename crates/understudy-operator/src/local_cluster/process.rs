@@ -1,0 +1,106 @@
+//! Detached processes that later invocations can identify and signal.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{io, thread};
+
+use procfs::process::{Process, Stat};
+use rustix::process::{Pid, Signal};
+use serde::{Deserialize, Serialize};
+
+use crate::SetupError;
+
+/// The number of log lines that an error about a failed process quotes.
+const QUOTED_LINE_COUNT: usize = 5;
+
+/// The condition of a process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ProcessState {
+    Running,
+    Stopped,
+    /// The process is gone, or it is a zombie that holds no descriptor.
+    Dead,
+}
+
+/// Identifies a process even after its pid has been reused or the machine has rebooted.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ProcessIdentity {
+    pub(super) pid: i32,
+    start_ticks: u64,
+    boot_id: String,
+}
+
+fn read_stat(pid: i32) -> procfs::ProcResult<Stat> {
+    Process::new(pid)?.stat()
+}
+
+impl ProcessIdentity {
+    /// Starts `command` as the leader of a new session and process group. Its standard output and
+    /// standard error are appended to `log_path`, and it inherits no other descriptor.
+    pub(super) fn spawn_detached(mut command: Command, log_path: &Path) -> Result<Self, SetupError> {
+        let open_log = || {
+            let result = File::options().create(true).append(true).open(log_path);
+            result.map_err(SetupError::describe_io("open", log_path))
+        };
+        command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
+        let detach_process = || {
+            rustix::process::setsid()?;
+            let flags = libc::CLOSE_RANGE_CLOEXEC;
+            // SAFETY: `close_range` takes no pointer, and with this flag it closes nothing now.
+            match unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, flags) } {
+                0 => Ok(()),
+                _ => Err(io::Error::last_os_error()),
+            }
+        };
+        // SAFETY: the closure makes two syscalls, which are async-signal-safe, and allocates nothing.
+        unsafe { command.pre_exec(detach_process) };
+        let program = PathBuf::from(command.get_program());
+        let mut child = command.spawn().map_err(SetupError::describe_io("execute", &program))?;
+
+        let pid = child.id().cast_signed();
+        let identity = read_stat(pid).and_then(|stat| {
+            let boot_id = procfs::sys::kernel::random::boot_id()?;
+            Ok(Self { pid, start_ticks: stat.starttime, boot_id })
+        });
+        // A caller that outlives the process must not accumulate zombies.
+        thread::spawn(move || child.wait());
+        identity.map_err(|error| SetupError::Process(format!("cannot inspect pid {pid}: {error}")))
+    }
+
+    fn find_stat(&self) -> Option<Stat> {
+        let is_same_boot = procfs::sys::kernel::random::boot_id().ok()? == self.boot_id;
+        read_stat(self.pid).ok().filter(|stat| is_same_boot && stat.starttime == self.start_ticks)
+    }
+
+    pub(super) fn get_state(&self) -> ProcessState {
+        match self.find_stat() {
+            None => ProcessState::Dead,
+            // The other threads of a zombie leader keep its sockets open until they have exited.
+            Some(stat) if "ZX".contains(stat.state) && stat.num_threads <= 1 => ProcessState::Dead,
+            Some(stat) if stat.state == 'T' => ProcessState::Stopped,
+            Some(_) => ProcessState::Running,
+        }
+    }
+
+    /// Sends `signal` to the process group, unless the pid now belongs to another process.
+    pub(super) fn signal_group(&self, signal: Signal) -> Result<(), SetupError> {
+        let Some(pid) = self.find_stat().and_then(|stat| Pid::from_raw(stat.pid)) else {
+            return Ok(());
+        };
+        match rustix::process::kill_process_group(pid, signal) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(()),
+            Err(error) => Err(SetupError::Process(format!("cannot signal pid {pid}: {error}"))),
+        }
+    }
+}
+
+/// Returns an error that says that `name` did `event`, and quotes the end of its log.
+pub(super) fn describe_failure(name: &str, event: &str, log_path: &Path) -> SetupError {
+    let log = fs::read(log_path).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<_> = log.lines().collect();
+    let tail = lines[lines.len().saturating_sub(QUOTED_LINE_COUNT)..].join("\n  ");
+    SetupError::Process(format!("{name} {event}; {} ends with:\n  {tail}", log_path.display()))
+}

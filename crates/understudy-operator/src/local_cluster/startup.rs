@@ -1,0 +1,209 @@
+//! One run of `cluster up`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use hyper::Method;
+use tokio::time::{sleep, timeout};
+
+use super::manifest::Manifest;
+use super::process::{ProcessIdentity, ProcessState, describe_failure};
+use super::{
+    ARBITER_NAME, LocalCluster, LocalClusterOptions, LocalHost, MANIFEST_FILE, POLL_INTERVAL,
+};
+use crate::client::transport::{ApiRequest, Transport};
+use crate::config::ArbiterSettings;
+use crate::credentials::ClusterCredentials;
+use crate::files::{PUBLIC_MODE, create_directory, write_file};
+use crate::{AdminConfig, AgentConfig, SetupError};
+
+/// Everything that a cluster creates in its state directory.
+const OWNED_ENTRIES: [&str; 5] = ["admin.toml", "authority", ARBITER_NAME, "hosts", MANIFEST_FILE];
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Startup<'a> {
+    cluster: &'a LocalCluster,
+    manifest: Manifest,
+    host_count: usize,
+    is_new_cluster: bool,
+    started_names: Vec<String>,
+}
+
+impl<'a> Startup<'a> {
+    pub(super) fn prepare(
+        cluster: &'a LocalCluster,
+        options: &LocalClusterOptions,
+    ) -> Result<Self, SetupError> {
+        let is_new_cluster = !cluster.get_manifest_path().exists();
+        let mut manifest = if is_new_cluster {
+            let mut paths = OWNED_ENTRIES.iter().map(|name| cluster.state_directory.join(name));
+            if let Some(path) = paths.find(|path| path.exists()) {
+                return Err(SetupError::InvalidOption(format!(
+                    "{} exists and is not part of a local cluster; choose another state directory",
+                    path.display()
+                )));
+            }
+            Manifest::new(options)
+        } else {
+            cluster.load_manifest()?
+        };
+        manifest.apply_options(options).map_err(SetupError::InvalidOption)?;
+        manifest.save(&cluster.get_manifest_path())?;
+        let host_count = options.host_count;
+        Ok(Self { cluster, manifest, host_count, is_new_cluster, started_names: Vec::new() })
+    }
+
+    pub(super) async fn run_to_completion(mut self) -> Result<Vec<String>, SetupError> {
+        if let Err(error) = self.start_until_ready().await {
+            self.roll_back()?;
+            return Err(error);
+        }
+        self.started_names.retain(|name| name != ARBITER_NAME);
+        Ok(self.started_names)
+    }
+
+    async fn start_until_ready(&mut self) -> Result<(), SetupError> {
+        let credentials = ClusterCredentials::open(&self.get_path("authority"))?;
+        let admin_config = AdminConfig {
+            endpoints: self.manifest.hosts.iter().map(|host| host.api_address).collect(),
+            token: credentials.operator_token.clone(),
+            ca_certificate: credentials.authority.certificate.clone(),
+        };
+        let admin_config_path = self.cluster.get_admin_config_path();
+        admin_config.save(&admin_config_path)?;
+        let transport = Transport::new(&admin_config.ca_certificate, &admin_config.token)
+            .map_err(|error| SetupError::reject_file(&admin_config_path, error))?;
+
+        // A process that was killed just before this run can still look alive, so every iteration
+        // looks for dead processes again.
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        let hosts = self.manifest.hosts[..self.host_count].to_vec();
+        let mut pending_hosts: Vec<_> = hosts.iter().collect();
+        loop {
+            if self.manifest.etcd_endpoints.is_empty() && self.needs_start(ARBITER_NAME)? {
+                self.start_arbiter()?;
+            }
+            for host in &pending_hosts {
+                if self.needs_start(&host.name)? {
+                    self.start_agent(host, &credentials)?;
+                }
+            }
+            let probes = pending_hosts.iter().map(|host| self.is_settled(host, &transport));
+            let mut results = join_all(probes).await.into_iter();
+            pending_hosts.retain(|_| results.next() == Some(false));
+            let Some(host) = pending_hosts.first() else { return Ok(()) };
+            if Instant::now() > deadline {
+                let event = format!("was not ready within {STARTUP_TIMEOUT:?}");
+                return Err(describe_failure(&host.name, &event, &self.get_log_path(&host.name)));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.cluster.state_directory.join(name)
+    }
+
+    fn get_log_path(&self, name: &str) -> PathBuf {
+        let file_name = if name == ARBITER_NAME { "arbiter.log" } else { "agent.log" };
+        self.cluster.get_process_directory(name).join(file_name)
+    }
+
+    fn get_state(&self, name: &str) -> ProcessState {
+        self.manifest.processes.get(name).map_or(ProcessState::Dead, ProcessIdentity::get_state)
+    }
+
+    /// Returns whether `name` is dead. It is an error if this run started it.
+    fn needs_start(&self, name: &str) -> Result<bool, SetupError> {
+        let is_dead = self.get_state(name) == ProcessState::Dead;
+        if is_dead && self.started_names.iter().any(|started_name| started_name == name) {
+            return Err(describe_failure(name, "exited during its start", &self.get_log_path(name)));
+        }
+        Ok(is_dead)
+    }
+
+    /// Returns whether the agent is ready, or has been stopped by a signal on purpose.
+    async fn is_settled(&self, host: &LocalHost, transport: &Transport) -> bool {
+        if self.get_state(&host.name) == ProcessState::Stopped {
+            return true;
+        }
+        let request = ApiRequest::new(Method::GET, "/readyz");
+        let response = timeout(PROBE_TIMEOUT, transport.send_request(host.api_address, &request));
+        matches!(response.await, Ok(Ok(_)))
+    }
+
+    fn start_arbiter(&mut self) -> Result<(), SetupError> {
+        let directory = self.get_path(ARBITER_NAME);
+        let mut command = Command::new(&self.cluster.executable);
+        command.arg("arbiter").arg("--socket").arg(directory.join("socket"));
+        command.arg("--database").arg(directory.join("arbiter.sqlite"));
+        self.start_process(ARBITER_NAME, command)
+    }
+
+    fn start_agent(
+        &mut self,
+        host: &LocalHost,
+        credentials: &ClusterCredentials,
+    ) -> Result<(), SetupError> {
+        let arbiter = match &self.manifest.etcd_endpoints[..] {
+            [] => ArbiterSettings::Builtin { socket_path: self.get_path("arbiter/socket") },
+            endpoints => ArbiterSettings::Etcd {
+                endpoints: endpoints.to_vec(),
+                key_prefix: self.manifest.key_prefix.clone(),
+                tls: None,
+            },
+        };
+        let config = AgentConfig {
+            name: host.name.clone(),
+            rack: host.rack.clone(),
+            advertised_ip: None,
+            api_address: host.api_address,
+            peer_address: host.peer_address,
+            player_address: host.player_address,
+            state_directory: "state".into(),
+            credentials_directory: "credentials".into(),
+            hidden_paths: OWNED_ENTRIES.iter().map(|name| self.get_path(name)).collect(),
+            arbiter,
+            limits: self.manifest.get_host_limits(),
+        };
+        let directory = self.cluster.get_host_directory(&host.name);
+        let credentials_directory = directory.join(&config.credentials_directory);
+        let ip = host.api_address.ip();
+        credentials.issue_host_credentials(&credentials_directory, &host.name, ip)?;
+        let config_path = directory.join("agent.toml");
+        config.save(&config_path)?;
+
+        let mut command = Command::new(&self.cluster.executable);
+        command.arg("agent").arg("--config").arg(config_path);
+        self.start_process(&host.name, command)
+    }
+
+    fn start_process(&mut self, name: &str, mut command: Command) -> Result<(), SetupError> {
+        let directory = self.cluster.get_process_directory(name);
+        create_directory(&directory)?;
+        command.current_dir("/");
+        let process = ProcessIdentity::spawn_detached(command, &self.get_log_path(name))?;
+        let pid = process.pid;
+        self.manifest.processes.insert(name.to_owned(), process);
+        self.started_names.push(name.to_owned());
+        self.manifest.save(&self.cluster.get_manifest_path())?;
+        write_file(&directory.join("pid"), &format!("{pid}\n"), PUBLIC_MODE)
+    }
+
+    fn roll_back(&self) -> Result<(), SetupError> {
+        self.cluster.kill_processes(&self.manifest, &self.started_names)?;
+        if !self.is_new_cluster {
+            return Ok(());
+        }
+        for path in OWNED_ENTRIES.iter().map(|name| self.get_path(name)).filter(|it| it.exists()) {
+            let result =
+                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            result.map_err(SetupError::describe_io("remove", &path))?;
+        }
+        Ok(())
+    }
+}
