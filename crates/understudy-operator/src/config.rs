@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use understudy_arbiter::ArbiterConfig;
 
 use crate::SetupError;
 use crate::api::validate_name;
@@ -57,44 +58,6 @@ impl AdminConfig {
     pub fn save(&self, path: &Path) -> Result<(), SetupError> {
         write_toml(path, self, SECRET_MODE)
     }
-}
-
-/// The files with which an agent authenticates to etcd.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EtcdTlsFiles {
-    /// The authority that signed the certificates of the etcd members.
-    pub ca_file: PathBuf,
-    /// The client certificate.
-    pub certificate_file: PathBuf,
-    /// The private key of the client certificate.
-    pub key_file: PathBuf,
-}
-
-/// The store that decides the members of each match.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum ArbiterSettings {
-    /// An etcd cluster.
-    Etcd {
-        /// The client URLs of all members.
-        endpoints: Vec<String>,
-        /// The prefix of all keys. Clusters that share an etcd need different prefixes.
-        #[serde(default = "get_default_key_prefix")]
-        key_prefix: String,
-        /// Required for `https` endpoints.
-        tls: Option<EtcdTlsFiles>,
-    },
-    /// The built-in arbiter on this machine.
-    Builtin {
-        /// The Unix socket of `understudy arbiter`.
-        socket_path: PathBuf,
-    },
-}
-
-/// Returns the default of the `key_prefix` of [`ArbiterSettings::Etcd`].
-pub fn get_default_key_prefix() -> String {
-    "understudy/".into()
 }
 
 /// Checks that `url` is an `http` or `https` URL with a host and no path, and returns it parsed.
@@ -224,7 +187,7 @@ pub struct AgentConfig {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hidden_paths: Vec<PathBuf>,
     /// The arbiter of the cluster.
-    pub arbiter: ArbiterSettings,
+    pub arbiter: ArbiterConfig,
     /// The limits and timeouts of the host.
     #[serde(default)]
     pub limits: HostLimits,
@@ -265,11 +228,11 @@ impl AgentConfig {
         let mut paths = vec![&mut self.state_directory, &mut self.credentials_directory];
         paths.extend(&mut self.hidden_paths);
         match &mut self.arbiter {
-            ArbiterSettings::Builtin { socket_path } => paths.push(socket_path),
-            ArbiterSettings::Etcd { tls: Some(tls), .. } => {
-                paths.extend([&mut tls.ca_file, &mut tls.certificate_file, &mut tls.key_file]);
+            ArbiterConfig::Builtin { socket_path } => paths.push(socket_path),
+            ArbiterConfig::Etcd { tls: Some(tls), .. } => {
+                paths.extend([&mut tls.ca_path, &mut tls.certificate_path, &mut tls.key_path]);
             }
-            ArbiterSettings::Etcd { tls: None, .. } => {}
+            ArbiterConfig::Etcd { tls: None, .. } => {}
         }
         paths
     }
@@ -292,16 +255,16 @@ impl AgentConfig {
         if peer_port != 0 && self.peer_address == self.player_address {
             return Err(format!("peer_address and player_address both have UDP port {peer_port}"));
         }
-        if let ArbiterSettings::Etcd { endpoints, tls, .. } = &self.arbiter {
+        if let ArbiterConfig::Etcd { endpoints, tls, .. } = &self.arbiter {
             if endpoints.is_empty() {
-                return Err("arbiter.etcd.endpoints is empty".into());
+                return Err("arbiter.endpoints is empty".into());
             }
             for endpoint in endpoints {
                 let is_https = parse_etcd_endpoint(endpoint)?.scheme_str() == Some("https");
                 if is_https != tls.is_some() {
                     return Err(format!(
                         "etcd endpoint {endpoint} must use https if and only if \
-                         arbiter.etcd.tls is present"
+                         arbiter.tls is present"
                     ));
                 }
             }

@@ -7,9 +7,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use ring::rand::SystemRandom;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use understudy_protocol::token::generate_random_bytes;
 
 use crate::SetupError;
 use crate::files::{PUBLIC_MODE, SECRET_MODE, read_text, write_file};
@@ -89,8 +89,7 @@ impl Authority {
 
 /// Returns 32 random bytes in hexadecimal.
 pub(crate) fn generate_secret() -> String {
-    let bytes = ring::rand::generate::<[u8; 32]>(&SystemRandom::new());
-    hex::encode(bytes.expect("getrandom does not fail").expose())
+    hex::encode(generate_random_bytes::<32>())
 }
 
 fn open_secret(path: &Path) -> Result<String, SetupError> {
@@ -158,7 +157,8 @@ impl HostCredentials {
         let ca_certificate = read_text(&directory.join(CA_CERTIFICATE_FILE))?;
         let host = CertifiedKey::load(directory, "host")?;
         let api_tls = create_server_config(&host).map_err(|error| {
-            let reason = format!("host.pem and host.key are not a certificate and its key: {error}");
+            let reason =
+                format!("host.pem and host.key are not a certificate and its key: {error}");
             SetupError::reject_file(directory, reason)
         })?;
 
@@ -184,13 +184,17 @@ impl HostCredentials {
     }
 }
 
+#[allow(deprecated, reason = "the provider lacks only post-quantum key exchange")]
+pub(crate) fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 fn create_server_config(
     host: &CertifiedKey,
 ) -> Result<rustls::ServerConfig, Box<dyn std::error::Error>> {
     let chain =
         CertificateDer::pem_slice_iter(host.certificate.as_bytes()).collect::<Result<_, _>>()?;
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+    let mut config = rustls::ServerConfig::builder_with_provider(create_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(host.key.as_bytes())?)?;

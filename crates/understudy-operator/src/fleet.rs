@@ -6,9 +6,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use understudy_arbiter::{ArbiterConfig, TlsFiles};
+
 use crate::config::{
-    ArbiterSettings, DEFAULT_API_PORT, DEFAULT_PEER_PORT, DEFAULT_PLAYER_PORT, EtcdTlsFiles,
-    HostLimits, parse_etcd_endpoint,
+    DEFAULT_API_PORT, DEFAULT_PEER_PORT, DEFAULT_PLAYER_PORT, HostLimits, parse_etcd_endpoint,
 };
 use crate::credentials::{Authority, ClusterCredentials};
 use crate::files::{PUBLIC_MODE, write_file};
@@ -97,13 +98,13 @@ fn is_etcd_secure(options: &FleetOptions) -> bool {
 }
 
 fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, String> {
-    let arbiter = ArbiterSettings::Etcd {
+    let arbiter = ArbiterConfig::Etcd {
         endpoints: options.etcd_endpoints.clone(),
         key_prefix: options.key_prefix.clone(),
-        tls: is_etcd_secure(options).then(|| EtcdTlsFiles {
-            ca_file: "credentials/etcd-ca.pem".into(),
-            certificate_file: "credentials/etcd-client.pem".into(),
-            key_file: "credentials/etcd-client.key".into(),
+        tls: is_etcd_secure(options).then(|| TlsFiles {
+            ca_path: "credentials/etcd-ca.pem".into(),
+            certificate_path: "credentials/etcd-client.pem".into(),
+            key_path: "credentials/etcd-client.key".into(),
         }),
     };
     let mut names = BTreeSet::new();

@@ -10,8 +10,21 @@ use understudy_protocol::records::ReconfigurationCause;
 use utoipa::{IntoParams, ToSchema};
 
 /// The condition of a match.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[derive(strum::Display, strum::EnumString, strum::VariantNames)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum MatchState {
@@ -145,19 +158,19 @@ pub struct MatchPage {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct IssueTokensRequest {
-    /// The number of tokens, from 1 to 10,000. Each admits one player.
+    /// The number of tokens, from 1 to 10,000. Each is for another player.
     pub count: u32,
-    /// The virtual port to join, as an object with `transport` and `number`. The default is the
-    /// first port of the match.
-    #[schema(value_type = Option<Object>)]
-    pub port: Option<Port>,
+    /// The player of the first token; later tokens count up from it. The default is random.
+    pub player_id: Option<u64>,
+    /// The largest number of simultaneous sessions of each player.
+    pub session_limit: u32,
     /// The time within which the player must join.
     pub lifetime_seconds: u32,
 }
 
 impl Default for IssueTokensRequest {
     fn default() -> Self {
-        Self { count: 1, port: None, lifetime_seconds: 3600 }
+        Self { count: 1, player_id: None, session_limit: 1, lifetime_seconds: 3600 }
     }
 }
 

@@ -11,7 +11,7 @@ pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
     MatchPage, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
 };
-pub use start::{StartMatchRequest};
+pub use start::StartMatchRequest;
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.
 pub const LOG_COMPLETE_HEADER: &str = "understudy-log-complete";

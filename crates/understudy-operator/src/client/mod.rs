@@ -122,7 +122,11 @@ impl ApiClient {
     }
 
     /// Sends SIGTERM, and SIGKILL after `timeout`. Returns once the match is over.
-    pub async fn stop_match(&self, name: &str, timeout: Duration) -> Result<MatchInfo, ClientError> {
+    pub async fn stop_match(
+        &self,
+        name: &str,
+        timeout: Duration,
+    ) -> Result<MatchInfo, ClientError> {
         let body = StopRequest { timeout_seconds: timeout.as_secs_f64().ceil() as u32 };
         let path = format_match_path(name, "/stop")?;
         self.fetch_json(ApiRequest::new(Method::POST, path).set_body(&body)).await

@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ClientError;
 use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER};
-use crate::credentials::SERVER_NAME;
+use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
 /// The time without a response after which the health of the agent is probed.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(100);
@@ -174,8 +173,7 @@ fn describe_root_cause(error: &dyn Error) -> String {
 fn create_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, Box<dyn Error>> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(ca_certificate.as_bytes())?)?;
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    Ok(rustls::ClientConfig::builder_with_provider(provider)
+    Ok(rustls::ClientConfig::builder_with_provider(create_crypto_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)
         .with_no_client_auth())

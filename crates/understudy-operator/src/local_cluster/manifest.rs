@@ -139,7 +139,9 @@ pub(super) fn validate_options(options: &LocalClusterOptions) -> Result<(), Stri
         return Err(format!("the host count is {host_count}; expected 1 to {MAX_HOST_COUNT}"));
     }
     if let Some(count) = options.rack_count.filter(|count| !(1..=host_count).contains(count)) {
-        return Err(format!("the rack count is {count}; expected 1 to the host count, {host_count}"));
+        return Err(format!(
+            "the rack count is {count}; expected 1 to the host count, {host_count}"
+        ));
     }
     for endpoint in &options.etcd_endpoints {
         if parse_etcd_endpoint(endpoint)?.scheme_str() != Some("http") {

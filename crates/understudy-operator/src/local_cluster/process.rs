@@ -39,7 +39,10 @@ fn read_stat(pid: i32) -> procfs::ProcResult<Stat> {
 impl ProcessIdentity {
     /// Starts `command` as the leader of a new session and process group. Its standard output and
     /// standard error are appended to `log_path`, and it inherits no other descriptor.
-    pub(super) fn spawn_detached(mut command: Command, log_path: &Path) -> Result<Self, SetupError> {
+    pub(super) fn spawn_detached(
+        mut command: Command,
+        log_path: &Path,
+    ) -> Result<Self, SetupError> {
         let open_log = || {
             let result = File::options().create(true).append(true).open(log_path);
             result.map_err(SetupError::describe_io("open", log_path))

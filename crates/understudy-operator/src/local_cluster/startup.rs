@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
+use understudy_arbiter::ArbiterConfig;
 
 use super::manifest::Manifest;
 use super::process::{ProcessIdentity, ProcessState, describe_failure};
@@ -15,7 +16,6 @@ use super::{
     ARBITER_NAME, LocalCluster, LocalClusterOptions, LocalHost, MANIFEST_FILE, POLL_INTERVAL,
 };
 use crate::client::transport::{ApiRequest, Transport};
-use crate::config::ArbiterSettings;
 use crate::credentials::ClusterCredentials;
 use crate::files::{PUBLIC_MODE, create_directory, write_file};
 use crate::{AdminConfig, AgentConfig, SetupError};
@@ -121,7 +121,11 @@ impl<'a> Startup<'a> {
     fn needs_start(&self, name: &str) -> Result<bool, SetupError> {
         let is_dead = self.get_state(name) == ProcessState::Dead;
         if is_dead && self.started_names.iter().any(|started_name| started_name == name) {
-            return Err(describe_failure(name, "exited during its start", &self.get_log_path(name)));
+            return Err(describe_failure(
+                name,
+                "exited during its start",
+                &self.get_log_path(name),
+            ));
         }
         Ok(is_dead)
     }
@@ -150,8 +154,8 @@ impl<'a> Startup<'a> {
         credentials: &ClusterCredentials,
     ) -> Result<(), SetupError> {
         let arbiter = match &self.manifest.etcd_endpoints[..] {
-            [] => ArbiterSettings::Builtin { socket_path: self.get_path("arbiter/socket") },
-            endpoints => ArbiterSettings::Etcd {
+            [] => ArbiterConfig::Builtin { socket_path: self.get_path("arbiter/socket") },
+            endpoints => ArbiterConfig::Etcd {
                 endpoints: endpoints.to_vec(),
                 key_prefix: self.manifest.key_prefix.clone(),
                 tls: None,

@@ -1,0 +1,149 @@
+//! `understudy cluster`.
+
+use std::env;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
+use understudy_operator::fleet::{FleetHost, FleetOptions, generate_fleet};
+use understudy_operator::{LocalCluster, LocalClusterOptions};
+
+use crate::output::print_line;
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Start agents on this machine, or restart those that are dead
+    Up(UpArguments),
+    /// Kill the agents, matches and arbiter of a cluster on this machine
+    Down {
+        /// The state directory that `cluster up` was given
+        #[arg(long = "state-dir", value_name = "DIR")]
+        state_directory: PathBuf,
+    },
+    /// Create the credentials and configuration files of a fleet, or add hosts to them
+    Init(InitArguments),
+}
+
+#[derive(clap::Args)]
+pub struct UpArguments {
+    /// The number of agents
+    #[arg(long = "hosts", value_name = "N")]
+    host_count: usize,
+    /// The directory for all files of the cluster
+    #[arg(long = "state-dir", value_name = "DIR")]
+    state_directory: PathBuf,
+    /// The number of racks [default: one for each host]
+    #[arg(long = "racks", value_name = "R")]
+    rack_count: Option<usize>,
+    /// The comma-separated URLs of etcd members [default: the built-in arbiter]
+    #[arg(long = "etcd", value_name = "URLS", value_delimiter = ',', value_parser = parse_url)]
+    etcd_endpoints: Vec<String>,
+    #[command(flatten)]
+    limits: LimitArguments,
+}
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The directory to write to. Keep it secret: it holds the keys of the cluster
+    #[arg(long = "output-dir", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// A host of the fleet; repeat the option for each
+    #[arg(long = "host", value_name = "NAME,RACK,IP", required = true)]
+    hosts: Vec<FleetHost>,
+    /// The comma-separated URLs of etcd members. Certificates are created for https URLs
+    #[arg(long = "etcd", value_name = "URLS", value_delimiter = ',', value_parser = parse_url)]
+    #[arg(required = true)]
+    etcd_endpoints: Vec<String>,
+    /// The prefix of the keys of this cluster in etcd
+    #[arg(long, value_name = "PREFIX", default_value = understudy_arbiter::DEFAULT_KEY_PREFIX)]
+    key_prefix: String,
+    /// The state directory on each host; a relative one is beside its agent.toml
+    #[arg(long = "state-dir", value_name = "DIR", default_value = "/var/lib/understudy")]
+    state_directory: PathBuf,
+    #[command(flatten)]
+    limits: LimitArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Limits of each host")]
+struct LimitArguments {
+    /// The number of event loop threads
+    #[arg(long, value_name = "N")]
+    shard_count: Option<NonZeroUsize>,
+    /// The largest number of primaries and backups together
+    #[arg(long, value_name = "N")]
+    replica_capacity: Option<NonZeroU32>,
+    /// The memory that matches may reserve, such as 48GiB
+    #[arg(long, value_name = "SIZE")]
+    memory_capacity: Option<ByteSize>,
+    /// The least silence after which a peer counts as failed, such as 100ms
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    failure_timeout: Option<Duration>,
+    /// How long an ended match is kept, such as 1h
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    retention: Option<Duration>,
+    /// How long the drain that SIGTERM starts may take, such as 60s
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    drain_timeout: Option<Duration>,
+}
+
+impl From<LimitArguments> for HostLimits {
+    fn from(arguments: LimitArguments) -> Self {
+        Self {
+            shard_count: arguments.shard_count,
+            replica_capacity: arguments.replica_capacity,
+            memory_capacity: arguments.memory_capacity,
+            failure_timeout: arguments.failure_timeout,
+            retention: arguments.retention,
+            drain_timeout: arguments.drain_timeout,
+        }
+    }
+}
+
+/// Accepts `HOST:PORT` for `http://HOST:PORT`, as `etcdctl` does.
+fn parse_url(text: &str) -> Result<String> {
+    let text = text.trim();
+    Ok(if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
+}
+
+pub async fn run_command(command: ClusterCommand) -> Result<()> {
+    let executable = env::current_exe().context("cannot find the understudy executable")?;
+    match command {
+        ClusterCommand::Up(arguments) => {
+            let cluster = LocalCluster::new(executable, arguments.state_directory)?;
+            let options = LocalClusterOptions {
+                host_count: arguments.host_count,
+                rack_count: arguments.rack_count,
+                etcd_endpoints: arguments.etcd_endpoints,
+                limits: arguments.limits.into(),
+            };
+            let started_count = cluster.start_processes(&options).await?.len();
+            eprintln!("started {started_count} of {} agents", options.host_count);
+            let path = cluster.get_admin_config_path();
+            let path = path.to_string_lossy();
+            print_line(format!("export {CONFIG_VARIABLE}={}", shlex::try_quote(&path)?))
+        }
+        ClusterCommand::Down { state_directory } => {
+            Ok(LocalCluster::new(executable, state_directory)?.stop_processes()?)
+        }
+        ClusterCommand::Init(arguments) => {
+            let options = FleetOptions {
+                hosts: arguments.hosts,
+                etcd_endpoints: arguments.etcd_endpoints,
+                key_prefix: arguments.key_prefix,
+                state_directory: arguments.state_directory,
+                limits: arguments.limits.into(),
+            };
+            generate_fleet(&arguments.output_directory, &options)?;
+            let directory = arguments.output_directory.display();
+            print_line(format!(
+                "Copy the content of {directory}/hosts/NAME to /etc/understudy on each host.\n\
+                 Set {CONFIG_VARIABLE} to {directory}/admin.toml to operate the cluster."
+            ))
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! `understudy match token`, `migrate`, `signal`, `stop` and `remove`.
+
+use anyhow::{Context, Result};
+use understudy_operator::ApiClient;
+use understudy_operator::api::{IssueTokensRequest, MigrateRequest};
+
+use super::inspect::describe_match;
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+pub struct TokenArguments {
+    /// The name of the match
+    name: String,
+    /// The number of tokens
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    count: u32,
+    /// The player of the first token; later tokens count up from it [default: random]
+    #[arg(long, value_name = "ID")]
+    player_id: Option<u64>,
+    /// The largest number of simultaneous sessions of each player
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    session_limit: u32,
+    /// The time within which the player must join
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    lifetime: humantime::Duration,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct MigrateArguments {
+    /// The name of the match
+    name: String,
+    /// The host to leave [default: the host of the primary, which hands over to the backup]
+    #[arg(long = "from", value_name = "HOST")]
+    from_host: Option<String>,
+    /// The host of the new replica [default: the cluster chooses]
+    #[arg(long = "to", value_name = "HOST")]
+    to_host: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct SignalArguments {
+    /// The name of the match
+    name: String,
+    /// The signal number
+    signal: u8,
+}
+
+#[derive(clap::Args)]
+pub struct StopArguments {
+    /// The name of the match
+    name: String,
+    /// The time between SIGTERM and SIGKILL; 0 sends SIGKILL only
+    #[arg(long, value_name = "DURATION", default_value = "10s")]
+    timeout: humantime::Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveArguments {
+    /// The name of the match
+    name: String,
+}
+
+pub async fn issue_tokens(client: &ApiClient, arguments: TokenArguments) -> Result<()> {
+    let request = IssueTokensRequest {
+        count: arguments.count,
+        player_id: arguments.player_id,
+        session_limit: arguments.session_limit,
+        lifetime_seconds: arguments.lifetime.as_secs_f64().ceil() as u32,
+    };
+    let tokens = client.issue_tokens(&arguments.name, &request).await?;
+    if arguments.json { print_json(&tokens) } else { print_line(tokens.join("\n")) }
+}
+
+pub async fn migrate_match(client: &ApiClient, arguments: MigrateArguments) -> Result<()> {
+    let name = &arguments.name;
+    // Naming the host makes the request idempotent.
+    let from_host = match arguments.from_host {
+        Some(host) => host,
+        None => {
+            let summary = client.get_match(name).await?.summary;
+            let state = summary.state;
+            summary
+                .primary
+                .with_context(|| format!("match {name} is {state} and has no primary"))?
+        }
+    };
+    let request = MigrateRequest { from_host, to_host: arguments.to_host };
+    let summary = client.migrate_match(name, &request).await?;
+    if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }
+}
+
+pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Result<()> {
+    Ok(client.signal_match(&arguments.name, arguments.signal).await?)
+}
+
+pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {
+    let summary = client.stop_match(&arguments.name, *arguments.timeout).await?;
+    if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }
+}
+
+pub async fn remove_match(client: &ApiClient, arguments: RemoveArguments) -> Result<()> {
+    client.remove_match(&arguments.name).await?;
+    print_line(format!("match {} is removed", arguments.name))
+}

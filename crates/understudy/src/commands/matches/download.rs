@@ -1,0 +1,99 @@
+//! `understudy match logs`, `files` and `recording`.
+
+use std::io::Seek;
+use std::path::{self, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use understudy_operator::api::{ErrorCode, LogsQuery};
+use understudy_operator::{ApiClient, ClientError};
+
+use crate::output::print_bytes;
+
+/// How long `--follow` keeps retrying while the output is unavailable.
+const FOLLOW_OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const FOLLOW_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct LogsArguments {
+    /// The name of the match
+    name: String,
+    /// Keep printing, across failovers, until the match ends
+    #[arg(long, short)]
+    follow: bool,
+    /// The number of bytes to skip
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    offset: u64,
+}
+
+#[derive(clap::Args)]
+pub struct FilesArguments {
+    /// The name of the match
+    name: String,
+    /// The directory to write to, which is created if it does not exist
+    #[arg(long = "output-dir", short, value_name = "DIR")]
+    output_directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RecordingArguments {
+    /// The name of the match
+    name: String,
+    /// The file to write
+    #[arg(long = "output", short, value_name = "FILE")]
+    output_path: PathBuf,
+}
+
+pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
+    // The id keeps the output of a later match with the same name from being appended.
+    let id = client.get_match(&arguments.name).await?.summary.id;
+    let mut query = LogsQuery { offset: arguments.offset, wait: arguments.follow, id: Some(id) };
+    let mut answered_at = Instant::now();
+    loop {
+        match client.read_logs(&arguments.name, &query).await {
+            Ok(chunk) => {
+                print_bytes(&chunk.bytes)?;
+                if chunk.is_complete || (chunk.bytes.is_empty() && !arguments.follow) {
+                    return Ok(());
+                }
+                query.offset += chunk.bytes.len() as u64;
+                answered_at = Instant::now();
+            }
+            Err(error)
+                if arguments.follow
+                    && is_transient(&error)
+                    && answered_at.elapsed() < FOLLOW_OUTAGE_TIMEOUT =>
+            {
+                tokio::time::sleep(FOLLOW_RETRY_INTERVAL).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+fn is_transient(error: &ClientError) -> bool {
+    matches!(error, ClientError::Unreachable(_))
+        || matches!(
+            error.get_code(),
+            Some(ErrorCode::ArbiterUnavailable | ErrorCode::HostUnavailable)
+        )
+}
+
+pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Result<()> {
+    let mut archive = tempfile::tempfile().context("cannot create a temporary file")?;
+    client.download_files(&arguments.name, &mut archive).await?;
+    archive.rewind()?;
+    // `unpack` writes nothing outside the directory, even through a link in the archive.
+    let directory = &arguments.output_directory;
+    let result = tar::Archive::new(archive).unpack(directory);
+    result.with_context(|| format!("cannot write to {}", directory.display()))
+}
+
+pub async fn download_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<()> {
+    let path = path::absolute(&arguments.output_path)?;
+    let describe_error = || format!("cannot write {}", path.display());
+    let directory = path.parent().with_context(describe_error)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
+    client.download_recording(&arguments.name, &mut file).await?;
+    file.persist(&path).map(drop).with_context(describe_error)
+}

@@ -1,0 +1,159 @@
+//! `understudy match list` and `show`.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use humantime::{format_duration, format_rfc3339_millis, format_rfc3339_seconds};
+use strum::VariantNames;
+use understudy_operator::ApiClient;
+use understudy_operator::api::{Failover, ListMatchesQuery, MatchDetails, MatchInfo, MatchState};
+
+use super::parse_assignment;
+use crate::output::{format_optional, print_json, print_line, print_table, print_titled_table};
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    /// List only the matches in this state
+    #[arg(long)]
+    #[arg(value_parser = PossibleValuesParser::new(MatchState::VARIANTS)
+        .try_map(|name| name.parse::<MatchState>()))]
+    state: Option<MatchState>,
+    /// List only the matches that have their primary, backup or spare on this host
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// List only the matches that have this label
+    #[arg(long = "label", value_name = "K=V", value_parser = parse_assignment)]
+    labels: Vec<(String, String)>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ShowArguments {
+    /// The name of the match
+    name: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn list_matches(client: &ApiClient, arguments: ListArguments) -> Result<()> {
+    let query = ListMatchesQuery {
+        state: arguments.state,
+        host: arguments.host,
+        labels: join_values(arguments.labels.iter().map(|(key, value)| format!("{key}={value}"))),
+        ..ListMatchesQuery::default()
+    };
+    let matches = client.find_matches(query).await?;
+    if arguments.json {
+        return print_json(&matches);
+    }
+    let now = SystemTime::now();
+    let rows = matches.into_iter().map(|summary| {
+        let age = now.duration_since(summary.created_at).unwrap_or_default();
+        [
+            summary.name,
+            summary.state.to_string(),
+            summary.epoch.to_string(),
+            format_optional(summary.primary),
+            format_optional(summary.backup),
+            format_optional(summary.spare),
+            summary.drift_count.to_string(),
+            format_duration(Duration::from_secs(age.as_secs())).to_string().replace(' ', ""),
+        ]
+    });
+    let header = ["NAME", "STATE", "EPOCH", "PRIMARY", "BACKUP", "SPARE", "DRIFTS", "AGE"];
+    print_titled_table(header, rows)
+}
+
+pub async fn show_match(client: &ApiClient, arguments: ShowArguments) -> Result<()> {
+    let details = client.get_match(&arguments.name).await?;
+    if arguments.json {
+        return print_json(&details);
+    }
+    print_properties(&details)?;
+    print_line("")?;
+    let header = [
+        "EPOCH", "CAUSE", "TIME", "PRIMARY", "BACKUP", "DETECTED", "SEEDED", "CLAIMED", "RESUMED",
+        "FREEZE", "SENT",
+    ];
+    print_titled_table(header, details.history.iter().map(format_failover))
+}
+
+/// Returns one line that says where a match runs or how it ended.
+pub fn describe_match(summary: &MatchInfo) -> String {
+    let MatchInfo { name, state, .. } = summary;
+    match (state, &summary.exit_status) {
+        (_, Some(status)) => format!("match {name} {}", escape_controls(&status.to_string())),
+        (MatchState::Lost, None) => format!("match {name} is lost"),
+        _ => format!(
+            "match {name} is {state}: primary {}, backup {}, spare {}",
+            format_optional(summary.primary.as_ref()),
+            format_optional(summary.backup.as_ref()),
+            format_optional(summary.spare.as_ref()),
+        ),
+    }
+}
+
+fn print_properties(details: &MatchDetails) -> Result<()> {
+    let summary = &details.summary;
+    let labels = summary.labels.iter().map(|(key, value)| format!("{key}={value}"));
+    let properties = [
+        ("Name", Some(summary.name.clone())),
+        ("Id", Some(summary.id.clone())),
+        ("State", Some(summary.state.to_string())),
+        ("Exit", summary.exit_status.as_ref().map(ToString::to_string)),
+        ("Epoch", Some(summary.epoch.to_string())),
+        ("Primary", summary.primary.clone()),
+        ("Backup", summary.backup.clone()),
+        ("Spare", summary.spare.clone()),
+        ("Ports", join_values(&summary.ports)),
+        ("Labels", join_values(labels)),
+        ("Reserved", Some(ByteSize(details.memory_request_bytes).to_string())),
+        ("Recorded", Some(details.is_recorded.to_string())),
+        ("Created", Some(format_rfc3339_seconds(summary.created_at).to_string())),
+        ("Ended", summary.ended_at.map(|time| format_rfc3339_seconds(time).to_string())),
+        ("Drifts", Some(summary.drift_count.to_string())),
+        ("Preemptions", Some(summary.preemption_count.to_string())),
+        ("Memory drift", details.memory_drift_step.map(|step| format!("from step {step}"))),
+        ("Unsupported", join_values(&details.unsupported_features)),
+    ];
+    print_table(
+        properties
+            .into_iter()
+            .filter_map(|(title, value)| Some([format!("{title}:"), escape_controls(&value?)])),
+    )
+}
+
+fn format_failover(failover: &Failover) -> [String; 11] {
+    let format_seconds = |seconds: f64| format!("{:.1} ms", seconds * 1e3);
+    let cause = serde_json::json!(failover.cause);
+    let cause = cause.as_str().unwrap_or_default();
+    [
+        failover.epoch.to_string(),
+        failover.drift_step.map_or_else(|| cause.into(), |step| format!("{cause} at step {step}")),
+        format_rfc3339_millis(failover.completed_at).to_string(),
+        failover.primary.clone(),
+        failover.backup.clone(),
+        format_seconds(failover.detected_seconds),
+        format_seconds(failover.seeded_seconds),
+        format_seconds(failover.claimed_seconds),
+        format_seconds(failover.resumed_seconds),
+        format_seconds(failover.freeze_seconds),
+        ByteSize(failover.seeded_bytes).to_string(),
+    ]
+}
+
+/// Joins `values` with commas. Returns `None` if there is none.
+fn join_values(values: impl IntoIterator<Item = impl ToString>) -> Option<String> {
+    let texts: Vec<_> = values.into_iter().map(|value| value.to_string()).collect();
+    (!texts.is_empty()).then(|| texts.join(","))
+}
+
+/// Keeps text that a match process chose from being interpreted by the terminal.
+fn escape_controls(text: &str) -> String {
+    text.replace(char::is_control, "\u{fffd}")
+}

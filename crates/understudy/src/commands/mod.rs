@@ -1,0 +1,58 @@
+//! One module for each command.
+
+mod arbiter;
+
+mod cluster;
+
+mod completions;
+
+mod host;
+
+mod matches;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+/// The commands.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start and stop a cluster on this machine, or create the files of a fleet
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+
+    /// Start, inspect and stop matches
+    Match(matches::MatchArguments),
+
+    /// List, drain and remove hosts
+    Host(host::HostArguments),
+
+    /// Run the built-in arbiter, for the agents of one machine
+    Arbiter(arbiter::ArbiterArguments),
+
+    /// Print a shell completion script
+    Completions(completions::CompletionsArguments),
+}
+
+impl Command {
+    /// Runs the command. One that has an exit code of its own returns it directly.
+    pub fn run_command(self) -> Result<ExitCode> {
+        match self {
+            Self::Cluster(command) => run_async(cluster::run_command(command))?,
+
+            Self::Match(arguments) => run_async(matches::run_command(arguments))?,
+
+            Self::Host(arguments) => run_async(host::run_command(arguments))?,
+
+            Self::Arbiter(arguments) => run_async(arbiter::run_command(arguments))?,
+
+            Self::Completions(arguments) => completions::run_command(&arguments)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Runs `future` to completion on a single-threaded tokio runtime.
+fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
