@@ -7,4 +7,6 @@ pub mod clock;
 
 pub mod digest;
 
+pub mod session;
+
 pub mod sink;

@@ -5,6 +5,7 @@
 //! sends in that epoch, so no nonce repeats.
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
 
 use super::wire::{Reader, Writer};
 use super::{MAX_PACKET_BYTES, SessionId};
@@ -56,7 +57,7 @@ impl PacketType {
 }
 
 /// The public values from which a holder of the match keys derives the key of a session.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionIdentity {
     /// The claims of the token.
     pub claims: TokenClaims,

@@ -68,6 +68,11 @@ impl StreamReceiver {
         self.acknowledgement_deadline = Some(earliest);
     }
 
+    /// Cancels the scheduled acknowledgement.
+    pub fn cancel_acknowledgement(&mut self) {
+        self.acknowledgement_deadline = None;
+    }
+
     /// Stores the stream bytes of a packet, and schedules the acknowledgement that it needs.
     pub fn receive_data(&mut self, now: HostTime, data: &StreamData<'_>) {
         if data.flags.is_ping {
@@ -141,6 +146,6 @@ impl StreamReceiver {
         self.write_position(builder, packet_number);
         self.reported_received_offset = self.received_offset;
         self.reported_consumed_offset = self.consumed_offset;
-        self.acknowledgement_deadline = None;
+        self.cancel_acknowledgement();
     }
 }

@@ -1,0 +1,207 @@
+//! Who may join, and the replies to packets that belong to no running session.
+//!
+//! A join is admitted only with a cookie that was sent, encrypted, to its source address. The cookie
+//! names the epoch and the number of sessions that had ended. It is valid while all sessions that
+//! ended later are remembered, so a replayed join never creates a session again, and this needs
+//! neither a clock nor replicated state.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+
+use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
+use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
+use understudy_protocol::player::{CloseReason, SessionId};
+use understudy_protocol::program::Port;
+use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::time::WallTime;
+use understudy_protocol::token::{MatchKeys, TokenClaims};
+
+/// Further joins are refused when a match has this many sessions.
+const MAX_SESSION_COUNT: usize = 4096;
+
+/// The number of ended sessions that are remembered. The oldest is forgotten, which invalidates the
+/// cookies from before its end.
+const MAX_ENDED_SESSION_COUNT: usize = 1024;
+
+/// Further requests are dropped while this many replies wait for a lease; clients repeat them.
+const MAX_REPLY_COUNT: usize = 1024;
+
+/// The body of a reply.
+#[derive(Debug)]
+pub(super) enum ReplyBody {
+    Challenge(Challenge),
+    Close(Close),
+}
+
+/// A packet that needs no session state. Unless `destination` is validated, it is smaller than the
+/// request that caused it.
+#[derive(Debug)]
+pub(super) struct Reply {
+    pub(super) destination: SocketAddr,
+    pub(super) identity: SessionIdentity,
+    pub(super) body: ReplyBody,
+}
+
+/// The state that decides about joins.
+#[derive(Debug)]
+pub(super) struct Admission {
+    keys: MatchKeys,
+    pub(super) match_id: MatchId,
+    match_name: String,
+    ports: Vec<Port>,
+    session_count: usize,
+    session_counts_by_player_id: HashMap<u64, u32>,
+    ended_sessions: HashMap<SessionId, Close>,
+    /// The keys of `ended_sessions`, oldest first.
+    ended_order: VecDeque<SessionId>,
+    forgotten_session_count: u64,
+    replies: VecDeque<Reply>,
+}
+
+fn split_ip(ip: IpAddr) -> [u64; 2] {
+    let bits = match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+        IpAddr::V6(ip) => ip.to_bits(),
+    };
+    [(bits >> 64) as u64, bits as u64]
+}
+
+impl Admission {
+    pub(super) fn new(keys: &MatchKeys, descriptor: &MatchDescriptor) -> Self {
+        Self {
+            keys: keys.clone(),
+            match_id: descriptor.id,
+            match_name: descriptor.name.clone(),
+            ports: descriptor.ports.clone(),
+            session_count: 0,
+            session_counts_by_player_id: HashMap::new(),
+            ended_sessions: HashMap::new(),
+            ended_order: VecDeque::new(),
+            forgotten_session_count: 0,
+            replies: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn derive_key(&self, identity: &SessionIdentity) -> SessionKey {
+        let secret = self.keys.derive_token_secret(&self.match_name, &identity.claims);
+        SessionKey::derive(&secret, &identity.salt)
+    }
+
+    /// Returns the proof that the player receives at `ip`. It omits the port and the epoch, so a
+    /// standby, which cannot send a challenge, can check it behind a symmetric NAT too.
+    pub(super) fn compute_address_cookie(&self, session_id: SessionId, ip: IpAddr) -> u64 {
+        let [high_bits, low_bits] = split_ip(ip);
+        self.keys.compute_cookie(&[session_id.0, high_bits, low_bits])
+    }
+
+    fn compute_join_cookie(
+        &self,
+        address_cookie: u64,
+        epoch: Epoch,
+        ended_count: u64,
+    ) -> JoinCookie {
+        let tag = self.keys.compute_cookie(&[address_cookie, epoch.0, ended_count, 0]);
+        JoinCookie([ended_count, tag])
+    }
+
+    /// Returns the challenge that a join must answer, or `None` if `cookie` is a valid answer.
+    pub(super) fn check_join_cookie(
+        &self,
+        session_id: SessionId,
+        ip: IpAddr,
+        epoch: Epoch,
+        cookie: JoinCookie,
+    ) -> Option<Challenge> {
+        let address_cookie = self.compute_address_cookie(session_id, ip);
+        let [ended_count, _] = cookie.0;
+        if ended_count >= self.forgotten_session_count
+            && cookie == self.compute_join_cookie(address_cookie, epoch, ended_count)
+        {
+            return None;
+        }
+        let ended_count = self.forgotten_session_count + self.ended_order.len() as u64;
+        let join_cookie = Some(self.compute_join_cookie(address_cookie, epoch, ended_count));
+        Some(Challenge { address_cookie, join_cookie })
+    }
+
+    /// Returns why a player with `claims` may not join `port`.
+    pub(super) fn find_refusal(
+        &self,
+        wall_time: WallTime,
+        claims: &TokenClaims,
+        port: Port,
+    ) -> Option<CloseReason> {
+        let session_count = self.session_counts_by_player_id.get(&claims.player_id);
+        if wall_time >= claims.expires_at {
+            Some(CloseReason::TokenExpired)
+        } else if !self.ports.contains(&port) {
+            Some(CloseReason::UnknownPort)
+        } else if session_count.copied().unwrap_or(0) >= claims.session_limit {
+            Some(CloseReason::SessionLimit)
+        } else {
+            (self.session_count >= MAX_SESSION_COUNT).then_some(CloseReason::MatchFull)
+        }
+    }
+
+    pub(super) fn add_session(&mut self, identity: &SessionIdentity) {
+        self.session_count += 1;
+        *self.session_counts_by_player_id.entry(identity.claims.player_id).or_default() += 1;
+    }
+
+    pub(super) fn remove_session(&mut self, identity: &SessionIdentity) {
+        self.session_count -= 1;
+        let player_id = identity.claims.player_id;
+        if let Entry::Occupied(mut entry) = self.session_counts_by_player_id.entry(player_id) {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Remembers the end of a session, and queues `close` for its validated `address`.
+    pub(super) fn record_end(
+        &mut self,
+        session_id: SessionId,
+        identity: SessionIdentity,
+        address: Option<SocketAddr>,
+        close: Close,
+    ) {
+        if self.ended_order.len() == MAX_ENDED_SESSION_COUNT
+            && let Some(oldest_session) = self.ended_order.pop_front()
+        {
+            self.ended_sessions.remove(&oldest_session);
+            self.forgotten_session_count += 1;
+        }
+        self.ended_order.push_back(session_id);
+        self.ended_sessions.insert(session_id, close.clone());
+        // These replies are bounded by the number of sessions, so none is dropped.
+        if let Some(destination) = address {
+            self.replies.push_back(Reply { destination, identity, body: ReplyBody::Close(close) });
+        }
+    }
+
+    pub(super) fn get_ended_session(&self, session_id: SessionId) -> Option<&Close> {
+        self.ended_sessions.get(&session_id)
+    }
+
+    pub(super) fn queue_reply(&mut self, reply: Reply) {
+        if self.replies.len() < MAX_REPLY_COUNT {
+            self.replies.push_back(reply);
+        }
+    }
+
+    pub(super) fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    pub(super) fn pop_reply(&mut self) -> Option<Reply> {
+        self.replies.pop_front()
+    }
+
+    pub(super) fn clear_replies(&mut self) {
+        self.replies.clear();
+    }
+}

@@ -1,0 +1,187 @@
+//! The joins, inputs, acknowledgements and leaves that wait to be logged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::player::CloseReason;
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::stream::Frame;
+use understudy_protocol::program::{Port, Transport};
+use understudy_protocol::time::HostTime;
+
+use super::PlayerSessions;
+use super::link::Link;
+use super::schedule::round_deadline;
+
+/// Acknowledgements are collected for this long. A longer time makes the log smaller, and the
+/// snapshot that a reconfiguration waits for larger.
+const ACKNOWLEDGEMENT_LOGGING_DELAY: Duration = Duration::from_millis(100);
+
+/// The acknowledgement of this many bytes of a TCP stream is logged at once, because the program
+/// may be blocked on its send buffer.
+const URGENT_ACKNOWLEDGEMENT_BYTES: u64 = 16 << 10;
+
+/// No further input is added to a record that has this many bytes of them. With one more input and
+/// the other events of `MAX_SESSION_COUNT` sessions, the record stays below 1 MiB.
+const MAX_RECORD_INPUT_BYTES: u64 = 512 << 10;
+
+/// The longest encoding of an input event, less the length of its frame.
+const INPUT_EVENT_OVERHEAD_BYTES: u64 = 6;
+
+/// How soon the waiting events need a step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// They may wait for the next step, or for about 250 ms.
+    Lazy,
+    /// They need a step soon if the process wakes on input.
+    Input,
+    /// They need a step even if the process does not wake on input.
+    Immediate,
+}
+
+/// The events that wait to be logged. Each queue holds a session at most once.
+#[derive(Debug, Default)]
+pub(super) struct PendingEvents {
+    joins: Vec<(PlayerIndex, Port, SessionIdentity)>,
+    input_players: VecDeque<PlayerIndex>,
+    acknowledging_players: Vec<PlayerIndex>,
+    acknowledgement_deadline: Option<HostTime>,
+    /// `None` while the acknowledgements are being collected.
+    acknowledgement_urgency: Option<Urgency>,
+    leaving_players: Vec<PlayerIndex>,
+}
+
+impl PendingEvents {
+    pub(super) fn add_join(&mut self, player: PlayerIndex, port: Port, identity: SessionIdentity) {
+        self.joins.push((player, port, identity));
+    }
+
+    /// Adds `link` to the queues of the events that it has.
+    pub(super) fn update_link(&mut self, now: HostTime, player: PlayerIndex, link: &mut Link) {
+        if link.leave_reason.is_some() {
+            if !std::mem::replace(&mut link.queues.has_leave, true) {
+                self.leaving_players.push(player);
+            }
+            return;
+        }
+        if !link.queues.has_inputs && link.can_log_input() {
+            link.queues.has_inputs = true;
+            self.input_players.push_back(player);
+        }
+        let received_offset = link.updates.get_received_offset();
+        if received_offset > link.examined_update_offset {
+            if !std::mem::replace(&mut link.queues.has_acknowledgement, true) {
+                self.acknowledging_players.push(player);
+            }
+            if link.transport == Transport::Tcp
+                && received_offset - link.logged_updates.offset >= URGENT_ACKNOWLEDGEMENT_BYTES
+            {
+                self.acknowledgement_urgency = Some(Urgency::Immediate);
+            } else if self.acknowledgement_urgency.is_none() {
+                self.acknowledgement_deadline
+                    .get_or_insert_with(|| round_deadline(now + ACKNOWLEDGEMENT_LOGGING_DELAY));
+            }
+        }
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<HostTime> {
+        self.acknowledgement_deadline
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: HostTime) {
+        if self.acknowledgement_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.acknowledgement_urgency.get_or_insert(Urgency::Lazy);
+        }
+    }
+}
+
+impl PlayerSessions {
+    /// Returns how soon [`Self::write_pending_events`] should be called, if it has events.
+    pub fn get_pending_urgency(&self) -> Option<Urgency> {
+        let events = &self.events;
+        if !events.joins.is_empty() || !events.leaving_players.is_empty() {
+            return Some(Urgency::Immediate);
+        }
+        let input_urgency = (!events.input_players.is_empty()).then_some(Urgency::Input);
+        input_urgency.max(events.acknowledgement_urgency)
+    }
+
+    /// Appends at most 1 MiB of waiting events to a record. That record must then be executed.
+    pub fn write_pending_events(&mut self, writer: &mut RecordWriter<'_>) {
+        for (player, port, identity) in self.events.joins.drain(..) {
+            writer.write_event(&Event::Join { player, port, identity: &identity.encode() });
+        }
+        self.write_inputs(writer);
+        if self.events.acknowledgement_urgency.take().is_some() {
+            self.write_acknowledgements(writer);
+        }
+        for player in self.events.leaving_players.drain(..) {
+            writer.write_event(&Event::Leave { player });
+        }
+    }
+
+    fn write_inputs(&mut self, writer: &mut RecordWriter<'_>) {
+        let mut written_bytes = 0;
+        while written_bytes < MAX_RECORD_INPUT_BYTES
+            && let Some(player) = self.events.input_players.pop_front()
+        {
+            let Some(link) = self.links.get_mut(&player) else { continue };
+            link.queues.has_inputs = false;
+            while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input() {
+                match write_next_input(writer, player, link) {
+                    Some(frame_length) => {
+                        written_bytes += frame_length + INPUT_EVENT_OVERHEAD_BYTES
+                    }
+                    None => link.leave(CloseReason::ProtocolViolation),
+                }
+                link.charge_rate_limit(self.now);
+            }
+            self.events.update_link(self.now, player, link);
+        }
+    }
+
+    fn write_acknowledgements(&mut self, writer: &mut RecordWriter<'_>) {
+        self.events.acknowledgement_deadline = None;
+        for player in self.events.acknowledging_players.drain(..) {
+            let Some(link) = self.links.get_mut(&player) else { continue };
+            link.queues.has_acknowledgement = false;
+            // The leave of this player may be in an earlier record.
+            let is_joined = link.leave_reason.is_none();
+            let Some(state) = self.replicated.get_player(player).filter(|_| is_joined) else {
+                continue;
+            };
+            link.examined_update_offset = link.updates.get_received_offset();
+            let prefix = &mut link.logged_updates;
+            let previous_offset = prefix.offset;
+            while prefix.add_update(&state.updates, link.examined_update_offset) {}
+            if prefix.offset > previous_offset {
+                let (update_count, byte_count) = (prefix.update_count, prefix.byte_count);
+                writer.write_event(&Event::UpdatesAcknowledged {
+                    player,
+                    update_count,
+                    byte_count,
+                });
+            }
+        }
+    }
+}
+
+/// Logs the next frame of `link` and returns its length, or returns `None` if it is invalid.
+fn write_next_input(
+    writer: &mut RecordWriter<'_>,
+    player: PlayerIndex,
+    link: &mut Link,
+) -> Option<u64> {
+    let frame = link.inputs.take_frame().ok()??;
+    writer.write_event(&match (frame, link.transport) {
+        _ if link.is_input_ended => return None,
+        (Frame::End, Transport::Udp) | (Frame::Message([]), Transport::Tcp) => return None,
+        (Frame::End, Transport::Tcp) => Event::InputEnd { player },
+        (Frame::Message(payload), _) => Event::Input { player, payload },
+    });
+    link.is_input_ended = frame == Frame::End;
+    link.logged_input_count += 1;
+    Some(frame.get_encoded_length())
+}

@@ -1,0 +1,282 @@
+//! The volatile state of one session.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_protocol::player::CloseReason;
+use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
+use understudy_protocol::player::stream::{
+    ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, StreamReceiver, StreamSender,
+};
+use understudy_protocol::program::Transport;
+use understudy_protocol::time::HostTime;
+
+use super::reachability::UnreachableReport;
+use super::replicated::{PlayerState, Progress, UpdatePrefix};
+
+/// Further inputs of a player stay in its receive buffer while this many are logged but their
+/// consumption is not committed. It is 2 s of the inputs of a whole match.
+pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
+
+/// A UDP player is disconnected when more committed update bytes than this have not reached it.
+/// One step cannot produce more.
+const MAX_UNACKNOWLEDGED_UPDATE_BYTES: u64 =
+    understudy_protocol::output::MAX_STEP_OUTPUT_BYTES as u64;
+
+/// The period of the check for idle and slow players. A failed check sends a ping, and the next
+/// check waits until the ping has left. So time without a lease counts against no player.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A player is disconnected after this many consecutive checks without a packet from it.
+const MAX_IDLE_CHECK_COUNT: u32 = 30;
+
+/// A UDP player is disconnected after this many consecutive checks in which it had updates and
+/// read none. For TCP that is ordinary back-pressure, until the match has ended.
+const MAX_STALLED_CHECK_COUNT: u32 = 15;
+
+/// The cost of a packet, an input or a retransmission: a player gets 50,000 of them a second.
+const RATE_LIMIT_COST: Duration = Duration::from_micros(20);
+
+/// Packets are dropped while a player is this far ahead of its rate: a burst of 10,000.
+const RATE_LIMIT_BURST: Duration = Duration::from_millis(200);
+
+/// The packet numbers that have arrived, as the highest and a bit for each of the last 64.
+#[derive(Debug, Default)]
+pub(super) struct ReplayWindow {
+    pub(super) highest_number: u64,
+    received_mask: u64,
+}
+
+impl ReplayWindow {
+    /// Records `number`. Returns false if it is a duplicate or is too old to tell.
+    pub(super) fn insert_number(&mut self, number: u64) -> bool {
+        if number > self.highest_number {
+            let distance = u32::try_from(number - self.highest_number).unwrap_or(u32::MAX);
+            self.received_mask = self.received_mask.unbounded_shl(distance);
+            self.highest_number = number;
+        }
+        let age = u32::try_from(self.highest_number - number).unwrap_or(u32::MAX);
+        let bit = 1u64.unbounded_shl(age) & !self.received_mask;
+        self.received_mask |= bit;
+        bit != 0
+    }
+}
+
+/// The queues of [`super::events::PendingEvents`] and [`super::schedule::Schedule`] that hold a link.
+#[derive(Debug, Default)]
+pub(super) struct QueueMembership {
+    pub(super) has_inputs: bool,
+    pub(super) has_acknowledgement: bool,
+    pub(super) has_leave: bool,
+    pub(super) is_ready: bool,
+    pub(super) timer: Option<HostTime>,
+}
+
+/// An announcement that the client has not confirmed.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct PendingAnnouncement {
+    pub(super) deadline: HostTime,
+    pub(super) timeout_count: u32,
+}
+
+/// The volatile state of one session.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub(super) identity: SessionIdentity,
+    pub(super) key: SessionKey,
+    pub(super) transport: Transport,
+    /// The latest address at whose IP the player has proved that it receives.
+    pub(super) address: Option<SocketAddr>,
+    pub(super) next_challenge_at: HostTime,
+    pub(super) replay_window: ReplayWindow,
+    /// The time up to which the player has used its rate.
+    rate_used_until: HostTime,
+    pub(super) unreachable_report: Option<UnreachableReport>,
+    /// In standby, it only holds the position that the player has reported.
+    pub(super) updates: StreamSender,
+    pub(super) logged_updates: UpdatePrefix,
+    /// The received offset when `logged_updates` was last extended; it may be inside an update.
+    pub(super) examined_update_offset: u64,
+    pub(super) inputs: StreamReceiver,
+    pub(super) logged_input_count: u64,
+    pub(super) is_input_ended: bool,
+    /// Whether the join is committed. No data packet is sent before.
+    pub(super) is_accepted: bool,
+    pub(super) committed: Progress,
+    pub(super) announcement: Option<PendingAnnouncement>,
+    /// Why the session ends once the player has all updates.
+    closing_reason: Option<CloseReason>,
+    /// Why the session ends now. The player learns it when the leave is committed.
+    pub(super) leave_reason: Option<CloseReason>,
+    next_check_at: HostTime,
+    pub(super) idle_check_count: u32,
+    stalled_check_count: u32,
+    checked_consumed_offset: u64,
+    pub(super) queues: QueueMembership,
+}
+
+impl Link {
+    pub(super) fn new(
+        now: HostTime,
+        identity: SessionIdentity,
+        key: SessionKey,
+        transport: Transport,
+    ) -> Self {
+        Self {
+            identity,
+            key,
+            transport,
+            address: None,
+            next_challenge_at: now,
+            replay_window: ReplayWindow::default(),
+            rate_used_until: now,
+            unreachable_report: None,
+            updates: StreamSender::new(0, 0),
+            logged_updates: UpdatePrefix::default(),
+            examined_update_offset: 0,
+            inputs: StreamReceiver::default(),
+            logged_input_count: 0,
+            is_input_ended: false,
+            is_accepted: false,
+            committed: Progress::default(),
+            announcement: None,
+            closing_reason: None,
+            leave_reason: None,
+            next_check_at: now + CHECK_INTERVAL,
+            idle_check_count: 0,
+            stalled_check_count: 0,
+            checked_consumed_offset: 0,
+            queues: QueueMembership::default(),
+        }
+    }
+
+    /// Continues both streams from the replicated `state` and the player's reported position.
+    pub(super) fn take_over(&mut self, now: HostTime, state: &PlayerState) {
+        let held_range = state.updates.get_start_offset()..state.updates.get_end_offset();
+        let received_offset =
+            self.updates.get_received_offset().clamp(held_range.start, held_range.end);
+        let consumed_offset = self.updates.get_consumed_offset().min(received_offset);
+        *self = Self {
+            address: self.address,
+            replay_window: std::mem::take(&mut self.replay_window),
+            updates: StreamSender::new(received_offset, consumed_offset),
+            logged_updates: state.get_acknowledged_prefix(),
+            inputs: StreamReceiver::new(state.compute_logged_input_offset()),
+            logged_input_count: state.get_logged_input_count(),
+            is_input_ended: state.is_input_ended,
+            ..Self::new(now, self.identity, self.key.clone(), self.transport)
+        };
+    }
+
+    pub(super) fn start_announcement(&mut self, now: HostTime) {
+        self.announcement = Some(PendingAnnouncement { deadline: now, timeout_count: 0 });
+    }
+
+    /// Makes `progress`, which is committed, visible to the player.
+    pub(super) fn release_progress(&mut self, now: HostTime, progress: Progress) {
+        self.is_accepted = true;
+        if progress.consumed_offset > self.committed.consumed_offset {
+            self.inputs.set_consumed_offset(now, progress.consumed_offset);
+            self.inputs.schedule_acknowledgement(now + ACKNOWLEDGEMENT_DELAY);
+        }
+        self.committed = progress;
+        if progress.is_closed {
+            self.closing_reason.get_or_insert(CloseReason::ClosedByProgram);
+        }
+        let backlog = progress.update_length.saturating_sub(self.updates.get_received_offset());
+        if self.transport == Transport::Udp && backlog > MAX_UNACKNOWLEDGED_UPDATE_BYTES {
+            self.leave(CloseReason::TooSlow);
+        }
+    }
+
+    pub(super) fn end_match(&mut self, now: HostTime, reason: &CloseReason) {
+        self.closing_reason = Some(reason.clone());
+        self.inputs.schedule_acknowledgement(now);
+    }
+
+    pub(super) fn leave(&mut self, reason: CloseReason) {
+        self.leave_reason.get_or_insert(reason);
+    }
+
+    /// Ends a closing session whose player has all updates.
+    pub(super) fn check_completion(&mut self) {
+        if let Some(reason) = &self.closing_reason
+            && self.updates.get_received_offset() >= self.committed.update_length
+        {
+            self.leave(reason.clone());
+        }
+    }
+
+    pub(super) fn is_over_rate_limit(&self, now: HostTime) -> bool {
+        self.rate_used_until - now > RATE_LIMIT_BURST
+    }
+
+    pub(super) fn charge_rate_limit(&mut self, now: HostTime) {
+        self.rate_used_until = self.rate_used_until.max(now) + RATE_LIMIT_COST;
+    }
+
+    /// Returns whether the next frame has arrived, or is invalid, and the window admits it.
+    pub(super) fn can_log_input(&self) -> bool {
+        self.is_accepted
+            && self.leave_reason.is_none()
+            && self.closing_reason.is_none()
+            && self.logged_input_count - self.committed.consumed_count < MAX_UNCONSUMED_INPUT_COUNT
+            && self.inputs.get_read_offset() - self.committed.consumed_offset < STREAM_WINDOW_BYTES
+            && self.inputs.peek_frame() != Ok(None)
+    }
+
+    /// Returns the address to which data packets may be sent.
+    pub(super) fn get_destination(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| self.is_accepted)
+    }
+
+    /// Returns whether the next data packet must ask for an immediate answer.
+    pub(super) fn needs_answer(&self) -> bool {
+        self.announcement.is_some() || self.idle_check_count > 1 || self.closing_reason.is_some()
+    }
+
+    /// Returns the time of the next packet that is sent even without updates.
+    fn get_control_deadline(&self) -> Option<HostTime> {
+        let announcement = self.announcement.filter(|_| self.get_destination().is_some());
+        let announcement_deadline = announcement.map(|announcement| announcement.deadline);
+        announcement_deadline.into_iter().chain(self.inputs.get_acknowledgement_deadline()).min()
+    }
+
+    pub(super) fn has_packet(&self, now: HostTime) -> bool {
+        self.leave_reason.is_none()
+            && ((self.address.is_some() && self.updates.can_transmit(self.committed.update_length))
+                || self.get_control_deadline().is_some_and(|deadline| deadline <= now))
+    }
+
+    pub(super) fn get_next_deadline(&self) -> HostTime {
+        [self.get_control_deadline(), self.updates.get_retransmission_deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.next_check_at, HostTime::min)
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: HostTime) {
+        self.updates.handle_timeout(now);
+        if now < self.next_check_at {
+            return;
+        }
+        self.next_check_at = now + CHECK_INTERVAL;
+        let consumed_offset = self.updates.get_consumed_offset();
+        let must_read = self.transport == Transport::Udp
+            || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));
+        let is_stalled = must_read
+            && self.idle_check_count == 0
+            && consumed_offset == self.checked_consumed_offset
+            && consumed_offset < self.updates.get_received_offset();
+        self.checked_consumed_offset = consumed_offset;
+        self.stalled_check_count = if is_stalled { self.stalled_check_count + 1 } else { 0 };
+        self.idle_check_count += 1;
+        if self.idle_check_count > MAX_IDLE_CHECK_COUNT {
+            self.leave(CloseReason::IdleTimeout);
+        } else if self.stalled_check_count >= MAX_STALLED_CHECK_COUNT {
+            self.leave(CloseReason::TooSlow);
+        } else if is_stalled || self.idle_check_count > 1 {
+            self.inputs.schedule_acknowledgement(now);
+        }
+    }
+}

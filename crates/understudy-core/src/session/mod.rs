@@ -1,0 +1,341 @@
+//! The player sessions of one replica.
+//!
+//! The replicated state ([`replicated`]) is a function of the executed steps, and is part of every
+//! snapshot. The volatile state ([`link`]) is what this replica has learned from packets. A standby
+//! replica only notes where each player is and what it has; a primary also admits players, logs
+//! their inputs, and sends what is committed.
+
+mod admission;
+mod events;
+mod link;
+mod reachability;
+mod receive;
+mod replicated;
+mod schedule;
+mod transmit;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use understudy_protocol::codec::DecodeError;
+use understudy_protocol::ids::{Epoch, PlayerIndex, Step};
+use understudy_protocol::log::Record;
+use understudy_protocol::output::StepOutput;
+pub use understudy_protocol::player::Route;
+use understudy_protocol::player::message::Close;
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::{CloseReason, SessionId};
+use understudy_protocol::program::{ExitStatus, Transport};
+use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::time::HostTime;
+use understudy_protocol::token::MatchKeys;
+
+use self::admission::Admission;
+use self::events::PendingEvents;
+pub use self::events::Urgency;
+use self::link::Link;
+use self::reachability::ReachabilityMonitor;
+use self::replicated::{Change, ReplicatedState};
+use self::schedule::Schedule;
+use crate::authority::CommittedStep;
+
+/// The reason why a step or a snapshot does not fit the session state.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SessionError {
+    /// An event, an output or the state could not be decoded.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The state has another format version.
+    #[error("the session state has format version {actual}; expected version {expected}")]
+    UnsupportedVersion {
+        /// The version that this release reads.
+        expected: u8,
+        /// The version of the state.
+        actual: u8,
+    },
+    /// An event, an output or the state contradicts what is known about a player.
+    #[error("invalid session data for player {player}: {problem}")]
+    Inconsistent {
+        /// The session.
+        player: PlayerIndex,
+        /// The contradiction.
+        problem: &'static str,
+    },
+}
+
+/// What a step means for players.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct StepEffects {
+    /// Whether a player waits for the commit of the step, so that it should be verified at once.
+    pub has_player_output: bool,
+    /// The total payload length of the updates.
+    pub update_bytes: usize,
+}
+
+/// The state that only a primary has.
+#[derive(Debug)]
+struct PrimaryState {
+    epoch: Epoch,
+    /// The last step that had run when this replica left standby.
+    activation_step: Step,
+    /// Changes that await their commit, in step order. The replica bounds them by pausing a match
+    /// whose held output is too large.
+    held_changes: VecDeque<(Step, Change)>,
+    next_player: PlayerIndex,
+    /// Whether the exit of the program has been applied to the links.
+    has_ended: bool,
+}
+
+/// The player sessions of one replica. It starts in standby. `now` must not decrease between calls.
+#[derive(Debug)]
+pub struct PlayerSessions {
+    replicated: ReplicatedState,
+    applied_step: Step,
+    committed_step: Step,
+    exit_status: Option<ExitStatus>,
+    primary: Option<PrimaryState>,
+    route: Option<Route>,
+    announcement_version: u64,
+    /// Shared by all sessions and never reset, so that no nonce repeats.
+    last_packet_number: u64,
+    /// The latest time that the caller has passed.
+    now: HostTime,
+    links: BTreeMap<PlayerIndex, Box<Link>>,
+    players_by_session: HashMap<SessionId, PlayerIndex>,
+    admission: Admission,
+    events: PendingEvents,
+    schedule: Schedule,
+    reachability: ReachabilityMonitor,
+}
+
+impl PlayerSessions {
+    /// Creates the sessions of a replica that has run no step.
+    pub fn new(keys: &MatchKeys, descriptor: &MatchDescriptor) -> Self {
+        Self {
+            replicated: ReplicatedState::default(),
+            applied_step: Step(0),
+            committed_step: Step(0),
+            exit_status: None,
+            primary: None,
+            route: None,
+            announcement_version: 0,
+            last_packet_number: 0,
+            now: HostTime(0),
+            links: BTreeMap::new(),
+            players_by_session: HashMap::new(),
+            admission: Admission::new(keys, descriptor),
+            events: PendingEvents::default(),
+            schedule: Schedule::default(),
+            reachability: ReachabilityMonitor::default(),
+        }
+    }
+
+    /// Applies the next executed step. After an error, the replica must be discarded or restored.
+    pub fn apply_step(
+        &mut self,
+        record: &Record<'_>,
+        output: &StepOutput<'_>,
+    ) -> Result<StepEffects, SessionError> {
+        let step = record.header.step;
+        self.applied_step = step;
+        if let Some(primary) = &mut self.primary {
+            let held_changes = &mut primary.held_changes;
+            return self.replicated.apply_step(record, output, |change| {
+                held_changes.pop_back_if(|(last_step, last_change)| {
+                    *last_step == step && last_change.player == change.player
+                });
+                held_changes.push_back((step, change));
+            });
+        }
+        let first_new_player = self.replicated.get_next_player();
+        let mut departed_players = Vec::new();
+        let effects = self.replicated.apply_step(record, output, |change| {
+            if change.progress.is_none() {
+                departed_players.push(change.player);
+            }
+        })?;
+        for player in departed_players {
+            self.remove_link(player);
+        }
+        self.add_missing_links(first_new_player);
+        Ok(effects)
+    }
+
+    /// Returns the replicated state after the last applied step.
+    pub fn encode_state(&self) -> Vec<u8> {
+        self.replicated.encode()
+    }
+
+    /// Replaces the replicated state by `state`, which was encoded after `step`, and returns to
+    /// standby. What is known about the addresses and positions of players is kept.
+    pub fn restore_state(&mut self, state: &[u8], step: Step) -> Result<(), SessionError> {
+        self.replicated = ReplicatedState::decode(state)?;
+        self.applied_step = step;
+        self.primary = None;
+        self.admission.clear_replies();
+        self.events = PendingEvents::default();
+        self.schedule = Schedule::default();
+        self.reachability = ReachabilityMonitor::default();
+        for player in self.list_players() {
+            let identity = self.replicated.get_player(player).map(|state| state.identity);
+            match self.links.get_mut(&player) {
+                Some(link) if Some(link.identity) == identity => link.unreachable_report = None,
+                _ => drop(self.remove_link(player)),
+            }
+        }
+        self.add_missing_links(PlayerIndex(0));
+        Ok(())
+    }
+
+    /// Makes this replica the primary of `epoch`. In standby, every logged record must have been
+    /// applied. The next transmission after the commit of that state reaches every player.
+    pub fn activate(&mut self, now: HostTime, epoch: Epoch) {
+        self.now = now;
+        if let Some(primary) = &mut self.primary {
+            primary.epoch = epoch;
+        } else {
+            let mut held_changes = VecDeque::new();
+            for (&player, link) in &mut self.links {
+                let state =
+                    self.replicated.get_player(player).expect("standby links are replicated");
+                link.take_over(now, state);
+                let change = Change { player, progress: Some(state.get_progress()) };
+                held_changes.push_back((self.applied_step, change));
+            }
+            self.primary = Some(PrimaryState {
+                epoch,
+                activation_step: self.applied_step,
+                held_changes,
+                next_player: self.replicated.get_next_player(),
+                has_ended: false,
+            });
+        }
+        self.start_announcement();
+        self.release_committed_changes();
+    }
+
+    /// Sets the addresses that players learn. A route is sent only in its own epoch.
+    pub fn set_route(&mut self, route: Route) {
+        if self.route.replace(route) != Some(route) && self.primary.is_some() {
+            self.start_announcement();
+        }
+    }
+
+    /// Makes the updates, input acknowledgements and join acceptances up to `committed` sendable.
+    pub fn commit(&mut self, committed: CommittedStep) {
+        self.committed_step = self.committed_step.max(committed.get_step());
+        self.release_committed_changes();
+    }
+
+    /// Closes every session once it has its remaining updates. The exit must be committed.
+    pub fn end_match(&mut self, status: &ExitStatus) {
+        self.exit_status = Some(status.clone());
+        self.release_committed_changes();
+    }
+
+    /// Returns whether no session remains and every reason has been sent. A standby sends nothing.
+    pub fn is_flushed(&self) -> bool {
+        self.primary.is_none() || (self.links.is_empty() && !self.admission.has_replies())
+    }
+
+    /// Returns the number of sessions after the last applied step.
+    pub fn get_player_count(&self) -> usize {
+        self.replicated.get_player_count()
+    }
+
+    /// Returns whether most players have told this standby, for long enough, that they cannot hear
+    /// the primary.
+    pub fn is_primary_unreachable(&self, now: HostTime) -> bool {
+        self.primary.is_none() && self.reachability.is_primary_unreachable(now)
+    }
+
+    fn list_players(&self) -> Vec<PlayerIndex> {
+        self.links.keys().copied().collect()
+    }
+
+    fn start_announcement(&mut self) {
+        self.announcement_version += 1;
+        for (&player, link) in &mut self.links {
+            link.start_announcement(self.now);
+            self.schedule.update_link(self.now, player, link);
+        }
+    }
+
+    fn release_committed_changes(&mut self) {
+        while let Some(primary) = &mut self.primary
+            && let Some((_, change)) =
+                primary.held_changes.pop_front_if(|(step, _)| *step <= self.committed_step)
+        {
+            let Some(link) = self.links.get_mut(&change.player) else { continue };
+            match change.progress {
+                Some(progress) => {
+                    link.release_progress(self.now, progress);
+                    self.advance_link(change.player);
+                }
+                None => self.finish_session(change.player),
+            }
+        }
+        if let (Some(primary), Some(status)) = (&mut self.primary, &self.exit_status)
+            && !primary.has_ended
+            && primary.activation_step <= self.committed_step
+        {
+            primary.has_ended = true;
+            self.events = PendingEvents::default();
+            let reason = CloseReason::MatchEnded(status.clone());
+            for link in self.links.values_mut() {
+                link.end_match(self.now, &reason);
+            }
+            for player in self.list_players() {
+                self.advance_link(player);
+            }
+        }
+    }
+
+    /// Queues the events, the transmission and the timer that the link of `player` now needs.
+    fn advance_link(&mut self, player: PlayerIndex) {
+        let (Some(primary), Some(link)) = (&self.primary, self.links.get_mut(&player)) else {
+            return;
+        };
+        link.check_completion();
+        if !primary.has_ended {
+            self.events.update_link(self.now, player, link);
+        } else if link.leave_reason.is_some() {
+            return self.finish_session(player);
+        }
+        self.schedule.update_link(self.now, player, link);
+    }
+
+    /// Removes a session whose end is committed, and tells the player the reason.
+    fn finish_session(&mut self, player: PlayerIndex) {
+        let Some(link) = self.remove_link(player) else { return };
+        let close = Close {
+            consumed_offset: link.committed.consumed_offset,
+            reason: link.leave_reason.unwrap_or(CloseReason::UnknownSession),
+        };
+        self.admission.record_end(link.key.get_session_id(), link.identity, link.address, close);
+    }
+
+    fn add_link(&mut self, player: PlayerIndex, identity: SessionIdentity, transport: Transport) {
+        let link = Link::new(self.now, identity, self.admission.derive_key(&identity), transport);
+        self.players_by_session.insert(link.key.get_session_id(), player);
+        self.admission.add_session(&identity);
+        self.links.insert(player, Box::new(link));
+    }
+
+    /// Creates links for the replicated players from `first_player` on that have none.
+    fn add_missing_links(&mut self, first_player: PlayerIndex) {
+        let missing_players: Vec<_> = (self.replicated.iterate_players(first_player))
+            .filter(|(player, _)| !self.links.contains_key(player))
+            .map(|(player, state)| (player, state.identity, state.transport))
+            .collect();
+        for (player, identity, transport) in missing_players {
+            self.add_link(player, identity, transport);
+        }
+    }
+
+    fn remove_link(&mut self, player: PlayerIndex) -> Option<Box<Link>> {
+        let link = self.links.remove(&player)?;
+        self.players_by_session.remove(&link.key.get_session_id());
+        self.admission.remove_session(&link.identity);
+        Some(link)
+    }
+}

@@ -1,0 +1,80 @@
+//! How a standby learns from players that the primary cannot reach them.
+//!
+//! A client pings a silent primary, so the silence that it reports is never that of a quiet game.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use understudy_protocol::time::HostTime;
+
+/// The silences that count as a report. A player that stays deaf stops counting, so that it cannot
+/// cause one takeover after another.
+const REPORTED_SILENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(15);
+
+/// How long players must keep reporting to this standby. With the shortest reported silence, it is
+/// well beyond the second for which a primary may hold output while it replaces its backup.
+const REPORTING_DURATION: Duration = Duration::from_millis(1500);
+
+/// The same for the only player of a match, whose own link may be the cause. By then it has sent
+/// 40 pings, so that even heavy loss does not explain the silence.
+const SINGLE_PLAYER_REPORTING_DURATION: Duration = Duration::from_secs(7);
+
+/// A report expires unless it is repeated within this time.
+const REPORT_LIFETIME: Duration = Duration::from_millis(750);
+
+/// The reports of all players are counted at most this often.
+const EVALUATION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// An unbroken series of reports of one player.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct UnreachableReport {
+    first_at: HostTime,
+    last_at: HostTime,
+}
+
+impl UnreachableReport {
+    /// Returns the series after a packet that reports `silence`.
+    pub(super) fn extend_series(
+        previous: Option<Self>,
+        now: HostTime,
+        silence: Duration,
+    ) -> Option<Self> {
+        let previous = previous.filter(|report| now - report.last_at < REPORT_LIFETIME);
+        let first_at = previous.map_or(now, |report| report.first_at);
+        REPORTED_SILENCE.contains(&silence).then_some(Self { first_at, last_at: now })
+    }
+}
+
+/// The latest count of the reports.
+#[derive(Debug, Default)]
+pub(super) struct ReachabilityMonitor {
+    next_evaluation_at: HostTime,
+    unreachable_until: HostTime,
+}
+
+impl ReachabilityMonitor {
+    /// Counts `reports`, which has one item for each session, unless that was just done.
+    pub(super) fn evaluate_reports(
+        &mut self,
+        now: HostTime,
+        reports: impl ExactSizeIterator<Item = Option<UnreachableReport>>,
+    ) {
+        if now < self.next_evaluation_at {
+            return;
+        }
+        self.next_evaluation_at = now + EVALUATION_INTERVAL;
+        let session_count = reports.len();
+        let duration =
+            if session_count == 1 { SINGLE_PLAYER_REPORTING_DURATION } else { REPORTING_DURATION };
+        let report_count = (reports.flatten())
+            .filter(|report| now - report.last_at < REPORT_LIFETIME)
+            .filter(|report| report.last_at - report.first_at >= duration)
+            .count();
+        let has_majority = 2 * report_count > session_count;
+        self.unreachable_until = if has_majority { now + REPORT_LIFETIME } else { now };
+    }
+
+    pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
+        now < self.unreachable_until
+    }
+}

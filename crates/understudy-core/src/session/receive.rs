@@ -1,0 +1,173 @@
+//! The handling of packets from players. Invalid, replayed and excess packets are dropped.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::player::CloseReason;
+use understudy_protocol::player::message::{
+    Challenge, Close, JOIN_PACKET_BYTES, JoinRequest, decode_client_data,
+};
+use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
+use understudy_protocol::player::stream::StreamSender;
+use understudy_protocol::time::{HostTime, WallTime};
+
+use super::PlayerSessions;
+use super::admission::{Reply, ReplyBody};
+use super::reachability::UnreachableReport;
+
+/// The shortest time between two challenges for a new address of one session.
+const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
+
+impl PlayerSessions {
+    /// Handles a packet from `source`, and decrypts it in place. `wall_time` decides whether a token
+    /// has expired. A standby only notes the address, the position and the silence of the player.
+    pub fn handle_packet(
+        &mut self,
+        now: HostTime,
+        wall_time: WallTime,
+        source: SocketAddr,
+        packet: &mut [u8],
+    ) {
+        self.now = now;
+        let Some((header, header_length)) = PacketHeader::decode(packet) else { return };
+        let is_stale = self.primary.as_ref().is_some_and(|primary| primary.epoch < header.epoch);
+        if is_stale || header.match_id != Some(self.admission.match_id) {
+            return;
+        }
+        if let Some(&player) = self.players_by_session.get(&header.session_id) {
+            self.handle_session_packet(player, source, &header, header_length, packet);
+        } else if let Some(identity) = header.identity
+            && packet.len() == JOIN_PACKET_BYTES
+            && self.primary.is_some()
+        {
+            let key = self.admission.derive_key(&identity);
+            let body = key.open_packet(&header, header_length, packet);
+            if let Some(request) = body.and_then(JoinRequest::decode)
+                && let Some(body) = self.handle_join(wall_time, source, &header, identity, request)
+            {
+                self.admission.queue_reply(Reply { destination: source, identity, body });
+            }
+        }
+    }
+
+    /// Creates the session of an authentic join, or returns the reply to it.
+    fn handle_join(
+        &mut self,
+        wall_time: WallTime,
+        source: SocketAddr,
+        header: &PacketHeader,
+        identity: SessionIdentity,
+        request: JoinRequest,
+    ) -> Option<ReplyBody> {
+        let primary = self.primary.as_mut()?;
+        let refuse_join = |reason| Some(ReplyBody::Close(Close { consumed_offset: 0, reason }));
+        if let Some(close) = self.admission.get_ended_session(header.session_id) {
+            return Some(ReplyBody::Close(close.clone()));
+        }
+        if let Some(status) = &self.exit_status {
+            return refuse_join(CloseReason::MatchEnded(status.clone()));
+        }
+        let JoinRequest::Create { port, cookie } = request else {
+            return refuse_join(CloseReason::UnknownSession);
+        };
+        if let Some(reason) = self.admission.find_refusal(wall_time, &identity.claims, port) {
+            return refuse_join(reason);
+        }
+        if primary.next_player.0 == u32::MAX {
+            return refuse_join(CloseReason::MatchFull);
+        }
+        if let Some(challenge) =
+            self.admission.check_join_cookie(header.session_id, source.ip(), primary.epoch, cookie)
+        {
+            return Some(ReplyBody::Challenge(challenge));
+        }
+        let player = primary.next_player;
+        primary.next_player = player.get_next();
+        self.events.add_join(player, port, identity);
+        self.add_link(player, identity, port.transport);
+        let link = self.links.get_mut(&player)?;
+        link.address = Some(source);
+        link.replay_window.insert_number(header.packet_number);
+        link.start_announcement(self.now);
+        None
+    }
+
+    fn handle_session_packet(
+        &mut self,
+        player: PlayerIndex,
+        source: SocketAddr,
+        header: &PacketHeader,
+        header_length: usize,
+        packet: &mut [u8],
+    ) -> Option<()> {
+        let now = self.now;
+        let link = self.links.get_mut(&player).filter(|link| !link.is_over_rate_limit(now))?;
+        let body = link.key.open_packet(header, header_length, packet)?;
+        link.replay_window.insert_number(header.packet_number).then_some(())?;
+        link.charge_rate_limit(now);
+        link.idle_check_count = 0;
+        let is_newest = header.packet_number == link.replay_window.highest_number;
+        let content = match header.packet_type {
+            PacketType::ClientData => Some(decode_client_data(body)?),
+            _ => None,
+        };
+
+        // A new port needs no proof: a NAT may change it, and traffic still reaches the same host.
+        if is_newest && link.address != Some(source) {
+            let address_cookie =
+                self.admission.compute_address_cookie(header.session_id, source.ip());
+            if link.address.is_some_and(|address| address.ip() == source.ip())
+                || content.is_some_and(|(status, _)| status.address_cookie == address_cookie)
+            {
+                link.address = Some(source);
+                link.inputs.schedule_acknowledgement(now);
+            } else if self.primary.is_some() && link.next_challenge_at <= now {
+                link.next_challenge_at = now + CHALLENGE_INTERVAL;
+                let body = ReplyBody::Challenge(Challenge { address_cookie, join_cookie: None });
+                self.admission.queue_reply(Reply {
+                    destination: source,
+                    identity: link.identity,
+                    body,
+                });
+            }
+        }
+
+        let Some(primary) = &self.primary else {
+            let (status, data) = content.filter(|_| is_newest)?;
+            let position = data.acknowledgement;
+            link.updates = StreamSender::new(position.received_offset, position.consumed_offset);
+            let previous_report = link.unreachable_report;
+            link.unreachable_report =
+                UnreachableReport::extend_series(previous_report, now, status.silence);
+            if previous_report.or(link.unreachable_report).is_some() {
+                let reports = self.links.values().map(|link| link.unreachable_report);
+                self.reachability.evaluate_reports(now, reports);
+            }
+            return None;
+        };
+
+        match content {
+            None => link.inputs.schedule_acknowledgement(now),
+            Some((status, data)) => {
+                link.inputs.receive_data(now, &data);
+                if data.flags.is_leaving {
+                    link.leave(CloseReason::Left);
+                }
+                if is_newest && let Some(state) = self.replicated.get_player(player) {
+                    let mut acknowledgement = data.acknowledgement;
+                    if header.epoch < primary.epoch {
+                        // The packet number is that of an earlier primary.
+                        acknowledgement.packet_number = 0;
+                    } else if status.announcement_version == self.announcement_version {
+                        link.announcement = None;
+                    }
+                    let stream_length = state.updates.get_end_offset();
+                    link.updates.handle_acknowledgement(now, &acknowledgement, stream_length);
+                }
+            }
+        }
+        self.advance_link(player);
+        None
+    }
+}

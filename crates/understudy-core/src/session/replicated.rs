@@ -1,0 +1,325 @@
+//! The session state that is a function of the executed steps alone.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::{Event, Record};
+use understudy_protocol::output::{Output, StepOutput};
+use understudy_protocol::player::MAX_MESSAGE_BYTES;
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::stream::{Frame, StreamBuffer, WINDOW_UPDATE_BYTES};
+use understudy_protocol::program::Transport;
+
+use super::link::MAX_UNCONSUMED_INPUT_COUNT;
+use super::{SessionError, StepEffects};
+
+const STATE_FORMAT_VERSION: u8 = 1;
+
+/// No real offset or count reaches this, and sums of smaller values cannot overflow.
+const MAX_COUNTER: u64 = 1 << 55;
+
+/// What a player may learn once a step is committed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Progress {
+    /// The length of the update stream.
+    pub(super) update_length: u64,
+    /// The length of the consumed prefix of the input stream.
+    pub(super) consumed_offset: u64,
+    /// The number of inputs in that prefix.
+    pub(super) consumed_count: u64,
+    /// Whether the program has closed the connection.
+    pub(super) is_closed: bool,
+}
+
+/// The effect of a step on one session.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Change {
+    pub(super) player: PlayerIndex,
+    /// `None` if the player has left.
+    pub(super) progress: Option<Progress>,
+}
+
+/// A prefix of an update stream that ends after a whole update.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct UpdatePrefix {
+    pub(super) offset: u64,
+    pub(super) update_count: u64,
+    pub(super) byte_count: u64,
+}
+
+impl UpdatePrefix {
+    /// Adds the next update if it ends at or before `max_offset`. Returns whether it did.
+    pub(super) fn add_update(&mut self, updates: &StreamBuffer, max_offset: u64) -> bool {
+        let Ok(Some(frame @ Frame::Message(payload))) =
+            updates.decode_frame(self.offset..max_offset)
+        else {
+            return false;
+        };
+        self.offset += frame.get_encoded_length();
+        self.update_count += 1;
+        self.byte_count += payload.len() as u64;
+        true
+    }
+}
+
+/// The replicated state of one session.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct PlayerState {
+    pub(super) identity: SessionIdentity,
+    pub(super) transport: Transport,
+    consumed_offset: u64,
+    consumed_count: u64,
+    /// The frame lengths of the logged inputs that are not consumed. The primary logs at most
+    /// `MAX_UNCONSUMED_INPUT_COUNT` of them.
+    unconsumed_lengths: VecDeque<u32>,
+    pub(super) is_input_ended: bool,
+    /// The updates whose acknowledgement is not logged. The send buffer of the virtual kernel
+    /// bounds them for TCP; a UDP player is disconnected at `MAX_UNACKNOWLEDGED_UPDATE_BYTES`.
+    pub(super) updates: StreamBuffer,
+    acknowledged_update_count: u64,
+    acknowledged_byte_count: u64,
+    is_update_ended: bool,
+    is_closed: bool,
+}
+
+impl PlayerState {
+    fn new(identity: SessionIdentity, transport: Transport) -> Self {
+        Self {
+            identity,
+            transport,
+            consumed_offset: 0,
+            consumed_count: 0,
+            unconsumed_lengths: VecDeque::new(),
+            is_input_ended: false,
+            updates: StreamBuffer::default(),
+            acknowledged_update_count: 0,
+            acknowledged_byte_count: 0,
+            is_update_ended: false,
+            is_closed: false,
+        }
+    }
+
+    pub(super) fn get_progress(&self) -> Progress {
+        Progress {
+            update_length: self.updates.get_end_offset(),
+            consumed_offset: self.consumed_offset,
+            consumed_count: self.consumed_count,
+            is_closed: self.is_closed,
+        }
+    }
+
+    /// Returns the length of the logged prefix of the input stream.
+    pub(super) fn compute_logged_input_offset(&self) -> u64 {
+        self.consumed_offset + self.unconsumed_lengths.iter().copied().map(u64::from).sum::<u64>()
+    }
+
+    pub(super) fn get_logged_input_count(&self) -> u64 {
+        self.consumed_count + self.unconsumed_lengths.len() as u64
+    }
+
+    pub(super) fn get_acknowledged_prefix(&self) -> UpdatePrefix {
+        UpdatePrefix {
+            offset: self.updates.get_start_offset(),
+            update_count: self.acknowledged_update_count,
+            byte_count: self.acknowledged_byte_count,
+        }
+    }
+
+    fn add_input(&mut self, frame: Frame<'_>) {
+        self.unconsumed_lengths.push_back(frame.get_encoded_length() as u32);
+        self.is_input_ended |= frame == Frame::End;
+    }
+
+    fn discard_updates(&mut self, update_count: u64) -> Result<(), &'static str> {
+        let mut prefix = self.get_acknowledged_prefix();
+        while prefix.update_count < update_count {
+            if !prefix.add_update(&self.updates, self.updates.get_end_offset()) {
+                return Err("more updates are acknowledged than the program has produced");
+            }
+        }
+        self.updates.discard_before(prefix.offset);
+        self.acknowledged_update_count = prefix.update_count;
+        self.acknowledged_byte_count = prefix.byte_count;
+        Ok(())
+    }
+
+    /// Returns whether so much has been consumed that the player may be waiting for its window.
+    fn consume_inputs(&mut self, input_count: u64) -> Result<bool, &'static str> {
+        if !(self.consumed_count..=self.get_logged_input_count()).contains(&input_count) {
+            return Err("the consumed input count decreases or exceeds the logged inputs");
+        }
+        let get_window_index = |state: &Self| {
+            let count_interval = MAX_UNCONSUMED_INPUT_COUNT / 8;
+            (state.consumed_offset / WINDOW_UPDATE_BYTES, state.consumed_count / count_interval)
+        };
+        let previous_index = get_window_index(self);
+        let lengths = self.unconsumed_lengths.drain(..(input_count - self.consumed_count) as usize);
+        self.consumed_offset += lengths.map(u64::from).sum::<u64>();
+        self.consumed_count = input_count;
+        Ok(get_window_index(self) != previous_index)
+    }
+
+    fn end_updates(&mut self) {
+        if self.transport == Transport::Tcp && !self.is_update_ended {
+            self.updates.push_frame(Frame::End);
+        }
+        self.is_update_ended = true;
+    }
+
+    /// Applies an output that concerns this player. Returns whether the player waits for it.
+    fn apply_output(&mut self, output: &Output<'_>) -> Result<bool, &'static str> {
+        match *output {
+            Output::InputsConsumed { input_count, .. } => return self.consume_inputs(input_count),
+            Output::Update { payload, .. } if payload.len() > MAX_MESSAGE_BYTES => {
+                return Err("an update is longer than 65,507 bytes");
+            }
+            Output::Update { payload, .. } if !self.is_update_ended => {
+                self.updates.push_frame(Frame::Message(payload));
+            }
+            Output::UpdateEnd { .. } => self.end_updates(),
+            Output::Closed { .. } => {
+                self.end_updates();
+                self.is_closed = true;
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn has_valid_counters(&self) -> bool {
+        let prefix = self.get_acknowledged_prefix();
+        [
+            self.consumed_offset,
+            self.consumed_count,
+            prefix.offset,
+            prefix.update_count,
+            prefix.byte_count,
+        ]
+        .iter()
+        .all(|&counter| counter < MAX_COUNTER)
+    }
+}
+
+/// The replicated state of all sessions of a match.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct ReplicatedState {
+    next_player: PlayerIndex,
+    players: BTreeMap<PlayerIndex, Box<PlayerState>>,
+}
+
+impl ReplicatedState {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode_value(&(STATE_FORMAT_VERSION, self))
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, SessionError> {
+        let (actual, bytes) = decode_prefix(bytes)?;
+        if actual != STATE_FORMAT_VERSION {
+            return Err(SessionError::UnsupportedVersion {
+                expected: STATE_FORMAT_VERSION,
+                actual,
+            });
+        }
+        let decoded: Self = decode_value(bytes)?;
+        for (&player, state) in &decoded.players {
+            if player >= decoded.next_player || !state.has_valid_counters() {
+                let problem = "its index or one of its counters is out of range";
+                return Err(SessionError::Inconsistent { player, problem });
+            }
+        }
+        Ok(decoded)
+    }
+
+    pub(super) fn get_next_player(&self) -> PlayerIndex {
+        self.next_player
+    }
+
+    pub(super) fn get_player_count(&self) -> usize {
+        self.players.len()
+    }
+
+    pub(super) fn get_player(&self, player: PlayerIndex) -> Option<&PlayerState> {
+        self.players.get(&player).map(Box::as_ref)
+    }
+
+    pub(super) fn iterate_players(
+        &self,
+        first_player: PlayerIndex,
+    ) -> impl Iterator<Item = (PlayerIndex, &PlayerState)> {
+        self.players.range(first_player..).map(|(&player, state)| (player, state.as_ref()))
+    }
+
+    /// Applies one step, and passes each change that players may learn to `report_change`.
+    pub(super) fn apply_step(
+        &mut self,
+        record: &Record<'_>,
+        output: &StepOutput<'_>,
+        mut report_change: impl FnMut(Change),
+    ) -> Result<StepEffects, SessionError> {
+        let mut effects = StepEffects::default();
+        for event in record.iterate_events() {
+            if let Some(change) = self.apply_event(&event?)? {
+                effects.has_player_output = true;
+                report_change(change);
+            }
+        }
+        for output in output.iterate_outputs() {
+            let output = output?;
+            let (Output::Update { player, .. }
+            | Output::InputsConsumed { player, .. }
+            | Output::UpdateEnd { player }
+            | Output::Closed { player }) = output
+            else {
+                continue;
+            };
+            // The program may still read the inputs of a player that has left.
+            let Some(state) = self.players.get_mut(&player) else { continue };
+            effects.has_player_output |= (state.apply_output(&output))
+                .map_err(|problem| SessionError::Inconsistent { player, problem })?;
+            if let Output::Update { payload, .. } = output {
+                effects.update_bytes += payload.len();
+            }
+            report_change(Change { player, progress: Some(state.get_progress()) });
+        }
+        Ok(effects)
+    }
+
+    fn apply_event(&mut self, event: &Event<'_>) -> Result<Option<Change>, SessionError> {
+        match *event {
+            Event::Join { player, port, identity } => {
+                let is_next = player == self.next_player && player.0 < u32::MAX;
+                let identity = SessionIdentity::decode(identity).filter(|_| is_next).ok_or(
+                    SessionError::Inconsistent {
+                        player,
+                        problem: "the join is out of order or has a malformed identity",
+                    },
+                )?;
+                self.next_player = player.get_next();
+                self.players.insert(player, Box::new(PlayerState::new(identity, port.transport)));
+                return Ok(Some(Change { player, progress: Some(Progress::default()) }));
+            }
+            Event::Leave { player } => {
+                self.players.remove(&player);
+                return Ok(Some(Change { player, progress: None }));
+            }
+            Event::Input { player, payload } => {
+                self.get_joined_player(player)?.add_input(Frame::Message(payload));
+            }
+            Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
+            Event::UpdatesAcknowledged { player, update_count, .. } => {
+                (self.get_joined_player(player)?.discard_updates(update_count))
+                    .map_err(|problem| SessionError::Inconsistent { player, problem })?;
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn get_joined_player(&mut self, player: PlayerIndex) -> Result<&mut PlayerState, SessionError> {
+        let problem = "an event names a player that has no session";
+        (self.players.get_mut(&player).map(Box::as_mut))
+            .ok_or(SessionError::Inconsistent { player, problem })
+    }
+}

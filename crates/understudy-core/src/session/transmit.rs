@@ -1,0 +1,162 @@
+//! Timers, and the only path by which a packet leaves for a player.
+
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::player::MAX_PACKET_BYTES;
+use understudy_protocol::player::message::{Announcement, DataFlags};
+use understudy_protocol::player::packet::{
+    PacketBuffer, PacketBuilder, PacketHeader, PacketType, SessionKey,
+};
+use understudy_protocol::player::stream::StreamBuffer;
+use understudy_protocol::time::HostTime;
+
+use super::PlayerSessions;
+use super::admission::ReplyBody;
+use super::link::Link;
+use crate::authority::SendLease;
+use crate::sink::PacketSink;
+
+/// Numbers and builds the packets of one call of [`PlayerSessions::transmit_packets`].
+struct Transmitter<'a> {
+    now: HostTime,
+    epoch: Epoch,
+    last_packet_number: &'a mut u64,
+    announcement: Announcement,
+    buffer: PacketBuffer,
+}
+
+impl Transmitter<'_> {
+    fn start_packet(
+        &mut self,
+        packet_type: PacketType,
+        key: &SessionKey,
+    ) -> (PacketBuilder<'_>, u64) {
+        *self.last_packet_number += 1;
+        let header = PacketHeader {
+            packet_type,
+            match_id: None,
+            session_id: key.get_session_id(),
+            epoch: self.epoch,
+            packet_number: *self.last_packet_number,
+            identity: None,
+        };
+        (PacketBuilder::new(&mut self.buffer, &header), header.packet_number)
+    }
+
+    fn build_reply(&mut self, key: &SessionKey, body: &ReplyBody) -> &[u8] {
+        let length = match body {
+            ReplyBody::Challenge(challenge) => {
+                let (mut builder, _) = self.start_packet(PacketType::Challenge, key);
+                builder.write_challenge(challenge);
+                builder.seal_packet(key)
+            }
+            ReplyBody::Close(close) => {
+                let (mut builder, _) = self.start_packet(PacketType::Close, key);
+                builder.write_close(close);
+                builder.seal_packet(key)
+            }
+        };
+        &self.buffer[..length]
+    }
+
+    /// Builds the next data packet of `link`. It reads only the committed prefix of `updates`.
+    fn build_data_packet(&mut self, link: &mut Link, updates: &StreamBuffer) -> &[u8] {
+        let now = self.now;
+        let announcement = link.announcement.map(|_| self.announcement);
+        if let Some(pending) = &mut link.announcement
+            && pending.deadline <= now
+        {
+            pending.deadline = now + link.updates.get_timeout(pending.timeout_count);
+            pending.timeout_count = pending.timeout_count.saturating_add(1);
+        }
+        let (mut builder, packet_number) = self.start_packet(PacketType::ServerData, &link.key);
+        builder.write_announcement(announcement.as_ref());
+        link.inputs.write_acknowledgement(&mut builder, link.replay_window.highest_number);
+        let capacity = builder.get_stream_capacity();
+        let mut flags = DataFlags { is_ping: link.needs_answer(), is_leaving: false };
+        match link.updates.take_transmission(
+            now,
+            packet_number,
+            link.committed.update_length,
+            capacity,
+        ) {
+            Some(transmission) => {
+                if transmission.is_retransmission {
+                    flags.is_ping = true;
+                    link.charge_rate_limit(now);
+                }
+                let offset = transmission.range.start;
+                builder.write_stream_data(flags, offset, updates.get_bytes(transmission.range));
+            }
+            None => builder.write_stream_data(flags, 0, &[]),
+        }
+        let length = builder.seal_packet(&link.key);
+        &self.buffer[..length]
+    }
+}
+
+impl PlayerSessions {
+    /// Returns whether [`Self::transmit_packets`] has something to send.
+    pub fn needs_lease(&self) -> bool {
+        !self.schedule.ready_players.is_empty() || self.admission.has_replies()
+    }
+
+    /// Sends all that is ready, if `lease` is valid at `now` for the epoch of this primary.
+    pub fn transmit_packets(
+        &mut self,
+        now: HostTime,
+        lease: &SendLease,
+        sink: &mut impl PacketSink,
+    ) {
+        self.now = now;
+        let Some(epoch) = self.primary.as_ref().map(|primary| primary.epoch) else { return };
+        if !self.needs_lease() || lease.authorize_send(now) != Some(epoch) {
+            return;
+        }
+        let route = self.route.filter(|route| route.epoch == epoch);
+        let mut transmitter = Transmitter {
+            now,
+            epoch,
+            last_packet_number: &mut self.last_packet_number,
+            announcement: Announcement { version: self.announcement_version, route },
+            buffer: [0; MAX_PACKET_BYTES],
+        };
+        while let Some(player) = self.schedule.ready_players.pop_front() {
+            let Some(link) = self.links.get_mut(&player) else { continue };
+            link.queues.is_ready = false;
+            match link.get_destination().zip(self.replicated.get_player(player)) {
+                Some((destination, state)) => {
+                    while link.has_packet(now) {
+                        let packet = transmitter.build_data_packet(link, &state.updates);
+                        sink.send_packet(destination, packet);
+                    }
+                }
+                None => link.inputs.cancel_acknowledgement(),
+            }
+            self.schedule.set_timer(player, link);
+        }
+        while let Some(reply) = self.admission.pop_reply() {
+            let key = self.admission.derive_key(&reply.identity);
+            sink.send_packet(reply.destination, transmitter.build_reply(&key, &reply.body));
+        }
+    }
+
+    /// Returns the time at which [`Self::handle_timeout`] must be called.
+    pub fn get_next_deadline(&self) -> Option<HostTime> {
+        self.schedule.get_next_deadline().into_iter().chain(self.events.get_next_deadline()).min()
+    }
+
+    /// Schedules retransmissions and acknowledgements, and disconnects idle and slow players.
+    pub fn handle_timeout(&mut self, now: HostTime) {
+        self.now = now;
+        self.events.handle_timeout(now);
+        while let Some((deadline, player)) = self.schedule.pop_expired_timer(now) {
+            if let Some(link) = self.links.get_mut(&player)
+                && link.queues.timer.take_if(|timer| *timer == deadline).is_some()
+                && !link.queues.is_ready
+            {
+                link.handle_timeout(now);
+                self.advance_link(player);
+            }
+        }
+    }
+}
