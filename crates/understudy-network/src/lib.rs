@@ -1,0 +1,7 @@
+//! The transports of an agent: batched UDP, authenticated datagrams for logs and heartbeats, and
+//! TLS links for bulk transfers.
+
+pub mod datagram;
+pub mod link;
+mod traffic_class;
+pub mod udp;

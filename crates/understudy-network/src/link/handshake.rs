@@ -1,0 +1,96 @@
+//! Link establishment: TCP, TLS, then one greeting in each direction.
+
+use std::io;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::HostIdentity;
+
+use super::framing::FrameStream;
+use super::tls::{get_host_name, verify_host_name};
+use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
+use crate::traffic_class::TrafficClass;
+
+const LINK_PROTOCOL_VERSION: u32 = 1;
+
+/// The limit on the whole handshake. It allows for one retransmitted SYN, which takes 1 s.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The kernel closes a connection whose data or keepalive probes go unacknowledged for this long.
+const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) async fn connect_link(
+    tls: &TlsIdentity,
+    local_agent: AgentId,
+    host: &HostIdentity,
+    priority: Priority,
+) -> Result<Link, LinkError> {
+    run_with_timeout(HANDSHAKE_TIMEOUT, async {
+        let socket = TcpStream::connect(host.peer_address).await?;
+        configure_socket(&socket)?;
+        mark_socket(&socket, priority)?;
+        let connector = TlsConnector::from(tls.client_config.clone());
+        let mut frames = FrameStream::new(connector.connect(get_host_name(), socket).await?.into());
+        frames.send_frame(&encode_value(&(LINK_PROTOCOL_VERSION, local_agent, priority))).await?;
+        let peer_agent = decode_value(strip_version(&frames.receive_frame().await?)?)?;
+        if peer_agent != host.agent {
+            return Err(LinkError::UnexpectedAgent { expected: host.agent, actual: peer_agent });
+        }
+        Ok(Link { frames, peer_agent, priority })
+    })
+    .await
+}
+
+pub(super) async fn accept_link(
+    tls: &TlsIdentity,
+    local_agent: AgentId,
+    socket: TcpStream,
+) -> Result<Link, LinkError> {
+    run_with_timeout(HANDSHAKE_TIMEOUT, async {
+        configure_socket(&socket)?;
+        let stream = TlsAcceptor::from(tls.server_config.clone()).accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        certificate
+            .map_or(Err(rustls::Error::NoCertificatesPresented), verify_host_name)
+            .map_err(io::Error::other)?;
+        let mut frames = FrameStream::new(stream.into());
+        frames.send_frame(&encode_value(&(LINK_PROTOCOL_VERSION, local_agent))).await?;
+        let (peer_agent, priority) = decode_value(strip_version(&frames.receive_frame().await?)?)?;
+        mark_socket(frames.get_socket(), priority)?;
+        Ok::<_, LinkError>(Link { frames, peer_agent, priority })
+    })
+    .await
+}
+
+/// Checks the version at the start of `greeting`, and returns the remainder.
+fn strip_version(greeting: &[u8]) -> Result<&[u8], LinkError> {
+    match decode_prefix(greeting)? {
+        (LINK_PROTOCOL_VERSION, remainder) => Ok(remainder),
+        (actual, _) => {
+            Err(LinkError::UnsupportedVersion { expected: LINK_PROTOCOL_VERSION, actual })
+        }
+    }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+    )?;
+    socket.set_tcp_user_timeout(Some(DEAD_CONNECTION_TIMEOUT))
+}
+
+fn mark_socket(socket: &TcpStream, priority: Priority) -> io::Result<()> {
+    let class = match priority {
+        Priority::Seeding => TrafficClass::Seeding,
+        Priority::Staging => TrafficClass::Staging,
+    };
+    class.mark_socket(SockRef::from(socket))
+}

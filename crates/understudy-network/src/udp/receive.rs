@@ -1,0 +1,97 @@
+//! Reception of many packets per system call.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::os::fd::{AsFd, AsRawFd};
+use std::{array, io, ptr};
+
+use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
+
+/// Reusable buffers for `recvmmsg`.
+pub struct ReceiveBatch {
+    buffers: Box<[[u8; MAX_PACKET_BYTES]]>,
+    /// The source and length of the packet in each used buffer; `None` if it was too long.
+    packets: Vec<Option<(SocketAddr, usize)>>,
+}
+
+impl Default for ReceiveBatch {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl ReceiveBatch {
+    /// Allocates the buffers. No later call allocates.
+    pub fn new() -> Self {
+        Self {
+            buffers: vec![[0; MAX_PACKET_BYTES]; BATCH_PACKET_COUNT].into(),
+            packets: Vec::with_capacity(BATCH_PACKET_COUNT),
+        }
+    }
+
+    /// Replaces the content with the packets queued on `socket`, without blocking, and returns
+    /// their number. A number below [`BATCH_PACKET_COUNT`] means that the queue is now empty.
+    pub fn receive_packets(&mut self, socket: &impl AsFd) -> io::Result<usize> {
+        self.packets.clear();
+        let mut sources = [[0; size_of::<libc::sockaddr_in6>()]; BATCH_PACKET_COUNT];
+        let mut vectors: [libc::iovec; BATCH_PACKET_COUNT] = {
+            let mut buffers = self.buffers.iter_mut();
+            array::from_fn(|_| libc::iovec {
+                iov_base: buffers.next().expect("one buffer per packet").as_mut_ptr().cast(),
+                iov_len: MAX_PACKET_BYTES,
+            })
+        };
+        let mut headers = [create_message_header(); BATCH_PACKET_COUNT];
+        for ((header, vector), source) in headers.iter_mut().zip(&mut vectors).zip(&mut sources) {
+            header.msg_hdr.msg_name = source.as_mut_ptr().cast();
+            header.msg_hdr.msg_namelen = source.len() as libc::socklen_t;
+            header.msg_hdr.msg_iov = vector;
+            header.msg_hdr.msg_iovlen = 1;
+        }
+        // SAFETY: each of the `BATCH_PACKET_COUNT` headers points to its own source array, vector
+        // and buffer, with their true lengths, and all of them outlive the call.
+        let result = unsafe {
+            libc::recvmmsg(
+                socket.as_fd().as_raw_fd(),
+                headers.as_mut_ptr(),
+                BATCH_PACKET_COUNT as u32,
+                libc::MSG_DONTWAIT,
+                ptr::null_mut(),
+            )
+        };
+        let Ok(packet_count) = usize::try_from(result) else {
+            let error = io::Error::last_os_error();
+            return if error.kind() == io::ErrorKind::WouldBlock { Ok(0) } else { Err(error) };
+        };
+        self.packets.extend(headers[..packet_count].iter().zip(&sources).map(
+            |(header, source)| {
+                let is_complete = header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0;
+                is_complete.then(|| (decode_address(source), header.msg_len as usize))
+            },
+        ));
+        Ok(packet_count)
+    }
+
+    /// Returns the source and payload of each received packet, in order, except those longer than
+    /// [`MAX_PACKET_BYTES`]. An IPv4 source is an IPv4 address on an IPv6 socket too.
+    pub fn get_packets(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+        self.packets.iter().zip(&mut self.buffers).filter_map(|(packet, buffer)| {
+            packet.map(|(source, length)| (source, &mut buffer[..length]))
+        })
+    }
+}
+
+/// Parses a `sockaddr_in` or a `sockaddr_in6`, with the layouts of ip(7) and ipv6(7).
+fn decode_address(bytes: &[u8; size_of::<libc::sockaddr_in6>()]) -> SocketAddr {
+    fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
+        array::from_fn(|index| bytes[offset + index])
+    }
+    let port = u16::from_be_bytes(read_array(bytes, 2));
+    if i32::from(u16::from_ne_bytes(read_array(bytes, 0))) == libc::AF_INET {
+        return (Ipv4Addr::from(read_array::<4>(bytes, 4)), port).into();
+    }
+    let ip = Ipv6Addr::from(read_array::<16>(bytes, 8));
+    match ip.to_ipv4_mapped() {
+        Some(ip) => (ip, port).into(),
+        None => SocketAddrV6::new(ip, port, 0, u32::from_ne_bytes(read_array(bytes, 24))).into(),
+    }
+}

@@ -1,0 +1,202 @@
+//! Transmission of many packets per system call, with UDP segmentation offload (GSO).
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd};
+
+use socket2::{SockAddr, Socket};
+use understudy_core::sink::PacketSink;
+use understudy_protocol::player;
+
+use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
+use crate::datagram;
+
+/// The payload limit of one GSO message, which must fit the 16-bit length of an IP packet.
+const MAX_MESSAGE_BYTES: usize = 65_000;
+
+/// The leading bytes that select the receiving socket. Over loopback and virtual interfaces the
+/// receiver steers a GSO message as a whole, so all its segments must agree in these bytes.
+const STEERING_PREFIX_BYTES: usize = datagram::MATCH_ID_OFFSET + 8;
+const PLAYER_MATCH_ID_RANGE: Range<usize> = player::MATCH_ID_OFFSET..player::MATCH_ID_OFFSET + 8;
+
+/// Totals of a [`SendBatch`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SendCounters {
+    /// The packets that the kernel accepted.
+    pub sent_packet_count: u64,
+    /// The payload bytes of those packets.
+    pub sent_bytes: u64,
+    /// The packets dropped for their size, their destination or a full socket buffer.
+    pub dropped_packet_count: u64,
+}
+
+/// The `UDP_SEGMENT` control message of udp(7).
+#[repr(C)]
+struct SegmentControl {
+    header: libc::cmsghdr,
+    segment_bytes: u16,
+}
+
+/// Consecutive packets to one destination. All but the last have `segment_bytes` bytes.
+struct Message {
+    destination: SocketAddr,
+    encoded_destination: SockAddr,
+    payload_range: Range<usize>,
+    packet_count: usize,
+    control: SegmentControl,
+}
+
+/// A queue of outgoing packets for one socket. It never blocks and never allocates.
+///
+/// It holds [`BATCH_PACKET_COUNT`] packets and flushes itself when full. A packet that the kernel
+/// refuses is dropped and counted, and the others are still sent.
+pub struct SendBatch {
+    socket: Socket,
+    payloads: Vec<u8>,
+    messages: Vec<Message>,
+    packet_count: usize,
+    counters: SendCounters,
+}
+
+impl SendBatch {
+    /// Creates a batch that sends through a duplicate of the descriptor of `socket`.
+    pub fn new(socket: &impl AsFd) -> io::Result<Self> {
+        Ok(Self {
+            socket: socket.as_fd().try_clone_to_owned()?.into(),
+            payloads: Vec::with_capacity(BATCH_PACKET_COUNT * MAX_PACKET_BYTES),
+            messages: Vec::with_capacity(BATCH_PACKET_COUNT),
+            packet_count: 0,
+            counters: SendCounters::default(),
+        })
+    }
+
+    /// Returns the totals since the previous call.
+    pub fn take_counters(&mut self) -> SendCounters {
+        std::mem::take(&mut self.counters)
+    }
+
+    /// Sends all queued packets, in order.
+    pub fn flush(&mut self) {
+        if self.messages.is_empty() {
+            return;
+        }
+        let mut headers = [create_message_header(); BATCH_PACKET_COUNT];
+        let mut vectors =
+            [libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }; BATCH_PACKET_COUNT];
+        for ((message, header), vector) in self.messages.iter().zip(&mut headers).zip(&mut vectors)
+        {
+            let payload = &self.payloads[message.payload_range.clone()];
+            vector.iov_base = payload.as_ptr().cast_mut().cast();
+            vector.iov_len = payload.len();
+            header.msg_hdr.msg_name = message.encoded_destination.as_ptr().cast_mut().cast();
+            header.msg_hdr.msg_namelen = message.encoded_destination.len();
+            header.msg_hdr.msg_iov = vector;
+            header.msg_hdr.msg_iovlen = 1;
+            if message.packet_count > 1 {
+                header.msg_hdr.msg_control = (&raw const message.control).cast_mut().cast();
+                header.msg_hdr.msg_controllen = size_of::<SegmentControl>();
+            }
+        }
+        let mut next_index = 0;
+        while next_index < self.messages.len() {
+            let pending = &mut headers[next_index..self.messages.len()];
+            // SAFETY: each header in `pending` points to a vector, a payload, an address and a
+            // control message with their true lengths. None of them moves or changes during this
+            // loop, and the kernel writes only the `msg_len` field of the headers.
+            let result = unsafe {
+                libc::sendmmsg(
+                    self.socket.as_raw_fd(),
+                    pending.as_mut_ptr(),
+                    pending.len() as u32,
+                    libc::MSG_DONTWAIT,
+                )
+            };
+            // `sendmmsg` stops at the first failure, and reports it only if nothing was sent.
+            if let Ok(sent_count @ 1..) = usize::try_from(result) {
+                for message in &self.messages[next_index..next_index + sent_count] {
+                    self.counters.sent_packet_count += message.packet_count as u64;
+                    self.counters.sent_bytes += message.payload_range.len() as u64;
+                }
+                next_index += sent_count;
+            } else {
+                self.handle_refusal(next_index);
+                next_index += 1;
+            }
+        }
+        self.payloads.clear();
+        self.messages.clear();
+        self.packet_count = 0;
+    }
+
+    /// Drops a refused single packet. The segments of a refused GSO message are sent singly,
+    /// because the kernel fragments a packet above the path MTU but refuses such a segment.
+    fn handle_refusal(&mut self, message_index: usize) {
+        let message = &self.messages[message_index];
+        if message.packet_count == 1 {
+            self.counters.dropped_packet_count += 1;
+            return;
+        }
+        let payload = &self.payloads[message.payload_range.clone()];
+        for packet in payload.chunks(message.control.segment_bytes.into()) {
+            let destination = &message.encoded_destination;
+            if self.socket.send_to_with_flags(packet, destination, libc::MSG_DONTWAIT).is_ok() {
+                self.counters.sent_packet_count += 1;
+                self.counters.sent_bytes += packet.len() as u64;
+            } else {
+                self.counters.dropped_packet_count += 1;
+            }
+        }
+    }
+}
+
+impl Message {
+    fn new(destination: SocketAddr, payload_range: Range<usize>) -> Self {
+        let header = libc::cmsghdr {
+            cmsg_len: size_of::<libc::cmsghdr>() + size_of::<u16>(),
+            cmsg_level: libc::SOL_UDP,
+            cmsg_type: libc::UDP_SEGMENT,
+        };
+        Self {
+            destination,
+            encoded_destination: destination.into(),
+            control: SegmentControl { header, segment_bytes: payload_range.len() as u16 },
+            payload_range,
+            packet_count: 1,
+        }
+    }
+
+    /// Returns whether `packet` can be the next GSO segment of this message.
+    fn accepts_segment(&self, payloads: &[u8], destination: SocketAddr, packet: &[u8]) -> bool {
+        let segment_bytes = usize::from(self.control.segment_bytes);
+        let prefix_bytes = STEERING_PREFIX_BYTES.max(PLAYER_MATCH_ID_RANGE.end);
+        let payload = &payloads[self.payload_range.clone()];
+        destination == self.destination
+            && (prefix_bytes..=segment_bytes).contains(&packet.len())
+            && payload.len() == self.packet_count * segment_bytes
+            && payload.len() + packet.len() <= MAX_MESSAGE_BYTES
+            && payload[..prefix_bytes] == packet[..prefix_bytes]
+    }
+}
+
+impl PacketSink for SendBatch {
+    fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
+        if packet.len() > MAX_PACKET_BYTES {
+            self.counters.dropped_packet_count += 1;
+            return;
+        }
+        let payload_range = self.payloads.len()..self.payloads.len() + packet.len();
+        match self.messages.last_mut() {
+            Some(message) if message.accepts_segment(&self.payloads, destination, packet) => {
+                message.payload_range.end = payload_range.end;
+                message.packet_count += 1;
+            }
+            _ => self.messages.push(Message::new(destination, payload_range)),
+        }
+        self.payloads.extend_from_slice(packet);
+        self.packet_count += 1;
+        if self.packet_count == BATCH_PACKET_COUNT {
+            self.flush();
+        }
+    }
+}
