@@ -10,3 +10,7 @@ pub mod digest;
 pub mod session;
 
 pub mod sink;
+
+pub mod detector;
+
+pub mod placement;

@@ -26,3 +26,5 @@ pub mod time;
 pub mod peer;
 
 pub mod token;
+
+pub mod heartbeat;

@@ -1,0 +1,100 @@
+//! Evidence that a silence is the fault of this host, which delays its verdicts so that the healthy
+//! side of each pair claims first.
+
+use std::time::Duration;
+
+use understudy_protocol::time::HostTime;
+
+use super::peer::Peer;
+use super::{OVERDUE_SILENCE, PROBE_INTERVAL};
+
+/// The extension of the timeout after a pause, or while a few peers in several racks are silent.
+const SHORT_EXTENSION: Duration = Duration::from_millis(100);
+
+/// The extension while most paths are silent or lossy. It covers a takeover by the other side, and
+/// leaves 2 s of the recovery promise when the peers have really failed.
+const LONG_EXTENSION: Duration = Duration::from_millis(800);
+
+/// How long the short extension lasts after a pause.
+const PAUSE_DOUBT_DURATION: Duration = Duration::from_millis(300);
+
+/// A clock that stands still while this host misses its deadlines. Silence is measured on it, so a
+/// local stall is never attributed to a peer.
+#[derive(Debug)]
+pub(super) struct ActiveClock {
+    observed_at: HostTime,
+    active_time: HostTime,
+}
+
+impl ActiveClock {
+    pub(super) fn new(now: HostTime) -> Self {
+        Self { observed_at: now, active_time: now }
+    }
+
+    /// Advances to `now`, and returns the part of the step that was a stall.
+    pub(super) fn advance(&mut self, now: HostTime, deadline: HostTime) -> Duration {
+        let stall = now - self.observed_at.max(deadline + PROBE_INTERVAL);
+        self.active_time = self.active_time + (now - self.observed_at - stall);
+        self.observed_at = self.observed_at.max(now);
+        stall
+    }
+
+    pub(super) fn get_time(&self) -> HostTime {
+        self.active_time
+    }
+}
+
+/// The times, on the active clock, until which each extension applies.
+#[derive(Debug, Default)]
+pub(super) struct SelfDoubt {
+    short_until: HostTime,
+    long_until: HostTime,
+}
+
+impl SelfDoubt {
+    pub(super) fn record_pause(&mut self, active_now: HostTime) {
+        self.short_until = active_now + PAUSE_DOUBT_DURATION;
+    }
+
+    /// Returns the time to add to the timeout of every peer. Failed peers are no evidence, so an
+    /// earlier failure does not slow the detection of the next.
+    pub(super) fn update_extension<'a>(
+        &mut self,
+        active_now: HostTime,
+        base_timeout: Duration,
+        local_rack: &str,
+        peers: impl Iterator<Item = &'a Peer>,
+    ) -> Duration {
+        let (mut peer_count, mut silent_count, mut lossy_count) = (0, 0, 0);
+        let mut silent_rack = None;
+        let mut has_independent_silences = false;
+        for peer in peers.filter(|peer| peer.is_judged()) {
+            peer_count += 1;
+            lossy_count += usize::from(peer.is_lossy());
+            if peer.is_suspicious(active_now, base_timeout) {
+                silent_count += 1;
+                // This host would not survive the loss of its own rack, so that is no common cause.
+                has_independent_silences |=
+                    silent_rack.is_some_and(|rack| rack != peer.get_rack() || rack == local_rack);
+                silent_rack = Some(peer.get_rack());
+            }
+        }
+        // Doubt outlasts its evidence, since peers return a few probes apart after an outage.
+        let until = active_now + OVERDUE_SILENCE;
+        if has_independent_silences {
+            self.short_until = self.short_until.max(until);
+        }
+        if (has_independent_silences && silent_count * 2 > peer_count)
+            || (lossy_count >= 2 && lossy_count * 2 > peer_count)
+        {
+            self.long_until = until;
+        }
+        if active_now < self.long_until {
+            LONG_EXTENSION
+        } else if active_now < self.short_until {
+            SHORT_EXTENSION
+        } else {
+            Duration::ZERO
+        }
+    }
+}

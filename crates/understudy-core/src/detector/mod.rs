@@ -1,0 +1,287 @@
+//! Failure detection per pair of hosts.
+//!
+//! The driver passes every queued heartbeat to [`Detector::handle_heartbeat`] before it calls
+//! [`Detector::handle_timeout`], and then consumes [`Detector::take_health_changes`]. `now` must not
+//! decrease between calls. A verdict only starts a reconfiguration; no promise but the recovery
+//! time depends on it being right.
+
+mod doubt;
+mod peer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody, HeartbeatReport, HostStatus};
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+
+use self::doubt::{ActiveClock, SelfDoubt};
+use self::peer::Peer;
+
+/// The failure timeout of a quiet pair of hosts, unless configured otherwise.
+pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The interval between heartbeats to each peer.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The interval between probes to an overdue peer. The driver must read its socket this often.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The silence after which a peer is probed.
+const OVERDUE_SILENCE: Duration = Duration::from_millis(30);
+
+/// The number of peers above which further watchers get no answer, about four times the largest
+/// fleet. Hosts that this one watches are always tracked.
+const MAX_PEER_COUNT: usize = 4096;
+
+/// The verdict on one agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum PeerHealth {
+    /// Heartbeats pass in both directions.
+    Alive,
+    /// One direction has been silent for 60% of the failure timeout.
+    Suspected,
+    /// One direction has been silent for the failure timeout, or another agent has the address. In
+    /// the first case the agent becomes alive again when heartbeats resume.
+    Failed,
+}
+
+/// What the detector knows of a watched agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PeerReport {
+    /// The verdict.
+    pub health: PeerHealth,
+    /// The content of the latest heartbeat, if any has arrived.
+    pub status: Option<HostStatus>,
+    /// Whether the agent has recently recovered from a failure or loses many packets.
+    pub is_unstable: bool,
+}
+
+/// The failure detector of one agent.
+#[derive(Debug)]
+pub struct Detector {
+    local_record: HostRecord,
+    local_load: HostLoad,
+    base_timeout: Duration,
+    clock: ActiveClock,
+    doubt: SelfDoubt,
+    peers: BTreeMap<AgentId, Peer>,
+    partners: BTreeSet<AgentId>,
+    next_round_at: HostTime,
+    next_deadline: HostTime,
+    /// The watchers of an earlier agent at this address. One entry per watcher, up to
+    /// `MAX_PEER_COUNT`; a watcher that is dropped on overflow asks again.
+    replacement_notices: BTreeMap<AgentId, (SocketAddr, AgentId)>,
+    /// The latest verdict per agent that the driver has not taken.
+    health_changes: BTreeMap<AgentId, PeerHealth>,
+}
+
+impl Detector {
+    /// Creates the detector of the agent in `local_record`. Noise raises the timeout of a pair from
+    /// `base_timeout` up to twice that.
+    pub fn new(now: HostTime, local_record: HostRecord, base_timeout: Duration) -> Self {
+        Self {
+            local_record,
+            local_load: HostLoad::default(),
+            base_timeout,
+            clock: ActiveClock::new(now),
+            doubt: SelfDoubt::default(),
+            peers: BTreeMap::new(),
+            partners: BTreeSet::new(),
+            next_round_at: now,
+            next_deadline: now,
+            replacement_notices: BTreeMap::new(),
+            health_changes: BTreeMap::new(),
+        }
+    }
+
+    /// Sets the load that heartbeats announce.
+    pub fn set_load(&mut self, load: HostLoad) {
+        self.local_load = load;
+    }
+
+    /// Sets the cordon state that heartbeats announce.
+    pub fn set_cordoned(&mut self, is_cordoned: bool) {
+        self.local_record.is_cordoned = is_cordoned;
+    }
+
+    /// Returns the registration of this host, with its current cordon state.
+    pub fn get_local_record(&self) -> &HostRecord {
+        &self.local_record
+    }
+
+    /// Returns the status that heartbeats announce.
+    pub fn get_local_status(&self) -> HostStatus {
+        HostStatus { load: self.local_load, is_cordoned: self.local_record.is_cordoned }
+    }
+
+    /// Monitors `host` until as many calls of [`Self::unwatch_host`] have followed.
+    pub fn watch_host(&mut self, now: HostTime, host: &HostIdentity) {
+        if host.agent == self.local_record.identity.agent {
+            return;
+        }
+        let active_now = self.advance_clock(now);
+        let peer =
+            self.peers.entry(host.agent).or_insert_with(|| Peer::new(active_now, host.peer_address));
+        peer.add_watch(active_now, host);
+        if host.peer_address == self.local_record.identity.peer_address {
+            peer.mark_replaced();
+        }
+    }
+
+    /// Ends one watch of `agent`.
+    pub fn unwatch_host(&mut self, agent: AgentId) {
+        if let Some(peer) = self.peers.get_mut(&agent) {
+            peer.remove_watch();
+        }
+    }
+
+    /// Holds one watch of each of `partners`, and ends those of the previous call.
+    pub fn set_partners<'a>(
+        &mut self,
+        now: HostTime,
+        partners: impl IntoIterator<Item = &'a HostIdentity>,
+    ) {
+        let previous_partners = std::mem::take(&mut self.partners);
+        for host in partners {
+            if self.partners.insert(host.agent) {
+                self.watch_host(now, host);
+            }
+        }
+        for agent in previous_partners {
+            self.unwatch_host(agent);
+        }
+    }
+
+    /// Records an authenticated heartbeat of `sender`.
+    pub fn handle_heartbeat(&mut self, now: HostTime, sender: AgentId, heartbeat: Heartbeat) {
+        let active_now = self.advance_clock(now);
+        let is_for_local_agent = heartbeat.receiver == self.local_record.identity.agent;
+        let needs_response = match heartbeat.body {
+            HeartbeatBody::Report(report) if is_for_local_agent => {
+                if self.peers.len() >= MAX_PEER_COUNT && !self.peers.contains_key(&sender) {
+                    return;
+                }
+                let is_probe = report.is_probe;
+                self.peers
+                    .entry(sender)
+                    .or_insert_with(|| Peer::new(active_now, heartbeat.reply_address))
+                    .handle_report(now, active_now, self.base_timeout, report);
+                is_probe
+            }
+            HeartbeatBody::Report(_) if self.replacement_notices.len() < MAX_PEER_COUNT => {
+                let notice = (heartbeat.reply_address, heartbeat.receiver);
+                self.replacement_notices.insert(sender, notice);
+                true
+            }
+            HeartbeatBody::Replaced(agent) if is_for_local_agent => {
+                self.peers.get_mut(&agent).map(Peer::mark_replaced).is_some()
+            }
+            _ => false,
+        };
+        if needs_response {
+            self.next_deadline = self.next_deadline.min(now);
+        }
+    }
+
+    /// Judges all peers, and passes each due heartbeat and its destination to `send_heartbeat`.
+    /// It may be called at any time, and must be called at [`Self::get_next_deadline`].
+    pub fn handle_timeout(
+        &mut self,
+        now: HostTime,
+        mut send_heartbeat: impl FnMut(SocketAddr, &Heartbeat),
+    ) {
+        let active_now = self.advance_clock(now);
+        self.peers.retain(|_, peer| !peer.is_obsolete(active_now));
+        self.judge_peers(active_now);
+
+        let is_round_due = now >= self.next_round_at;
+        if is_round_due {
+            let scheduled_at = self.next_round_at + HEARTBEAT_INTERVAL;
+            self.next_round_at =
+                if scheduled_at > now { scheduled_at } else { now + HEARTBEAT_INTERVAL };
+        }
+        self.next_deadline = self.next_round_at;
+        let status = self.get_local_status();
+        let reply_address = self.local_record.identity.peer_address;
+        for (&receiver, peer) in &mut self.peers {
+            if let Some(report) = peer.poll_report(now, active_now, is_round_due, status) {
+                let introduction =
+                    peer.needs_introduction().then(|| Box::new(self.local_record.clone()));
+                let body = HeartbeatBody::Report(HeartbeatReport { introduction, ..report });
+                send_heartbeat(peer.get_address(), &Heartbeat { receiver, reply_address, body });
+            }
+            if let Some(delay) = peer.get_probe_delay(active_now) {
+                self.next_deadline = self.next_deadline.min(now + delay);
+            }
+        }
+        while let Some((receiver, (address, agent))) = self.replacement_notices.pop_first() {
+            let body = HeartbeatBody::Replaced(agent);
+            send_heartbeat(address, &Heartbeat { receiver, reply_address, body });
+        }
+    }
+
+    /// Returns the time of the next call of [`Self::handle_timeout`]. A driver that is later than
+    /// this counts as paused, and the delay is not held against any peer.
+    pub fn get_next_deadline(&self) -> HostTime {
+        self.next_deadline
+    }
+
+    /// Returns the agents whose verdict has changed since the previous call.
+    pub fn take_health_changes(&mut self) -> BTreeMap<AgentId, PeerHealth> {
+        std::mem::take(&mut self.health_changes)
+    }
+
+    /// Returns the registrations that other hosts have sent since the previous call.
+    pub fn take_introductions(&mut self) -> Vec<HostRecord> {
+        self.peers.values_mut().filter_map(Peer::take_introduction).collect()
+    }
+
+    /// Returns the verdict on `agent`. An agent that is not watched counts as alive.
+    pub fn get_health(&self, agent: AgentId) -> PeerHealth {
+        self.peers.get(&agent).map_or(PeerHealth::Alive, Peer::get_health)
+    }
+
+    /// Returns the arrival time of the latest heartbeat of `agent`.
+    pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
+        self.peers.get(&agent)?.get_last_heard()
+    }
+
+    /// Returns the current failure timeout for `agent`, without the extension for self-doubt.
+    pub fn get_failure_timeout(&self, agent: AgentId) -> Duration {
+        self.peers.get(&agent).map_or(self.base_timeout, |peer| {
+            peer.get_timeout(self.clock.get_time(), self.base_timeout)
+        })
+    }
+
+    /// Returns a report on each watched agent.
+    pub fn list_reports(&self) -> impl Iterator<Item = (AgentId, PeerReport)> {
+        let watched_peers = self.peers.iter().filter(|(_, peer)| peer.is_watched());
+        watched_peers.map(|(&agent, peer)| (agent, peer.build_report(self.clock.get_time())))
+    }
+
+    fn advance_clock(&mut self, now: HostTime) -> HostTime {
+        let stall = self.clock.advance(now, self.next_deadline);
+        let active_now = self.clock.get_time();
+        if stall >= self.base_timeout {
+            self.doubt.record_pause(active_now);
+        }
+        active_now
+    }
+
+    fn judge_peers(&mut self, active_now: HostTime) {
+        let extension = self.doubt.update_extension(
+            active_now,
+            self.base_timeout,
+            &self.local_record.identity.rack,
+            self.peers.values(),
+        );
+        for (&agent, peer) in &mut self.peers {
+            if let Some(health) = peer.update_health(active_now, self.base_timeout, extension) {
+                self.health_changes.insert(agent, health);
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! The choice of a host for a new primary, backup or spare.
+
+use std::collections::BTreeMap;
+
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::HostTime;
+
+use super::Placement;
+use super::host::{Host, count_replicas};
+use crate::detector::PeerHealth;
+
+/// What a host is chosen for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A new match, on any host of the fleet, this one included. It is refused if it would use the
+    /// room that is reserved for the loss of a rack.
+    Primary,
+    /// A backup of a replica on this host. It is in another rack whenever one has a live host that
+    /// is neither cordoned nor excluded, and may use the reserve.
+    Backup,
+    /// A spare of a replica on this host.
+    Spare,
+}
+
+/// The constraints on one choice.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PlacementRequest {
+    /// What the host is chosen for.
+    pub purpose: Purpose,
+    /// The memory that the host must have free.
+    pub memory_bytes: u64,
+    /// Racks to use only if no host elsewhere has room, such as those of the members.
+    pub avoid_racks: Vec<String>,
+    /// Agents that are never chosen, such as the other member or one that has just refused.
+    pub exclude_agents: Vec<AgentId>,
+}
+
+/// A choice takes the least utilized of this many random candidates. Two keep a burst of repairs
+/// scattered; new matches come in no such bursts and have older loads to correct.
+const REPLICA_SAMPLE_COUNT: usize = 2;
+const PRIMARY_SAMPLE_COUNT: usize = 4;
+
+impl Placement {
+    /// Chooses a host with room, and counts the choice against it until its load reflects it.
+    pub fn choose_host(
+        &mut self,
+        now: HostTime,
+        request: &PlacementRequest,
+    ) -> Option<HostIdentity> {
+        let mut random = self.random.fork();
+        let (candidates, sample_count) = match request.purpose {
+            Purpose::Primary => (self.list_primary_candidates(now, request), PRIMARY_SAMPLE_COUNT),
+            _ => (self.list_replica_candidates(now, request), REPLICA_SAMPLE_COUNT),
+        };
+        let host = sample_least_utilized(&mut random, &candidates, sample_count, request.purpose)?;
+        let identity = host.record.identity.clone();
+        self.hosts.get_mut(&identity.agent)?.record_choice(
+            now,
+            request.purpose,
+            request.memory_bytes,
+        );
+        Some(identity)
+    }
+
+    fn list_primary_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
+        let mut classes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for (host, health) in self.list_available_hosts(self.hosts.values()) {
+            classes.entry(&host.record.compatibility_class).or_default().push((host, health));
+        }
+        let candidates = classes
+            .into_values()
+            .filter(|hosts| admits_match(hosts, request.memory_bytes))
+            .flatten()
+            .filter(|&(host, health)| {
+                health == PeerHealth::Alive
+                    && !request.exclude_agents.contains(&host.record.identity.agent)
+                    && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+            });
+        select_best_tier(candidates.map(|(host, _)| host), |host| {
+            (request.avoid_racks.contains(&host.record.identity.rack), host.is_avoided(now))
+        })
+    }
+
+    fn list_replica_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
+        let PlacementRequest { purpose, memory_bytes, .. } = *request;
+        let local_rack = self.get_local_host().get_rack();
+        let mut hosts = self.list_available_hosts(self.list_compatible_hosts());
+        hosts.retain(|(host, _)| {
+            let agent = host.record.identity.agent;
+            agent != self.local_agent && !request.exclude_agents.contains(&agent)
+        });
+        if purpose == Purpose::Backup && hosts.iter().any(|(host, _)| host.get_rack() != local_rack)
+        {
+            hosts.retain(|(host, _)| host.get_rack() != local_rack);
+        }
+        // A repair must not wait for abandoned choices to expire, so they only lower the tier.
+        let candidates = hosts.into_iter().filter(|&(host, health)| {
+            health == PeerHealth::Alive
+                && host.has_room(host.get_reported_load(), purpose, memory_bytes)
+        });
+        select_best_tier(candidates.map(|(host, _)| host), |host| {
+            (
+                !host.has_room(host.get_expected_load(), purpose, memory_bytes),
+                request.avoid_racks.contains(&host.record.identity.rack),
+                host.get_rack() == local_rack,
+                !host.is_partner,
+                host.is_avoided(now),
+            )
+        })
+    }
+
+    /// Returns those of `hosts` that are neither cordoned nor failed, with their health.
+    ///
+    /// Liveness records outlast a failure by seconds. Until then, a host that is not watched is
+    /// presumed to be as healthy as the healthiest watched host of its rack.
+    fn list_available_hosts<'a>(
+        &'a self,
+        hosts: impl Iterator<Item = &'a Host>,
+    ) -> Vec<(&'a Host, PeerHealth)> {
+        let mut rack_health = BTreeMap::new();
+        for host in self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent)) {
+            if let Some(report) = host.report.filter(|_| host.has_liveness) {
+                let health = rack_health.entry(host.get_rack()).or_insert(report.health);
+                *health = report.health.min(*health);
+            }
+        }
+        let get_health = |host: &Host| match host.report {
+            Some(report) => report.health,
+            None if !host.has_liveness => PeerHealth::Failed,
+            None => rack_health.get(host.get_rack()).copied().unwrap_or(PeerHealth::Alive),
+        };
+        hosts
+            .map(|host| (host, get_health(host)))
+            .filter(|&(host, health)| health != PeerHealth::Failed && !host.is_cordoned())
+            .collect()
+    }
+}
+
+/// The size of a set of hosts.
+#[derive(Debug, Clone, Copy, Default)]
+struct Capacity {
+    host_count: usize,
+    replica_count: u64,
+    memory_bytes: u128,
+}
+
+impl Capacity {
+    fn add_host(&mut self, host: &Host) {
+        self.host_count += 1;
+        self.replica_count += u64::from(host.record.replica_capacity);
+        self.memory_bytes += u128::from(host.record.memory_capacity_bytes);
+    }
+}
+
+/// Returns whether `hosts` hold their matches and one more, also after the loss of any one rack, or
+/// of any one host if there is only one rack. Nothing is reserved for a loss that leaves fewer than
+/// two hosts, since no match can be repaired then.
+fn admits_match(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
+    let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.get_rack() == pair[1].0.get_rack());
+    let mut total = Capacity::default();
+    let mut failure_domains: BTreeMap<&str, Capacity> = BTreeMap::new();
+    let (mut primary_count, mut replica_count) = (1, 2);
+    let mut used_bytes = u128::from(memory_bytes) * hosts.len().min(3) as u128;
+    for (host, _) in hosts {
+        let identity = &host.record.identity;
+        let domain = if has_one_rack { &identity.name } else { &identity.rack };
+        failure_domains.entry(domain).or_default().add_host(host);
+        total.add_host(host);
+        let load = host.get_expected_load();
+        primary_count += u64::from(load.primary_count);
+        replica_count += count_replicas(load);
+        used_bytes += u128::from(load.memory_bytes);
+    }
+    // A match that is starting or under repair is about to have a backup.
+    let replica_count = replica_count.max(primary_count * 2);
+    total.host_count >= 2
+        && (failure_domains.into_values())
+            .filter(|lost| total.host_count - lost.host_count >= 2)
+            .chain([Capacity::default()])
+            .all(|lost| {
+                replica_count <= total.replica_count - lost.replica_count
+                    && used_bytes <= total.memory_bytes - lost.memory_bytes
+            })
+}
+
+/// Returns the hosts for which `get_tier` is smallest.
+fn select_best_tier<'a, Tier: Ord + Copy>(
+    hosts: impl Iterator<Item = &'a Host>,
+    get_tier: impl Fn(&Host) -> Tier,
+) -> Vec<&'a Host> {
+    let tiers: Vec<_> = hosts.map(|host| (get_tier(host), host)).collect();
+    let best_tier = tiers.iter().map(|&(tier, _)| tier).min();
+    tiers.into_iter().filter(|&(tier, _)| Some(tier) == best_tier).map(|(_, host)| host).collect()
+}
+
+/// Draws `sample_count` of `hosts` in proportion to their free room, and returns the least utilized.
+pub(super) fn sample_least_utilized<'a>(
+    random: &mut fastrand::Rng,
+    hosts: &[&'a Host],
+    sample_count: usize,
+    purpose: Purpose,
+) -> Option<&'a Host> {
+    let cumulative_weights: Vec<u64> = (hosts.iter())
+        .scan(0, |total, host| {
+            *total += host.get_weight();
+            Some(*total)
+        })
+        .collect();
+    let total_weight = *cumulative_weights.last()?;
+    (0..sample_count)
+        .map(|_| {
+            let point = random.u64(..total_weight);
+            hosts[cumulative_weights.partition_point(|&weight| weight <= point)]
+        })
+        .min_by(|left, right| left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose)))
+}

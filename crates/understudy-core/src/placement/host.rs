@@ -1,0 +1,167 @@
+//! What placement knows of one host.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use understudy_protocol::records::{HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+
+use super::Purpose;
+use crate::detector::{PeerHealth, PeerReport};
+
+/// A choice that the load of its host does not reflect after this time was abandoned.
+const CHOICE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The number of unreflected choices per host, above any replica capacity in use. On overflow the
+/// oldest is dropped.
+const MAX_CHOICE_COUNT: usize = 4096;
+
+#[derive(Debug)]
+struct Choice {
+    chosen_at: HostTime,
+    purpose: Purpose,
+    memory_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Host {
+    pub(super) record: Arc<HostRecord>,
+    pub(super) is_partner: bool,
+    /// Whether the arbiter had its liveness record, or it has announced itself since.
+    pub(super) has_liveness: bool,
+    /// The verdict of the detector, if the host is watched.
+    pub(super) report: Option<PeerReport>,
+    /// The end of the avoidance that follows a restart.
+    pub(super) avoided_until: HostTime,
+    reported_load: HostLoad,
+    /// The reported load plus `choices`.
+    expected_load: HostLoad,
+    /// The choices of this agent that the reported load does not reflect yet, oldest first.
+    choices: VecDeque<Choice>,
+}
+
+impl Purpose {
+    fn select_count(self, load: &mut HostLoad) -> &mut u32 {
+        match self {
+            Self::Primary => &mut load.primary_count,
+            Self::Backup => &mut load.backup_count,
+            Self::Spare => &mut load.spare_count,
+        }
+    }
+}
+
+impl Choice {
+    fn add_to_load(&self, load: &mut HostLoad) {
+        let count = self.purpose.select_count(load);
+        *count = count.saturating_add(1);
+        load.memory_bytes = load.memory_bytes.saturating_add(self.memory_bytes);
+    }
+}
+
+pub(super) fn count_replicas(load: HostLoad) -> u64 {
+    u64::from(load.primary_count) + u64::from(load.backup_count)
+}
+
+impl Host {
+    pub(super) fn new(record: Arc<HostRecord>, avoided_until: HostTime) -> Self {
+        Self {
+            record,
+            is_partner: false,
+            has_liveness: true,
+            report: None,
+            avoided_until,
+            reported_load: HostLoad::default(),
+            expected_load: HostLoad::default(),
+            choices: VecDeque::new(),
+        }
+    }
+
+    /// Stores a load that was measured at `measured_at` or later. Each replica that it adds
+    /// accounts for one choice.
+    pub(super) fn set_load(&mut self, measured_at: HostTime, load: HostLoad) {
+        let mut accounted_load = std::mem::replace(&mut self.reported_load, load);
+        self.expected_load = load;
+        self.choices.retain(|choice| {
+            let accounted_count = choice.purpose.select_count(&mut accounted_load);
+            if *accounted_count < *choice.purpose.select_count(&mut { load }) {
+                *accounted_count += 1;
+                return false;
+            }
+            measured_at - choice.chosen_at < CHOICE_LIFETIME
+        });
+        for choice in &self.choices {
+            choice.add_to_load(&mut self.expected_load);
+        }
+    }
+
+    pub(super) fn record_choice(&mut self, now: HostTime, purpose: Purpose, memory_bytes: u64) {
+        if self.choices.len() == MAX_CHOICE_COUNT {
+            self.choices.pop_front();
+        }
+        let choice = Choice { chosen_at: now, purpose, memory_bytes };
+        choice.add_to_load(&mut self.expected_load);
+        self.choices.push_back(choice);
+    }
+
+    pub(super) fn get_reported_load(&self) -> HostLoad {
+        self.reported_load
+    }
+
+    pub(super) fn get_expected_load(&self) -> HostLoad {
+        self.expected_load
+    }
+
+    pub(super) fn get_rack(&self) -> &str {
+        &self.record.identity.rack
+    }
+
+    /// Returns whether heartbeats currently prove that the host runs.
+    pub(super) fn is_heard(&self) -> bool {
+        self.report.is_some_and(|report| {
+            report.health == PeerHealth::Alive && report.status.is_some()
+        })
+    }
+
+    pub(super) fn is_cordoned(&self) -> bool {
+        let status = self.report.and_then(|report| report.status);
+        status.map_or(self.record.is_cordoned, |status| status.is_cordoned)
+    }
+
+    /// Returns whether the host should be chosen only when there is no other.
+    pub(super) fn is_avoided(&self, now: HostTime) -> bool {
+        now < self.avoided_until
+            || self.report.is_some_and(|report| report.is_unstable || report.status.is_none())
+    }
+
+    /// Returns whether one more replica or spare fits beside `load`. A spare needs only memory.
+    pub(super) fn has_room(&self, load: HostLoad, purpose: Purpose, memory_bytes: u64) -> bool {
+        load.memory_bytes.saturating_add(memory_bytes) <= self.record.memory_capacity_bytes
+            && (purpose == Purpose::Spare
+                || count_replicas(load) < self.record.replica_capacity.into())
+    }
+
+    pub(super) fn get_capacity(&self) -> f64 {
+        self.record.replica_capacity.max(1).into()
+    }
+
+    /// Returns the expected use of the scarcer of memory and the capacity for `purpose`. Primaries
+    /// and spares each have half the replica capacity as their scale.
+    pub(super) fn get_utilization(&self, purpose: Purpose) -> f64 {
+        let load = self.expected_load;
+        let count = match purpose {
+            Purpose::Primary => u64::from(load.primary_count) * 2,
+            Purpose::Backup => count_replicas(load),
+            Purpose::Spare => u64::from(load.spare_count) * 2,
+        };
+        let memory_share =
+            load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;
+        (count as f64 / self.get_capacity()).max(memory_share)
+    }
+
+    /// Returns the expected number of free replica slots, and at least 1.
+    pub(super) fn get_weight(&self) -> u64 {
+        let capacity = u64::from(self.record.replica_capacity);
+        capacity.saturating_sub(count_replicas(self.expected_load)).max(1)
+    }
+}

@@ -1,0 +1,257 @@
+//! Placement without a master: the host list, the partner set, the choice of hosts and rebalancing.
+//!
+//! The driver passes on what it reads from the arbiter, and calls [`Placement::synchronize_detector`]
+//! periodically and before each choice.
+
+pub mod cells;
+mod choice;
+mod host;
+mod rebalance;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use understudy_protocol::heartbeat::HostStatus;
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+
+pub use self::choice::{PlacementRequest, Purpose};
+use self::host::Host;
+pub use self::rebalance::RebalanceAdvice;
+use crate::detector::{Detector, PeerHealth, PeerReport};
+
+/// The interval at which an agent renews its liveness record, which bounds the age of its load.
+pub const LIVENESS_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// How long a restarted host is chosen only when there is no other.
+const RESTART_AVOIDANCE: Duration = Duration::from_secs(2);
+
+/// One host as this agent sees it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HostSummary {
+    /// The registration, with the latest known cordon state.
+    pub record: HostRecord,
+    /// The verdict of the detector. A host that is not watched has failed if its liveness record
+    /// has expired.
+    pub health: PeerHealth,
+    /// The latest reported load.
+    pub load: HostLoad,
+    /// Whether the host is another member of the cell of this one.
+    pub is_partner: bool,
+}
+
+/// The placement state of one agent.
+#[derive(Debug)]
+pub struct Placement {
+    local_agent: AgentId,
+    /// Every registered host, this one included.
+    hosts: BTreeMap<AgentId, Host>,
+    partners: Vec<AgentId>,
+    are_partners_outdated: bool,
+    /// The hosts that have a report, this one included.
+    observed_agents: Vec<AgentId>,
+    /// The earliest time for the next rebalancing advice.
+    next_rebalance_at: HostTime,
+    random: fastrand::Rng,
+}
+
+impl Placement {
+    /// Creates the state of the agent in `local_record`, which knows no other host yet.
+    pub fn new(now: HostTime, local_record: Arc<HostRecord>, seed: u64) -> Self {
+        let local_agent = local_record.identity.agent;
+        Self {
+            local_agent,
+            hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
+            partners: Vec::new(),
+            are_partners_outdated: false,
+            observed_agents: Vec::new(),
+            next_rebalance_at: now + rebalance::SETTLING_TIME,
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// Adds or replaces the hosts with the names in `records`, except this one.
+    pub fn update_hosts(
+        &mut self,
+        now: HostTime,
+        records: impl IntoIterator<Item = Arc<HostRecord>>,
+    ) {
+        let local_name = &self.get_local_host().record.identity.name.clone();
+        let mut new_records = BTreeMap::new();
+        for record in records.into_iter().filter(|record| record.identity.name != *local_name) {
+            match self.hosts.get_mut(&record.identity.agent) {
+                Some(host) => host.record = record,
+                None => drop(new_records.insert(record.identity.name.clone(), record)),
+            }
+        }
+        if new_records.is_empty() {
+            return;
+        }
+        let mut restarted_names = BTreeSet::new();
+        self.hosts.retain(|_, host| {
+            let successor = new_records.get_key_value(&host.record.identity.name);
+            restarted_names.extend(successor.map(|(name, _)| name));
+            successor.is_none()
+        });
+        for (name, record) in &new_records {
+            let avoided_until =
+                if restarted_names.contains(name) { now + RESTART_AVOIDANCE } else { now };
+            self.hosts.insert(record.identity.agent, Host::new(record.clone(), avoided_until));
+        }
+        self.are_partners_outdated = true;
+    }
+
+    /// Replaces the host list with `records`. This host, and hosts that answer heartbeats, stay.
+    pub fn replace_hosts(&mut self, now: HostTime, records: Vec<Arc<HostRecord>>) {
+        let names: BTreeSet<_> = records.iter().map(|record| &record.identity.name).collect();
+        let previous_count = self.hosts.len();
+        self.hosts.retain(|&agent, host| {
+            agent == self.local_agent
+                || host.is_heard()
+                || names.contains(&host.record.identity.name)
+        });
+        self.are_partners_outdated |= self.hosts.len() != previous_count;
+        self.update_hosts(now, records);
+    }
+
+    /// Stores all liveness records of the fleet. They give the state of hosts that are not watched.
+    pub fn replace_liveness<'a>(
+        &mut self,
+        now: HostTime,
+        records: impl IntoIterator<Item = &'a HostLiveness>,
+    ) {
+        let loads: BTreeMap<_, _> =
+            records.into_iter().map(|record| (record.agent, record.load)).collect();
+        let measured_at =
+            HostTime(now.0.saturating_sub(LIVENESS_RENEWAL_INTERVAL.as_nanos() as u64));
+        for (agent, host) in &mut self.hosts {
+            let load = loads.get(agent);
+            let has_liveness = load.is_some() || host.is_heard() || *agent == self.local_agent;
+            self.are_partners_outdated |= host.has_liveness != has_liveness;
+            host.has_liveness = has_liveness;
+            if let Some(&load) = load.filter(|_| !host.is_heard()) {
+                host.set_load(measured_at, load);
+            }
+        }
+    }
+
+    /// Adds the hosts that have introduced themselves to `detector`, makes it watch the current
+    /// partners, and copies its verdicts and loads.
+    pub fn synchronize_detector(&mut self, now: HostTime, detector: &mut Detector) {
+        for record in detector.take_introductions() {
+            self.accept_introduction(now, record);
+        }
+        if self.update_partners() {
+            detector.set_partners(now, self.list_partners());
+        }
+        self.observe_hosts(now, detector.get_local_status(), detector.list_reports());
+    }
+
+    /// Recomputes the cell of this host if the host list has changed, and returns whether it had.
+    ///
+    /// Dead hosts keep their positions, so a failure moves no survivor to another cell. Once more
+    /// than a quarter of a fleet of several cells is dead, only live hosts count.
+    pub fn update_partners(&mut self) -> bool {
+        if !std::mem::take(&mut self.are_partners_outdated) {
+            return false;
+        }
+        let mut hosts: Vec<_> = self.list_compatible_hosts().collect();
+        let dead_count = hosts.iter().filter(|host| !host.has_liveness).count();
+        if hosts.len() > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > hosts.len() {
+            hosts.retain(|host| host.has_liveness);
+        }
+        let identities: Vec<_> = hosts.iter().map(|host| &host.record.identity).collect();
+        let assignment: BTreeMap<_, _> = (identities.iter().map(|identity| identity.agent))
+            .zip(cells::assign_cells(&identities))
+            .collect();
+        let local_cell = assignment.get(&self.local_agent);
+        self.partners.clear();
+        for (&agent, host) in &mut self.hosts {
+            host.is_partner = agent != self.local_agent && assignment.get(&agent) == local_cell;
+            self.partners.extend(host.is_partner.then_some(agent));
+        }
+        true
+    }
+
+    /// Replaces the status of this host and the reports on all watched hosts.
+    pub fn observe_hosts(
+        &mut self,
+        now: HostTime,
+        local_status: HostStatus,
+        reports: impl IntoIterator<Item = (AgentId, PeerReport)>,
+    ) {
+        let mut previous_health = BTreeMap::new();
+        for agent in self.observed_agents.drain(..) {
+            let report = self.hosts.get_mut(&agent).and_then(|host| host.report.take());
+            previous_health.extend(report.map(|report| (agent, report.health)));
+        }
+        let local_report =
+            PeerReport { health: PeerHealth::Alive, status: Some(local_status), is_unstable: false };
+        for (agent, report) in reports.into_iter().chain([(self.local_agent, local_report)]) {
+            let Some(host) = self.hosts.get_mut(&agent) else { continue };
+            self.observed_agents.push(agent);
+            host.report = Some(report);
+            if let Some(status) = report.status {
+                host.set_load(now, status.load);
+            }
+            if report.health == PeerHealth::Failed
+                && previous_health.get(&agent) != Some(&PeerHealth::Failed)
+            {
+                self.next_rebalance_at = now + rebalance::SETTLING_TIME;
+            }
+        }
+    }
+
+    /// Returns the other hosts of the cell of this one.
+    pub fn list_partners(&self) -> impl Iterator<Item = &HostIdentity> {
+        self.list_partner_hosts().map(|host| &host.record.identity)
+    }
+
+    /// Returns all registered hosts, ordered by name.
+    pub fn list_hosts(&self) -> Vec<HostSummary> {
+        let summarize_host = |host: &Host| HostSummary {
+            record: HostRecord { is_cordoned: host.is_cordoned(), ..HostRecord::clone(&host.record) },
+            health: match host.report {
+                Some(report) => report.health,
+                None if host.has_liveness => PeerHealth::Alive,
+                None => PeerHealth::Failed,
+            },
+            load: host.get_reported_load(),
+            is_partner: host.is_partner,
+        };
+        let mut summaries: Vec<_> = self.hosts.values().map(summarize_host).collect();
+        summaries.sort_by(|left, right| left.record.identity.name.cmp(&right.record.identity.name));
+        summaries
+    }
+
+    /// Returns the number of registered hosts.
+    pub fn get_host_count(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// An introduction may be delayed, so it never displaces an agent that answers heartbeats.
+    fn accept_introduction(&mut self, now: HostTime, record: HostRecord) {
+        if let Some(host) = self.hosts.get_mut(&record.identity.agent) {
+            self.are_partners_outdated |= !std::mem::replace(&mut host.has_liveness, true);
+        } else if !(self.hosts.values())
+            .any(|host| host.is_heard() && host.record.identity.name == record.identity.name)
+        {
+            self.update_hosts(now, [Arc::new(record)]);
+        }
+    }
+
+    fn get_local_host(&self) -> &Host {
+        &self.hosts[&self.local_agent]
+    }
+
+    fn list_partner_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.partners.iter().filter_map(|agent| self.hosts.get(agent))
+    }
+
+    fn list_compatible_hosts(&self) -> impl Iterator<Item = &Host> {
+        let class = &self.get_local_host().record.compatibility_class;
+        self.hosts.values().filter(move |host| host.record.compatibility_class == *class)
+    }
+}

@@ -1,0 +1,61 @@
+//! The datagram with which agents monitor each other.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::AgentId;
+use crate::records::{HostLoad, HostRecord};
+use crate::time::HostTime;
+
+/// The changing part of the state of a host. Its room is its registered capacity less `load`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// The current use.
+    pub load: HostLoad,
+    /// Whether the host refuses new replicas and spares.
+    pub is_cordoned: bool,
+}
+
+/// One heartbeat. The datagram header names the sender and versions the format.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The agent that the sender expects at the destination address.
+    pub receiver: AgentId,
+    /// The peer address of the sender.
+    pub reply_address: SocketAddr,
+    /// The content.
+    pub body: HeartbeatBody,
+}
+
+/// The content of a [`Heartbeat`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeartbeatBody {
+    /// The sender runs.
+    Report(HeartbeatReport),
+    /// The sender received a heartbeat for this agent, which has therefore released its address.
+    Replaced(AgentId),
+}
+
+/// The state of the sender, and of the path from the receiver to the sender.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatReport {
+    /// The clock of the sender. A report that is older than one already received is ignored.
+    pub sent_at: HostTime,
+    /// The number of earlier reports to this receiver. Gaps measure loss.
+    pub sequence: u64,
+    /// The time since the sender last heard the receiver, if it ever has.
+    pub silence: Option<Duration>,
+    /// The recent loss of reports from the receiver, in 1/65,536.
+    pub loss_rate: u16,
+    /// Whether the sender monitors the receiver, which must then keep sending reports.
+    pub is_watching: bool,
+    /// Whether the receiver should answer at once.
+    pub is_probe: bool,
+    /// The load and cordon state of the sender.
+    pub status: HostStatus,
+    /// The registration of the sender, until the receiver watches it too. It makes a new host
+    /// usable before the receiver has read it from the arbiter.
+    pub introduction: Option<Box<HostRecord>>,
+}
