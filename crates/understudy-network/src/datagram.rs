@@ -16,15 +16,16 @@ use std::collections::HashMap;
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::player::MATCH_ID_OFFSET;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 
 pub(crate) const HEARTBEAT_KIND: u8 = 0x10;
 const MATCH_KIND: u8 = 0x11;
 
-pub(crate) const MATCH_ID_OFFSET: usize = 1;
-const STREAM_ID_OFFSET: usize = 9;
-const SEQUENCE_OFFSET: usize = 25;
-const HEADER_BYTES: usize = 29;
+// The match id is where a player packet has it, so one steering program serves both ports.
+const STREAM_ID_OFFSET: usize = MATCH_ID_OFFSET + 8;
+const SEQUENCE_OFFSET: usize = STREAM_ID_OFFSET + 16;
+const HEADER_BYTES: usize = SEQUENCE_OFFSET + 4;
 const TAG_BYTES: usize = 16;
 
 /// The largest payload whose datagram fits 1,400 bytes.

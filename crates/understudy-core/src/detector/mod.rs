@@ -123,8 +123,10 @@ impl Detector {
             return;
         }
         let active_now = self.advance_clock(now);
-        let peer =
-            self.peers.entry(host.agent).or_insert_with(|| Peer::new(active_now, host.peer_address));
+        let peer = self
+            .peers
+            .entry(host.agent)
+            .or_insert_with(|| Peer::new(active_now, host.peer_address));
         peer.add_watch(active_now, host);
         if host.peer_address == self.local_record.identity.peer_address {
             peer.mark_replaced();
@@ -191,7 +193,7 @@ impl Detector {
     pub fn handle_timeout(
         &mut self,
         now: HostTime,
-        mut send_heartbeat: impl FnMut(SocketAddr, &Heartbeat),
+        mut send_heartbeat: impl FnMut(SocketAddr, Heartbeat),
     ) {
         let active_now = self.advance_clock(now);
         self.peers.retain(|_, peer| !peer.is_obsolete(active_now));
@@ -211,7 +213,7 @@ impl Detector {
                 let introduction =
                     peer.needs_introduction().then(|| Box::new(self.local_record.clone()));
                 let body = HeartbeatBody::Report(HeartbeatReport { introduction, ..report });
-                send_heartbeat(peer.get_address(), &Heartbeat { receiver, reply_address, body });
+                send_heartbeat(peer.get_address(), Heartbeat { receiver, reply_address, body });
             }
             if let Some(delay) = peer.get_probe_delay(active_now) {
                 self.next_deadline = self.next_deadline.min(now + delay);
@@ -219,7 +221,7 @@ impl Detector {
         }
         while let Some((receiver, (address, agent))) = self.replacement_notices.pop_first() {
             let body = HeartbeatBody::Replaced(agent);
-            send_heartbeat(address, &Heartbeat { receiver, reply_address, body });
+            send_heartbeat(address, Heartbeat { receiver, reply_address, body });
         }
     }
 

@@ -75,7 +75,11 @@ impl Placement {
             .filter(|&(host, health)| {
                 health == PeerHealth::Alive
                     && !request.exclude_agents.contains(&host.record.identity.agent)
-                    && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+                    && host.has_room(
+                        host.get_expected_load(),
+                        request.purpose,
+                        request.memory_bytes,
+                    )
             });
         select_best_tier(candidates.map(|(host, _)| host), |host| {
             (request.avoid_racks.contains(&host.record.identity.rack), host.is_avoided(now))
@@ -213,5 +217,7 @@ pub(super) fn sample_least_utilized<'a>(
             let point = random.u64(..total_weight);
             hosts[cumulative_weights.partition_point(|&weight| weight <= point)]
         })
-        .min_by(|left, right| left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose)))
+        .min_by(|left, right| {
+            left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose))
+        })
 }

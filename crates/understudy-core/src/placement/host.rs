@@ -118,9 +118,8 @@ impl Host {
 
     /// Returns whether heartbeats currently prove that the host runs.
     pub(super) fn is_heard(&self) -> bool {
-        self.report.is_some_and(|report| {
-            report.health == PeerHealth::Alive && report.status.is_some()
-        })
+        self.report
+            .is_some_and(|report| report.health == PeerHealth::Alive && report.status.is_some())
     }
 
     pub(super) fn is_cordoned(&self) -> bool {

@@ -187,8 +187,11 @@ impl Placement {
             let report = self.hosts.get_mut(&agent).and_then(|host| host.report.take());
             previous_health.extend(report.map(|report| (agent, report.health)));
         }
-        let local_report =
-            PeerReport { health: PeerHealth::Alive, status: Some(local_status), is_unstable: false };
+        let local_report = PeerReport {
+            health: PeerHealth::Alive,
+            status: Some(local_status),
+            is_unstable: false,
+        };
         for (agent, report) in reports.into_iter().chain([(self.local_agent, local_report)]) {
             let Some(host) = self.hosts.get_mut(&agent) else { continue };
             self.observed_agents.push(agent);
@@ -212,7 +215,10 @@ impl Placement {
     /// Returns all registered hosts, ordered by name.
     pub fn list_hosts(&self) -> Vec<HostSummary> {
         let summarize_host = |host: &Host| HostSummary {
-            record: HostRecord { is_cordoned: host.is_cordoned(), ..HostRecord::clone(&host.record) },
+            record: HostRecord {
+                is_cordoned: host.is_cordoned(),
+                ..HostRecord::clone(&host.record)
+            },
             health: match host.report {
                 Some(report) => report.health,
                 None if host.has_liveness => PeerHealth::Alive,

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use socket2::{Domain, SockRef, Socket, Type};
-use understudy_protocol::player;
+use understudy_protocol::player::MATCH_ID_OFFSET;
 
 use crate::datagram;
 use crate::traffic_class::TrafficClass;
@@ -43,7 +43,7 @@ pub struct PeerSockets {
 /// Port 0 selects a free port. A port that any other socket holds fails with `AddrInUse`. Closing
 /// one socket renumbers the others, so the caller keeps all of them open.
 pub fn bind_steered_sockets(address: SocketAddr, shard_count: usize) -> io::Result<Vec<UdpSocket>> {
-    let program = build_shard_program(player::MATCH_ID_OFFSET, shard_count)?;
+    let program = build_shard_program(shard_count)?;
     bind_socket_group(address, shard_count, &program)
 }
 
@@ -59,7 +59,7 @@ pub fn bind_peer_sockets(address: SocketAddr, shard_count: usize) -> io::Result<
 }
 
 fn bind_peer_port(address: SocketAddr, shard_count: usize) -> io::Result<PeerSockets> {
-    let shard_program = build_shard_program(datagram::MATCH_ID_OFFSET, shard_count)?;
+    let shard_program = build_shard_program(shard_count)?;
     let mut program = vec![
         build_instruction(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0),
         libc::sock_filter {
@@ -90,18 +90,15 @@ fn build_instruction(code: u32, operand: u32) -> libc::sock_filter {
     libc::sock_filter { code: code as u16, jt: 0, jf: 0, k: operand }
 }
 
-/// Returns classic BPF that maps the big-endian match id at `match_id_offset` of the UDP payload to
+/// Returns classic BPF that maps the big-endian match id at `MATCH_ID_OFFSET` of the UDP payload to
 /// a socket index. A packet that is too short goes to socket 0.
-fn build_shard_program(
-    match_id_offset: usize,
-    shard_count: usize,
-) -> io::Result<[libc::sock_filter; 3]> {
+fn build_shard_program(shard_count: usize) -> io::Result<[libc::sock_filter; 3]> {
     if !(1..=MAX_SHARD_COUNT).contains(&shard_count) {
         let message = format!("shard_count is {shard_count}; expected 1 to {MAX_SHARD_COUNT}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
     Ok([
-        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, match_id_offset as u32 + 4),
+        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, MATCH_ID_OFFSET as u32 + 4),
         build_instruction(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, shard_count as u32),
         build_instruction(libc::BPF_RET | libc::BPF_A, 0),
     ])

@@ -7,18 +7,16 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use socket2::{SockAddr, Socket};
 use understudy_core::sink::PacketSink;
-use understudy_protocol::player;
+use understudy_protocol::player::MATCH_ID_OFFSET;
 
 use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
-use crate::datagram;
 
 /// The payload limit of one GSO message, which must fit the 16-bit length of an IP packet.
 const MAX_MESSAGE_BYTES: usize = 65_000;
 
 /// The leading bytes that select the receiving socket. Over loopback and virtual interfaces the
 /// receiver steers a GSO message as a whole, so all its segments must agree in these bytes.
-const STEERING_PREFIX_BYTES: usize = datagram::MATCH_ID_OFFSET + 8;
-const PLAYER_MATCH_ID_RANGE: Range<usize> = player::MATCH_ID_OFFSET..player::MATCH_ID_OFFSET + 8;
+const STEERING_PREFIX_BYTES: usize = MATCH_ID_OFFSET + 8;
 
 /// Totals of a [`SendBatch`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -169,13 +167,12 @@ impl Message {
     /// Returns whether `packet` can be the next GSO segment of this message.
     fn accepts_segment(&self, payloads: &[u8], destination: SocketAddr, packet: &[u8]) -> bool {
         let segment_bytes = usize::from(self.control.segment_bytes);
-        let prefix_bytes = STEERING_PREFIX_BYTES.max(PLAYER_MATCH_ID_RANGE.end);
         let payload = &payloads[self.payload_range.clone()];
         destination == self.destination
-            && (prefix_bytes..=segment_bytes).contains(&packet.len())
+            && (STEERING_PREFIX_BYTES..=segment_bytes).contains(&packet.len())
             && payload.len() == self.packet_count * segment_bytes
             && payload.len() + packet.len() <= MAX_MESSAGE_BYTES
-            && payload[..prefix_bytes] == packet[..prefix_bytes]
+            && payload[..STEERING_PREFIX_BYTES] == packet[..STEERING_PREFIX_BYTES]
     }
 }
 

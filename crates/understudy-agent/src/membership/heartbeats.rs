@@ -1,0 +1,119 @@
+//! The thread that drives the failure detector. It does nothing else, so load on the shards or the
+//! tokio runtime does not delay heartbeats.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use understudy_core::detector::{PROBE_INTERVAL, PeerHealth};
+use understudy_core::sink::PacketSink;
+use understudy_network::datagram::{DatagramOpener, DatagramSealer};
+use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
+use understudy_protocol::codec::{decode_value, encode_into};
+use understudy_protocol::heartbeat::Heartbeat;
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::token::ClusterKey;
+
+use super::Shared;
+use crate::clock::read_host_time;
+
+/// The datagram channel of this thread. Shards number theirs from 0.
+const HEARTBEAT_CHANNEL: u16 = u16::MAX;
+
+/// The batches read before each judgement. They exceed what the socket buffer holds, so the limit
+/// only keeps a flood from suppressing this host's own heartbeats.
+const MAX_BATCH_COUNT: usize = 512;
+
+struct HeartbeatThread {
+    shared: Arc<Shared>,
+    socket: UdpSocket,
+    receive_batch: ReceiveBatch,
+    send_batch: SendBatch,
+    opener: DatagramOpener,
+    sealer: DatagramSealer,
+    outgoing: Vec<(SocketAddr, Heartbeat)>,
+    payload: Vec<u8>,
+    datagram: Vec<u8>,
+}
+
+pub(super) fn spawn_thread(
+    shared: &Arc<Shared>,
+    cluster_key: &ClusterKey,
+    socket: UdpSocket,
+    handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,
+) -> io::Result<()> {
+    let local_agent = shared.lock_detector().get_local_record().identity.agent;
+    let thread = HeartbeatThread {
+        shared: shared.clone(),
+        receive_batch: ReceiveBatch::new(),
+        send_batch: SendBatch::new(&socket)?,
+        socket,
+        opener: DatagramOpener::new(cluster_key),
+        sealer: DatagramSealer::new(cluster_key, local_agent, HEARTBEAT_CHANNEL),
+        outgoing: Vec::new(),
+        payload: Vec::new(),
+        datagram: Vec::new(),
+    };
+    let builder = std::thread::Builder::new().name("heartbeats".into());
+    builder.spawn(move || thread.run_loop(handle_health_change)).map(drop)
+}
+
+impl HeartbeatThread {
+    /// Polls the socket on a timer: a wake-up per heartbeat would cost ten times as many.
+    fn run_loop(mut self, mut handle_health_change: impl FnMut(AgentId, PeerHealth)) {
+        while !self.shared.is_stopped.load(Ordering::Relaxed) {
+            self.receive_heartbeats();
+            let mut detector = self.shared.lock_detector();
+            detector.handle_timeout(read_host_time(), |destination, heartbeat| {
+                self.outgoing.push((destination, heartbeat));
+            });
+            let health_changes = detector.take_health_changes();
+            let deadline = detector.get_next_deadline();
+            drop(detector);
+
+            self.send_heartbeats();
+            for (agent, health) in health_changes {
+                handle_health_change(agent, health);
+                if health == PeerHealth::Failed {
+                    self.shared.link_pool.remove_links(agent);
+                }
+            }
+            std::thread::sleep((deadline - read_host_time()).min(PROBE_INTERVAL));
+        }
+    }
+
+    fn receive_heartbeats(&mut self) {
+        for _ in 0..MAX_BATCH_COUNT {
+            let packet_count =
+                self.receive_batch.receive_packets(&self.socket).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "receiving heartbeats failed");
+                    0
+                });
+            for (_, packet) in self.receive_batch.get_packets() {
+                if let Some((sender, None, payload)) = self.opener.open_datagram(packet)
+                    && let Ok(heartbeat) = decode_value(payload)
+                {
+                    self.shared.lock_detector().handle_heartbeat(
+                        read_host_time(),
+                        sender,
+                        heartbeat,
+                    );
+                }
+            }
+            if packet_count < BATCH_PACKET_COUNT {
+                break;
+            }
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        for (destination, heartbeat) in self.outgoing.drain(..) {
+            self.payload.clear();
+            encode_into(&heartbeat, &mut self.payload);
+            self.sealer.seal_datagram(None, &self.payload, &mut self.datagram);
+            self.send_batch.send_packet(destination, &self.datagram);
+        }
+        self.send_batch.flush();
+    }
+}

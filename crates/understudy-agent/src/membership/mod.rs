@@ -1,0 +1,237 @@
+//! The other hosts: registration, the host list, failure detection and placement.
+
+mod heartbeats;
+mod registry;
+
+use std::net::UdpSocket;
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_core::detector::{Detector, PeerHealth};
+use understudy_core::placement::{
+    HostSummary, Placement, PlacementRequest, Purpose, RebalanceAdvice,
+};
+use understudy_network::link::LinkPool;
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+use understudy_protocol::token::ClusterKey;
+
+use self::registry::HostListFollower;
+use crate::clock::read_host_time;
+
+/// The valid failure timeouts. Below this range, one late heartbeat is a failure.
+const FAILURE_TIMEOUT_RANGE: RangeInclusive<Duration> =
+    Duration::from_millis(50)..=Duration::from_secs(60);
+
+/// The interval at which introductions become partners and links to partners are reopened.
+const PARTNER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Links are maintained at every tenth pass, which limits retries to an unreachable port.
+const PASSES_PER_LINK_MAINTENANCE: u32 = 10;
+
+/// The inputs of [`Membership::start`].
+pub struct MembershipConfig {
+    /// The registration of this host, with the addresses that others can reach.
+    pub record: HostRecord,
+    /// The key that authenticates heartbeats.
+    pub cluster_key: ClusterKey,
+    /// The heartbeat socket of the peer port.
+    pub heartbeat_socket: UdpSocket,
+    /// The pool in which a link to each partner is kept open, and from which failed agents are removed.
+    pub link_pool: LinkPool,
+    /// The failure timeout of a quiet pair of hosts.
+    pub failure_timeout: Duration,
+}
+
+/// The reason why a host could not join the cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum MembershipError {
+    /// The configured timeout is unusable.
+    #[error("failure_timeout is {0:?}; expected a value in {FAILURE_TIMEOUT_RANGE:?}")]
+    InvalidFailureTimeout(Duration),
+    /// The heartbeat thread could not be set up.
+    #[error("cannot start heartbeats: {0}")]
+    Heartbeats(#[from] std::io::Error),
+    /// The arbiter did not accept the registration or return the host list.
+    #[error("cannot register the host: {0}")]
+    Registration(#[from] ArbiterError),
+}
+
+/// The state that the handles, the tasks and the heartbeat thread share.
+struct Shared {
+    /// Held only briefly, since the heartbeat thread needs it every few milliseconds.
+    detector: Mutex<Detector>,
+    /// Locked before `detector`, and never by the heartbeat thread.
+    placement: Mutex<Placement>,
+    link_pool: LinkPool,
+    /// Requests a write of the host record.
+    record_changed: Notify,
+    /// The primaries chosen since the loads of the fleet were last read.
+    primary_choice_count: AtomicUsize,
+    is_stopped: AtomicBool,
+}
+
+impl Shared {
+    fn lock_detector(&self) -> MutexGuard<'_, Detector> {
+        self.detector.lock().expect("no code panics while it holds the detector lock")
+    }
+
+    /// Returns the placement state, with the current verdicts and loads of the detector.
+    fn lock_placement(&self) -> MutexGuard<'_, Placement> {
+        let mut placement =
+            self.placement.lock().expect("no code panics while it holds the placement lock");
+        let mut detector = self.lock_detector();
+        placement.synchronize_detector(read_host_time(), &mut detector);
+        placement
+    }
+}
+
+/// Stops the tasks and the heartbeat thread when dropped.
+struct BackgroundWork {
+    shared: Arc<Shared>,
+    tasks: JoinSet<()>,
+}
+
+impl Drop for BackgroundWork {
+    fn drop(&mut self) {
+        self.shared.is_stopped.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The membership of this host in the cluster. It ends when the last clone is dropped.
+///
+/// All methods but [`Self::start`] return without I/O and may be called on any thread.
+#[derive(Clone)]
+pub struct Membership {
+    work: Arc<BackgroundWork>,
+}
+
+/// Keeps an agent monitored while it lives.
+#[must_use = "the watch ends when the guard is dropped"]
+pub struct WatchGuard {
+    shared: Arc<Shared>,
+    agent: AgentId,
+}
+
+impl Drop for WatchGuard {
+    fn drop(&mut self) {
+        self.shared.lock_detector().unwatch_host(self.agent);
+    }
+}
+
+impl Membership {
+    /// Starts heartbeats, registers this host and reads the host list. It waits up to 10 s for an
+    /// unavailable arbiter.
+    ///
+    /// `handle_health_change` runs on the heartbeat thread, with no lock held, whenever the verdict
+    /// on a watched agent or a partner changes. It must not block.
+    pub async fn start(
+        config: MembershipConfig,
+        arbiter: Arbiter,
+        handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,
+    ) -> Result<Self, MembershipError> {
+        let MembershipConfig { record, cluster_key, heartbeat_socket, link_pool, failure_timeout } =
+            config;
+        if !FAILURE_TIMEOUT_RANGE.contains(&failure_timeout) {
+            return Err(MembershipError::InvalidFailureTimeout(failure_timeout));
+        }
+        let now = read_host_time();
+        let seed = record.identity.agent.0;
+        let shared = Arc::new(Shared {
+            detector: Mutex::new(Detector::new(now, record.clone(), failure_timeout)),
+            placement: Mutex::new(Placement::new(now, Arc::new(record), seed)),
+            link_pool,
+            record_changed: Notify::new(),
+            primary_choice_count: AtomicUsize::new(0),
+            is_stopped: AtomicBool::new(false),
+        });
+        let mut work = BackgroundWork { shared: shared.clone(), tasks: JoinSet::new() };
+        heartbeats::spawn_thread(&shared, &cluster_key, heartbeat_socket, handle_health_change)?;
+
+        let mut follower = HostListFollower::new(shared.clone(), arbiter.clone());
+        follower.join_cluster().await?;
+        work.tasks.spawn(follower.follow_host_list());
+        work.tasks.spawn(registry::renew_liveness(shared.clone(), arbiter.clone()));
+        work.tasks.spawn(registry::publish_record_changes(shared.clone(), arbiter));
+        work.tasks.spawn(maintain_partners(shared));
+        Ok(Self { work: Arc::new(work) })
+    }
+
+    /// Monitors `host`, partner or not, while the guard lives. A partner may have failed already,
+    /// so the caller checks [`Self::get_health`] afterwards.
+    pub fn watch_host(&self, host: &HostIdentity) -> WatchGuard {
+        let shared = self.work.shared.clone();
+        shared.lock_detector().watch_host(read_host_time(), host);
+        WatchGuard { shared, agent: host.agent }
+    }
+
+    /// Returns the verdict on `agent`. An agent that is not monitored counts as alive.
+    pub fn get_health(&self, agent: AgentId) -> PeerHealth {
+        self.work.shared.lock_detector().get_health(agent)
+    }
+
+    /// Returns the [`read_host_time`] at which the latest heartbeat of `agent` was read.
+    pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
+        self.work.shared.lock_detector().get_last_heard(agent)
+    }
+
+    /// Returns the silence after which `agent` fails, which adapts to the noise of its path.
+    pub fn get_failure_timeout(&self, agent: AgentId) -> Duration {
+        self.work.shared.lock_detector().get_failure_timeout(agent)
+    }
+
+    /// Sets the load that other hosts see, and that placement counts for this one.
+    pub fn set_load(&self, load: HostLoad) {
+        self.work.shared.lock_detector().set_load(load);
+    }
+
+    /// Sets whether this host is excluded from placement. Partners learn it from the next heartbeat,
+    /// and the host record is rewritten in the background.
+    pub fn set_cordoned(&self, is_cordoned: bool) {
+        self.work.shared.lock_detector().set_cordoned(is_cordoned);
+        self.work.shared.record_changed.notify_one();
+    }
+
+    /// Returns the registration of this host, with its current cordon state.
+    pub fn get_local_record(&self) -> HostRecord {
+        self.work.shared.lock_detector().get_local_record().clone()
+    }
+
+    /// Returns all registered hosts, this one included, ordered by name.
+    pub fn list_hosts(&self) -> Vec<HostSummary> {
+        self.work.shared.lock_placement().list_hosts()
+    }
+
+    /// Returns a host for `request`, or `None` if no suitable one has room at present. The choice is
+    /// advisory: the host may refuse, and the caller then repeats the request with it excluded.
+    pub fn choose_host(&self, request: &PlacementRequest) -> Option<HostIdentity> {
+        let shared = &self.work.shared;
+        if request.purpose == Purpose::Primary {
+            shared.primary_choice_count.fetch_add(1, Ordering::Relaxed);
+        }
+        shared.lock_placement().choose_host(read_host_time(), request)
+    }
+
+    /// Returns the move that would even out the load of the cell, at most about every 2 s.
+    pub fn advise_rebalance(&self) -> Option<RebalanceAdvice> {
+        self.work.shared.lock_placement().advise_rebalance(read_host_time())
+    }
+}
+
+async fn maintain_partners(shared: Arc<Shared>) {
+    loop {
+        for _ in 0..PASSES_PER_LINK_MAINTENANCE {
+            drop(shared.lock_placement());
+            tokio::time::sleep(PARTNER_MAINTENANCE_INTERVAL).await;
+        }
+        let mut partners: Vec<_> = shared.lock_placement().list_partners().cloned().collect();
+        partners.retain(|host| shared.lock_detector().get_health(host.agent) == PeerHealth::Alive);
+        shared.link_pool.maintain_links(partners);
+    }
+}

@@ -1,0 +1,167 @@
+//! The records of hosts in the arbiter. Detection and repair never wait for anything here.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
+use understudy_core::placement::LIVENESS_RENEWAL_INTERVAL;
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::{HostLiveness, HostRecord};
+
+use super::Shared;
+use crate::clock::read_host_time;
+
+/// A liveness record survives two missed renewals.
+const LIVENESS_TIME_TO_LIVE: Duration = Duration::from_secs(10);
+
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The interval between reads of changed host records is this per host, with `MIN_POLL_INTERVAL` as
+/// its floor. The fleet as a whole then makes 40 such requests a second at any size.
+const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(25);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+const POLLS_PER_LIVENESS_SCAN: u32 = 4;
+
+/// Only a complete listing reveals deleted host records.
+const POLLS_PER_COMPLETE_LISTING: u32 = 16;
+
+/// A host that places many matches also reads the loads after choosing one primary per this many hosts.
+const HOSTS_PER_PRIMARY_CHOICE: usize = 4;
+
+/// Returns `interval` within 20%, so that hosts that start together do not stay in phase.
+fn add_jitter(interval: Duration) -> Duration {
+    interval.mul_f64(0.8 + 0.4 * fastrand::f64())
+}
+
+async fn put_liveness(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
+    let (name, liveness) = {
+        let detector = shared.lock_detector();
+        let identity = &detector.get_local_record().identity;
+        let load = detector.get_local_status().load;
+        (identity.name.clone(), HostLiveness { agent: identity.agent, load })
+    };
+    arbiter.put_expiring_record(&name, &liveness, LIVENESS_TIME_TO_LIVE).await
+}
+
+async fn put_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
+    let record = shared.lock_detector().get_local_record().clone();
+    arbiter.put_record(&record.identity.name, &record).await
+}
+
+pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
+    loop {
+        sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL)).await;
+        if let Err(error) = put_liveness(&shared, &arbiter).await {
+            tracing::warn!(%error, "renewing the liveness record failed");
+        }
+    }
+}
+
+pub(super) async fn publish_record_changes(shared: Arc<Shared>, arbiter: Arbiter) {
+    loop {
+        shared.record_changed.notified().await;
+        while let Err(error) = put_host_record(&shared, &arbiter).await {
+            tracing::warn!(%error, "writing the host record failed");
+            sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL)).await;
+        }
+    }
+}
+
+/// Copies host and liveness records into the placement state.
+pub(super) struct HostListFollower {
+    shared: Arc<Shared>,
+    arbiter: Arbiter,
+    listed_revision: Option<Revision>,
+}
+
+impl HostListFollower {
+    pub(super) fn new(shared: Arc<Shared>, arbiter: Arbiter) -> Self {
+        Self { shared, arbiter, listed_revision: None }
+    }
+
+    /// Registers this host and reads the others. Of two hosts that join at once, at least one reads
+    /// the other, and introduces itself by heartbeat.
+    pub(super) async fn join_cluster(&mut self) -> Result<(), ArbiterError> {
+        let deadline = Instant::now() + JOIN_TIMEOUT;
+        loop {
+            let attempt = async {
+                put_liveness(&self.shared, &self.arbiter).await?;
+                put_host_record(&self.shared, &self.arbiter).await?;
+                self.read_host_records().await?;
+                self.read_liveness_records().await
+            };
+            match attempt.await {
+                Err(ArbiterError::Unavailable(_)) if Instant::now() < deadline => {
+                    sleep(add_jitter(RETRY_DELAY)).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    pub(super) async fn follow_host_list(mut self) {
+        let mut poll_count = 0u32;
+        let mut polled_at = Instant::now();
+        loop {
+            sleep(add_jitter(MIN_POLL_INTERVAL)).await;
+            let host_count = self.shared.lock_placement().get_host_count();
+            let choice_count = self.shared.primary_choice_count.load(Ordering::Relaxed);
+            let mut is_scan_due = choice_count * HOSTS_PER_PRIMARY_CHOICE >= host_count;
+            if polled_at.elapsed() >= POLL_INTERVAL_PER_HOST * host_count as u32 {
+                polled_at = Instant::now();
+                poll_count = poll_count.wrapping_add(1);
+                is_scan_due |= poll_count.is_multiple_of(POLLS_PER_LIVENESS_SCAN);
+                if poll_count.is_multiple_of(POLLS_PER_COMPLETE_LISTING) {
+                    self.listed_revision = None;
+                }
+                if let Err(error) = self.read_host_records().await {
+                    tracing::debug!(%error, "reading host records failed");
+                }
+            }
+            if is_scan_due && let Err(error) = self.read_liveness_records().await {
+                tracing::debug!(%error, "reading liveness records failed");
+            }
+        }
+    }
+
+    /// Reads the records written after `listed_revision`, or all of them if that is `None`.
+    async fn read_host_records(&mut self) -> Result<(), ArbiterError> {
+        let options = ListOptions { changed_since: self.listed_revision, ..ListOptions::default() };
+        let list = self.arbiter.list_records::<HostRecord>(options).await?;
+        let records: Vec<_> =
+            list.records.into_iter().map(|(_, record)| Arc::new(record.value)).collect();
+        if self.listed_revision.replace(list.revision).is_some() {
+            self.shared.lock_placement().update_hosts(read_host_time(), records);
+        } else {
+            self.check_local_record(&records);
+            self.shared.lock_placement().replace_hosts(read_host_time(), records);
+        }
+        Ok(())
+    }
+
+    /// Restores the record of this host if the complete list `records` lacks it.
+    fn check_local_record(&self, records: &[Arc<HostRecord>]) {
+        let identity = self.shared.lock_detector().get_local_record().identity.clone();
+        match records.iter().find(|record| record.identity.name == identity.name) {
+            None => self.shared.record_changed.notify_one(),
+            Some(record) if record.identity.agent != identity.agent => tracing::error!(
+                name = identity.name,
+                peer_address = %record.identity.peer_address,
+                "another agent has registered the name of this host; host names must be unique"
+            ),
+            Some(_) => {}
+        }
+    }
+
+    async fn read_liveness_records(&self) -> Result<(), ArbiterError> {
+        self.shared.primary_choice_count.store(0, Ordering::Relaxed);
+        let list = self.arbiter.list_records::<HostLiveness>(ListOptions::default()).await?;
+        let records = list.records.iter().map(|(_, record)| &record.value);
+        self.shared.lock_placement().replace_liveness(read_host_time(), records);
+        Ok(())
+    }
+}
