@@ -1,0 +1,232 @@
+//! Which hosts a connection contacts besides the primary, and when.
+//!
+//! In normal play, occasional probes keep NAT paths to the backup and the spare open, and tell the
+//! backup the client's address and position. So a new primary sends first, without a handshake.
+//! Only after a long silence does the client search for the match.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::player::Route;
+use understudy_protocol::time::HostTime;
+
+/// The time between attempts to join, and between pings of a silent primary.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The same after `SLOW_RETRY_SILENCE`.
+const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const SLOW_RETRY_SILENCE: Duration = Duration::from_secs(15);
+
+/// The silence after which the primary is pinged. It is the keep-alive interval of a quiet game.
+const PING_SILENCE: Duration = Duration::from_millis(500);
+
+/// The silence after which the client asks whether its session has ended, once a second.
+const QUERY_SILENCE: Duration = Duration::from_secs(1);
+
+/// The silence after which the client asks other agents. A single failure needs no locate request,
+/// and they load the arbiter, so they start late and back off.
+const LOCATE_SILENCE: Duration = Duration::from_secs(2);
+const MAX_LOCATE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// When updates pause for this long, the backup is told the exact position. It is longer than the
+/// tick of a 20 Hz game, and shorter than the detection of a failure.
+const POSITION_PROBE_DELAY: Duration = Duration::from_millis(60);
+
+/// The interval between probes of a backup starts at this, in case the first is lost, and grows.
+const MIN_BACKUP_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Well below the 30 s after which common NATs drop a UDP mapping.
+const SPARE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The oldest learned address is forgotten beyond this many. Those of the token are kept.
+const MAX_LEARNED_AGENT_COUNT: usize = 8;
+
+/// A packet that carries no input.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Request {
+    Join,
+    Query,
+    Locate,
+    /// A data packet with the position of the client.
+    Probe,
+    /// A probe that a primary answers at once.
+    Ping,
+}
+
+/// The known hosts of a match, and the timers for requests to them.
+#[derive(Debug)]
+pub(super) struct Discovery {
+    pub(super) route: Option<Route>,
+    pub(super) primary: Option<SocketAddr>,
+    agents: Vec<SocketAddr>,
+    token_agent_count: usize,
+    next_agent_index: usize,
+    /// Filled only when it is empty, so it holds the requests of one round at most.
+    requests: VecDeque<(Request, SocketAddr)>,
+    /// The arrival of the latest packet from a primary, or the start of the connection.
+    last_heard_at: HostTime,
+    next_retry_at: HostTime,
+    retry_count: u32,
+    next_query_at: HostTime,
+    next_locate_at: HostTime,
+    position_probe_at: Option<HostTime>,
+    next_backup_probe_at: HostTime,
+    backup_probe_interval: Duration,
+    next_spare_probe_at: HostTime,
+}
+
+impl Discovery {
+    /// `agents` must not be empty.
+    pub(super) fn new(now: HostTime, agents: &[SocketAddr], route: Option<Route>) -> Self {
+        let mut discovery = Self {
+            route: None,
+            primary: None,
+            agents: agents.to_vec(),
+            token_agent_count: agents.len(),
+            next_agent_index: 0,
+            requests: VecDeque::new(),
+            last_heard_at: now,
+            next_retry_at: now,
+            retry_count: 0,
+            next_query_at: now,
+            next_locate_at: now,
+            position_probe_at: None,
+            next_backup_probe_at: now,
+            backup_probe_interval: MIN_BACKUP_PROBE_INTERVAL,
+            next_spare_probe_at: now,
+        };
+        if let Some(route) = route {
+            discovery.set_route(now, route);
+            discovery.next_locate_at = now + RETRY_INTERVAL;
+        }
+        discovery
+    }
+
+    pub(super) fn get_route_epoch(&self) -> Epoch {
+        self.route.map_or(Epoch(0), |route| route.epoch)
+    }
+
+    pub(super) fn get_silence(&self, now: HostTime) -> Duration {
+        now - self.last_heard_at
+    }
+
+    pub(super) fn set_route(&mut self, now: HostTime, route: Route) {
+        let previous_route = self.route.replace(route);
+        self.primary = Some(route.primary);
+        if previous_route
+            .is_none_or(|previous| (previous.epoch, previous.backup) != (route.epoch, route.backup))
+        {
+            self.restart_backup_probes(now);
+        }
+        if previous_route.is_none_or(|previous| previous.spare != route.spare) {
+            self.next_spare_probe_at = now;
+        }
+        for address in [route.primary, route.backup].into_iter().chain(route.spare) {
+            if !self.agents.contains(&address) {
+                self.agents.push(address);
+            }
+            if self.agents.len() > self.token_agent_count + MAX_LEARNED_AGENT_COUNT {
+                self.agents.remove(self.token_agent_count);
+            }
+        }
+    }
+
+    pub(super) fn restart_backup_probes(&mut self, now: HostTime) {
+        self.next_backup_probe_at = now;
+        self.backup_probe_interval = MIN_BACKUP_PROBE_INTERVAL;
+    }
+
+    /// Starts the next round of joins or pings at once.
+    pub(super) fn retry_now(&mut self, now: HostTime) {
+        self.next_retry_at = now;
+        self.retry_count = 0;
+    }
+
+    /// Notes a packet from the primary.
+    pub(super) fn reset_silence(&mut self, now: HostTime) {
+        self.last_heard_at = now;
+        self.next_retry_at = now + PING_SILENCE;
+        self.retry_count = 0;
+        self.next_query_at = now + QUERY_SILENCE;
+        self.next_locate_at = now + LOCATE_SILENCE;
+    }
+
+    /// Notes that the position in the update stream has advanced.
+    pub(super) fn delay_position_probe(&mut self, now: HostTime) {
+        self.position_probe_at = Some(now + POSITION_PROBE_DELAY);
+    }
+
+    pub(super) fn get_next_deadline(&self, is_connected: bool) -> HostTime {
+        if !is_connected || self.route.is_none() {
+            return self.next_retry_at;
+        }
+        let probe_deadline = self.next_backup_probe_at.min(self.next_spare_probe_at);
+        self.position_probe_at
+            .into_iter()
+            .fold(probe_deadline.min(self.next_retry_at), HostTime::min)
+    }
+
+    /// Returns the next request that is due.
+    pub(super) fn poll_request(
+        &mut self,
+        now: HostTime,
+        is_connected: bool,
+    ) -> Option<(Request, SocketAddr)> {
+        if self.requests.is_empty() && self.get_next_deadline(is_connected) <= now {
+            if self.next_retry_at <= now {
+                self.queue_retry(now, is_connected);
+            }
+            if let Some(route) = self.route.filter(|_| is_connected) {
+                self.queue_probes(now, &route);
+            }
+        }
+        self.requests.pop_front()
+    }
+
+    fn queue_retry(&mut self, now: HostTime, is_connected: bool) {
+        let silence = self.get_silence(now);
+        let interval =
+            if silence < SLOW_RETRY_SILENCE { RETRY_INTERVAL } else { SLOW_RETRY_INTERVAL };
+        self.next_retry_at = now + interval;
+
+        let request = if is_connected { Request::Ping } else { Request::Join };
+        self.requests.extend(self.primary.map(|primary| (request, primary)));
+        if let Some(route) = self.route.filter(|_| self.retry_count > 0) {
+            let successors = std::iter::once(route.backup).chain(route.spare);
+            self.requests.extend(successors.map(|address| (request, address)));
+        }
+        self.retry_count += 1;
+
+        if is_connected && self.next_query_at <= now {
+            self.next_query_at = now + QUERY_SILENCE;
+            let members = self.primary.into_iter().chain(self.route.map(|route| route.backup));
+            self.requests.extend(members.map(|address| (Request::Query, address)));
+        }
+        if self.next_locate_at <= now {
+            self.next_locate_at = now + (silence / 8).min(MAX_LOCATE_INTERVAL);
+            let agent = self.agents[self.next_agent_index % self.agents.len()];
+            self.next_agent_index += 1;
+            if self.primary.is_none() {
+                self.requests.push_back((Request::Join, agent));
+            }
+            self.requests.push_back((Request::Locate, agent));
+        }
+    }
+
+    fn queue_probes(&mut self, now: HostTime, route: &Route) {
+        let is_position_due = self.position_probe_at.take_if(|deadline| *deadline <= now).is_some();
+        if is_position_due || self.next_backup_probe_at <= now {
+            self.next_backup_probe_at = now + self.backup_probe_interval;
+            self.backup_probe_interval =
+                (4 * self.backup_probe_interval).min(MAX_BACKUP_PROBE_INTERVAL);
+            self.requests.push_back((Request::Probe, route.backup));
+        }
+        if self.next_spare_probe_at <= now {
+            self.next_spare_probe_at = now + SPARE_PROBE_INTERVAL;
+            self.requests.extend(route.spare.map(|spare| (Request::Probe, spare)));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Timers and outgoing packets.
+
+use std::net::SocketAddr;
+
+use understudy_protocol::player::CloseReason;
+use understudy_protocol::player::locate::encode_locate_request;
+use understudy_protocol::player::message::{ClientStatus, DataFlags, JoinRequest};
+use understudy_protocol::player::packet::{PacketBuffer, PacketBuilder, PacketHeader, PacketType};
+use understudy_protocol::time::HostTime;
+
+use super::discovery::Request;
+use super::{Closing, Connection, DisconnectReason};
+
+/// After this many unanswered leaves, the session is left to the idle timeout of the primary.
+const MAX_LEAVE_ATTEMPT_COUNT: u32 = 4;
+
+impl Connection {
+    /// Runs the timers, and writes the next packet that is due to `buffer`. Returns its destination
+    /// and its length.
+    pub fn poll_transmit(
+        &mut self,
+        now: HostTime,
+        buffer: &mut PacketBuffer,
+    ) -> Option<(SocketAddr, usize)> {
+        self.now = now;
+        if !self.is_connected && self.join_deadline <= now {
+            self.disconnect(DisconnectReason::JoinTimeout);
+        } else if self.is_connected && self.discovery.get_silence(now) >= self.silence_timeout {
+            self.disconnect(DisconnectReason::SilenceTimeout);
+        }
+        let is_leaving = self.advance_closing();
+        if self.disconnect_reason.is_some() {
+            return None;
+        }
+        self.inputs.handle_timeout(now);
+        let has_data = is_leaving
+            || self.inputs.can_transmit(self.get_sendable_length())
+            || self.updates.get_acknowledgement_deadline().is_some_and(|deadline| deadline <= now);
+        let (destination, length) = match self.discovery.primary.filter(|_| has_data) {
+            Some(primary) => (primary, self.build_data_packet(is_leaving, buffer)),
+            None => {
+                let (request, destination) = self.discovery.poll_request(now, self.is_connected)?;
+                (destination, self.build_request(request, buffer))
+            }
+        };
+        self.statistics.sent_packet_count += 1;
+        Some((destination, length))
+    }
+
+    /// Returns the time at which [`Self::poll_transmit`] must be called, unless the connection is over.
+    pub fn get_next_deadline(&self) -> Option<HostTime> {
+        if self.disconnect_reason.is_some() {
+            return None;
+        }
+        let deadlines = [
+            (!self.is_connected).then_some(self.join_deadline),
+            self.updates.get_acknowledgement_deadline(),
+            self.inputs.get_retransmission_deadline(),
+            self.closing.map(|closing| match closing {
+                Closing::Lingering { deadline } => deadline,
+                Closing::Leaving { next_attempt_at, .. } => next_attempt_at,
+            }),
+        ];
+        let discovery_deadline = self.discovery.get_next_deadline(self.is_connected);
+        Some(deadlines.into_iter().flatten().fold(discovery_deadline, HostTime::min))
+    }
+
+    /// Returns whether a leave must be sent now.
+    fn advance_closing(&mut self) -> bool {
+        let is_acknowledged = self.acknowledged_input_count == self.input_count;
+        let attempt_count = match self.closing {
+            Some(Closing::Lingering { deadline }) if is_acknowledged || deadline <= self.now => 0,
+            Some(Closing::Leaving { next_attempt_at, attempt_count })
+                if next_attempt_at <= self.now =>
+            {
+                attempt_count
+            }
+            _ => return false,
+        };
+        if attempt_count == MAX_LEAVE_ATTEMPT_COUNT || self.discovery.primary.is_none() {
+            self.disconnect(DisconnectReason::Closed(CloseReason::Left));
+        }
+        let next_attempt_at = self.now + self.inputs.get_timeout(attempt_count);
+        self.closing = Some(Closing::Leaving { next_attempt_at, attempt_count: attempt_count + 1 });
+        true
+    }
+
+    fn get_sendable_length(&self) -> u64 {
+        if self.is_connected { self.input_buffer.get_end_offset() } else { 0 }
+    }
+
+    fn start_packet<'a>(
+        &mut self,
+        packet_type: PacketType,
+        buffer: &'a mut PacketBuffer,
+    ) -> PacketBuilder<'a> {
+        self.last_packet_number += 1;
+        let header = PacketHeader {
+            packet_type,
+            match_id: Some(self.token.match_id),
+            session_id: self.get_session_id(),
+            epoch: self.epoch,
+            packet_number: self.last_packet_number,
+            identity: (packet_type == PacketType::Join).then_some(self.identity),
+        };
+        PacketBuilder::new(buffer, &header)
+    }
+
+    fn start_data_packet<'a>(&mut self, buffer: &'a mut PacketBuffer) -> PacketBuilder<'a> {
+        let mut builder = self.start_packet(PacketType::ClientData, buffer);
+        builder.write_client_status(&ClientStatus {
+            address_cookie: self.address_cookie,
+            announcement_version: self.announcement_version,
+            silence: self.discovery.get_silence(self.now),
+        });
+        builder
+    }
+
+    fn build_data_packet(&mut self, is_leaving: bool, buffer: &mut PacketBuffer) -> usize {
+        let mut builder = self.start_data_packet(buffer);
+        self.updates.write_acknowledgement(&mut builder, self.highest_received_number);
+        let transmission = self.inputs.take_transmission(
+            self.now,
+            self.last_packet_number,
+            self.get_sendable_length(),
+            builder.get_stream_capacity(),
+        );
+        let mut flags = DataFlags { is_ping: false, is_leaving };
+        match transmission {
+            Some(transmission) => {
+                flags.is_ping = transmission.is_retransmission;
+                self.statistics.retransmitted_packet_count += u64::from(flags.is_ping);
+                let offset = transmission.range.start;
+                builder.write_stream_data(
+                    flags,
+                    offset,
+                    self.input_buffer.get_bytes(transmission.range),
+                );
+            }
+            None => builder.write_stream_data(flags, 0, &[]),
+        }
+        builder.seal_packet(&self.key)
+    }
+
+    fn build_request(&mut self, request: Request, buffer: &mut PacketBuffer) -> usize {
+        let join_request = match request {
+            Request::Join => JoinRequest::Create { port: self.port, cookie: self.join_cookie },
+            Request::Query => JoinRequest::Query,
+            Request::Locate => {
+                return encode_locate_request(&self.token, self.get_session_id(), buffer);
+            }
+            Request::Probe | Request::Ping => {
+                let mut builder = self.start_data_packet(buffer);
+                self.updates.write_position(&mut builder, self.highest_received_number);
+                let flags = DataFlags { is_ping: request == Request::Ping, is_leaving: false };
+                builder.write_stream_data(flags, 0, &[]);
+                return builder.seal_packet(&self.key);
+            }
+        };
+        let mut builder = self.start_packet(PacketType::Join, buffer);
+        builder.write_join_request(&join_request);
+        builder.seal_packet(&self.key)
+    }
+}

@@ -1,0 +1,19 @@
+//! The player's side of Understudy: reliable, ordered, exactly-once messages to and from a match,
+//! across any number of failovers.
+//!
+//! [`Client`] owns a UDP socket and is driven from a game loop. [`Connection`] is the same protocol
+//! without I/O, for programs that have their own sockets and clock.
+
+mod client;
+mod clock;
+mod connection;
+
+pub use understudy_protocol::player::packet::PacketBuffer;
+pub use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, Route};
+pub use understudy_protocol::program::{ExitStatus, Port, Transport};
+pub use understudy_protocol::token::{ConnectToken, TokenError};
+
+pub use self::client::{Client, ClientError};
+pub use self::connection::{
+    ConnectError, ConnectOptions, Connection, DisconnectReason, Event, SendError, Statistics,
+};
