@@ -134,11 +134,9 @@ mod tests {
 
     fn generate_manifest(random: &mut fastrand::Rng) -> (Manifest, Vec<HeldPage>) {
         let mut manifest = Manifest::new(random.u64(..));
-        let pages: Vec<_> = (0..200)
-            .filter_map(|index| {
-                random.bool().then(|| HeldPage { index, fingerprint: random.u32(..) })
-            })
-            .collect();
+        let mut pages: Vec<_> =
+            (0..200).map(|index| HeldPage { index, fingerprint: random.u32(..) }).collect();
+        pages.retain(|_| random.bool());
         pages.iter().for_each(|&page| manifest.push_page(page));
         (manifest, pages)
     }

@@ -1,0 +1,48 @@
+//! The executable inside a match process. It runs an unmodified program as a pure function of the
+//! records that its agent sends, and serves snapshot requests between the steps.
+
+mod content;
+mod cpu;
+mod memory;
+mod process;
+mod sandbox;
+mod snapshot;
+
+use std::error::Error;
+
+use understudy_channel::process::{ProcessChannel, Request};
+use understudy_protocol::codec::encode_into;
+use understudy_protocol::log::Record;
+
+use crate::content::ContentFiles;
+use crate::snapshot::Replica;
+
+/// The capacity that the output buffer keeps after a large step.
+const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    sandbox::bind_to_agent()?;
+    let (mut channel, content_client) = ProcessChannel::connect()?;
+    let mut content = ContentFiles::new(content_client);
+    let mut replica = Replica::new()?;
+    cpu::install_traps();
+    sandbox::confine_process()?;
+
+    let (mut record, mut status, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+    loop {
+        if channel.receive_request(&mut record)? == Request::Control {
+            replica.serve_request(channel.get_control_stream(), &mut content)?;
+        } else if let Some(process) = replica.get_running_process() {
+            let mut result =
+                process.run_step(&Record::decode(&record)?, &mut content, &mut outputs)?;
+            if result.wants_memory_digest {
+                result.status.memory_digest = Some(replica.digest_memory()?);
+            }
+            encode_into(&result.status, &mut status);
+            channel.send_output(&[&status, &outputs])?;
+            status.clear();
+            outputs.clear();
+            outputs.shrink_to(RETAINED_OUTPUT_BYTES);
+        }
+    }
+}

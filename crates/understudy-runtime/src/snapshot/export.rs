@@ -1,0 +1,37 @@
+//! Sending the files that the program wrote.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+
+use understudy_channel::control::{Reply, write_message};
+use understudy_kernel::WrittenKind;
+
+use crate::content::ContentFiles;
+use crate::process::Process;
+
+const PIECE_BYTES: usize = 64 << 10;
+
+/// Sends the directories and regular files. The program chooses the targets of symbolic links, so
+/// those are omitted.
+pub fn send_written_files(
+    stream: &UnixStream,
+    process: &mut Process,
+    content: &mut ContentFiles,
+) -> io::Result<()> {
+    let mut buffer = vec![0; PIECE_BYTES];
+    for entry in process.get_kernel().map(|kernel| kernel.list_written_files()).unwrap_or_default()
+    {
+        match entry.kind {
+            WrittenKind::Directory => write_message(stream, &Reply::Directory(entry.path), &[])?,
+            WrittenKind::Regular { handle, size } => {
+                write_message(stream, &Reply::File(entry.path), &[])?;
+                for offset in (0..size).step_by(PIECE_BYTES) {
+                    let length = process.read_file(content, handle, offset, &mut buffer);
+                    write_message(stream, &Reply::FileData, &[&buffer[..length]])?;
+                }
+            }
+            WrittenKind::Symlink(_) => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Snapshots, staging, loading and memory digests.
+//!
+//! The state of a match is one [`Process`] value and its stored pages. A target lists the pages that
+//! it holds, a source sends those that differ, and the target verifies the sum of all page hashes
+//! before it runs.
+
+mod description;
+mod export;
+mod layout;
+mod page_index;
+mod pages;
+mod source;
+mod target;
+mod tracker;
+
+use std::io::{self, Take};
+use std::ops::ControlFlow;
+use std::os::unix::net::UnixStream;
+
+use understudy_channel::control::{
+    ControlRequest, Reply, read_message, read_payload, write_message,
+};
+use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
+
+use self::page_index::{ALL_PAGES, PageIndex, Tracking};
+use self::target::Spare;
+pub use self::tracker::TRACKER_IOCTLS;
+use crate::content::ContentFiles;
+use crate::memory::Region;
+use crate::process::Process;
+
+/// The stored pages that one memory digest covers. Hashing them all takes about 0.4 ms.
+const DIGEST_PAGE_COUNT: usize = 1024;
+
+enum Mode {
+    Running(Box<Process>),
+    Loading(Spare),
+}
+
+/// All state of this process.
+pub struct Replica {
+    mode: Mode,
+    index: PageIndex,
+    digest_cursor: u64,
+}
+
+impl Replica {
+    /// Creates the state before step 1. Call it before the traps and the sandbox are installed.
+    pub fn new() -> io::Result<Self> {
+        let mode = Mode::Running(Box::new(Process::new()));
+        Ok(Self { mode, index: PageIndex::new()?, digest_cursor: 0 })
+    }
+
+    /// Returns the process, unless a load is in progress.
+    pub fn get_running_process(&mut self) -> Option<&mut Process> {
+        self.mode.get_process().ok()
+    }
+
+    /// Returns a digest of the next stored pages. It depends only on the replicated state.
+    pub fn digest_memory(&mut self) -> io::Result<u64> {
+        let regions = list_regions(self.mode.get_process()?);
+        let (mut digest, mut page_count) = (0_u64, 0);
+        let pages = self.digest_cursor..ALL_PAGES.end;
+        let end_page =
+            self.index.visit_pages(&regions, pages, Tracking::ProtectStable, |page| {
+                digest = digest.wrapping_add(page.get_checksum_term());
+                page_count += usize::from(page.hash.is_some());
+                if page_count < DIGEST_PAGE_COUNT {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            })?;
+        self.digest_cursor = if end_page == ALL_PAGES.end { 0 } else { end_page };
+        Ok(digest)
+    }
+
+    /// Reads one control request from `stream` and answers it. An error means that the agent is gone.
+    pub fn serve_request(
+        &mut self,
+        stream: &UnixStream,
+        content: &mut ContentFiles,
+    ) -> io::Result<()> {
+        let (request, mut payload) = read_message(stream)?;
+        let mut reply_payload = Vec::new();
+        let reply = self
+            .handle_request(request, &mut payload, content, &mut reply_payload)
+            .unwrap_or_else(|error| Reply::Failed(error.to_string()));
+        if payload.limit() != 0 {
+            read_payload(&mut payload, usize::MAX, &mut Vec::new())?;
+        }
+        write_message(stream, &reply, &[&reply_payload])
+    }
+
+    fn handle_request(
+        &mut self,
+        request: ControlRequest,
+        payload: &mut Take<&UnixStream>,
+        content: &mut ContentFiles,
+        reply_payload: &mut Vec<u8>,
+    ) -> io::Result<Reply> {
+        let (stream, index) = (*payload.get_ref(), &mut self.index);
+        match request {
+            ControlRequest::BeginLoad { salt } => {
+                if let Mode::Running(process) = &self.mode {
+                    self.mode = Mode::Loading(Spare::new(list_regions(process)));
+                }
+                *reply_payload = self.mode.get_spare()?.begin_load(index, salt)?.encode();
+                Ok(Reply::Manifest)
+            }
+            ControlRequest::LoadChunk(header) => {
+                self.mode.get_spare()?.load_chunk(index, content, header, payload)?;
+                Ok(Reply::Done)
+            }
+            ControlRequest::FinishLoad => {
+                let mut snapshot = self.mode.get_spare()?.finish_load(index)?;
+                snapshot.process.resume_after_restore();
+                let step = snapshot.process.get_step();
+                (self.mode, self.digest_cursor) =
+                    (Mode::Running(snapshot.process), snapshot.digest_cursor);
+                Ok(Reply::Step(step))
+            }
+            ControlRequest::StagePages { cursor, end_page } => {
+                let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
+                source::send_staged_pages(stream, index, process, &manifest, cursor, end_page)
+                    .map(Reply::Staged)
+            }
+            ControlRequest::TakeSnapshot => {
+                let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
+                source::send_snapshot(stream, index, process, self.digest_cursor, &manifest)?;
+                Ok(Reply::Step(process.get_step()))
+            }
+            ControlRequest::ExportFiles => {
+                export::send_written_files(stream, self.mode.get_process()?, content)?;
+                Ok(Reply::Done)
+            }
+        }
+    }
+}
+
+impl Mode {
+    fn get_process(&mut self) -> io::Result<&mut Process> {
+        match self {
+            Self::Running(process) => Ok(process),
+            Self::Loading(_) => Err(io::Error::other("the process is loading")),
+        }
+    }
+
+    fn get_spare(&mut self) -> io::Result<&mut Spare> {
+        match self {
+            Self::Running(_) => Err(io::Error::other("the process is not loading")),
+            Self::Loading(spare) => Ok(spare),
+        }
+    }
+}
+
+fn list_regions(process: &Process) -> Vec<Region> {
+    process.memory.iterate_regions().cloned().collect()
+}
+
+fn read_manifest(payload: &mut Take<&UnixStream>) -> io::Result<Manifest> {
+    let mut bytes = Vec::new();
+    read_payload(payload, MAX_MANIFEST_BYTES, &mut bytes)?;
+    Manifest::decode(&bytes).map_err(io::Error::other)
+}

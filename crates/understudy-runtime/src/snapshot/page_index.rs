@@ -1,0 +1,179 @@
+//! The hashes of all stored pages: those that differ from their backing.
+//!
+//! A page is stored if it is a nonzero anonymous page or a private copy of a file page. The
+//! invariant is that the entry of a clean page is exact, so a visit hashes only written pages.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{ControlFlow, Range};
+
+use twox_hash::XxHash3_64;
+use understudy_channel::control::PAGE_BYTES;
+use understudy_channel::manifest::push_page_index;
+
+use super::pages::{PageAccess, get_region_pages, iterate_overlaps};
+use super::tracker::{PageRun, WriteTracker};
+use crate::memory::{Backing, Region};
+
+/// Every page index.
+pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
+
+const BLOCK_PAGES: u64 = 64;
+/// Set in an entry if the page had changed at its latest visit.
+const CHANGED_BIT: u64 = 1;
+/// Set in every hash, so that an entry of zero means that the page is not stored.
+const STORED_BIT: u64 = 2;
+
+/// One resident private page.
+#[derive(Debug, Clone, Copy)]
+pub struct PageState {
+    pub index: u64,
+    /// `None` for an anonymous page of zeros.
+    pub hash: Option<u64>,
+    /// Whether this visit read the page.
+    pub was_read: bool,
+    /// Whether the page had changed at both of its latest visits.
+    pub is_hot: bool,
+}
+
+impl PageState {
+    /// Returns a value whose wrapping sum over pages identifies their addresses and content.
+    pub fn get_checksum_term(&self) -> u64 {
+        self.hash.map_or(0, |hash| {
+            let product =
+                u128::from(hash) * u128::from(self.index.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1);
+            product as u64 ^ (product >> 64) as u64
+        })
+    }
+}
+
+/// What a visit does to the pages that it reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tracking {
+    /// Protects the pages that are new or unchanged. Pages in active use thus take no faults.
+    ProtectStable,
+    /// Protects nothing, which keeps syscalls and faults out of a failover.
+    Unchanged,
+}
+
+/// It takes 8 bytes for each resident page.
+pub struct PageIndex {
+    tracker: WriteTracker,
+    blocks: BTreeMap<u64, Box<[u64; BLOCK_PAGES as usize]>>,
+    zero_page_hash: u64,
+}
+
+impl PageIndex {
+    /// Call it before `cpuid` traps: the first hash detects the CPU features.
+    pub fn new() -> io::Result<Self> {
+        let zero_page_hash = hash_page(std::hint::black_box(&[0; PAGE_BYTES]));
+        Ok(Self { tracker: WriteTracker::new()?, blocks: BTreeMap::new(), zero_page_hash })
+    }
+
+    pub fn get_tracker(&self) -> &WriteTracker {
+        &self.tracker
+    }
+
+    /// Returns whether `page` was stored at its latest visit.
+    pub fn contains_page(&self, page: u64) -> bool {
+        let block = self.blocks.get(&(page / BLOCK_PAGES));
+        block.is_some_and(|entries| entries[(page % BLOCK_PAGES) as usize] != 0)
+    }
+
+    /// Passes each resident private page within `pages` to `visitor`, in ascending order, until it
+    /// breaks. Returns the end of the range that was visited.
+    pub fn visit_pages(
+        &mut self,
+        regions: &[Region],
+        pages: Range<u64>,
+        tracking: Tracking,
+        mut visitor: impl FnMut(PageState) -> ControlFlow<()>,
+    ) -> io::Result<u64> {
+        let mut next_page = pages.start;
+        for (region, mut remainder) in iterate_overlaps(regions, pages.clone()) {
+            let is_file = region.backing != Backing::Anonymous;
+            let mut is_region_registered = false;
+            while !remainder.is_empty() {
+                for run in self.tracker.scan_pages(&mut remainder, is_file)? {
+                    self.remove_entries(next_page..run.pages.start);
+                    let mut stable_pages = Vec::new();
+                    let flow = self.visit_run(region, &run, &mut stable_pages, &mut visitor);
+                    // File mappings have few private pages, and registering them would turn off
+                    // the read-ahead of their page faults.
+                    if tracking == Tracking::ProtectStable && !is_file && !stable_pages.is_empty() {
+                        if !run.is_registered && !is_region_registered {
+                            self.tracker.register_pages(get_region_pages(region))?;
+                            is_region_registered = true;
+                        }
+                        stable_pages
+                            .iter()
+                            .try_for_each(|pages| self.tracker.protect_pages(pages))?;
+                    }
+                    if let ControlFlow::Break(end_page) = flow {
+                        return Ok(end_page);
+                    }
+                    next_page = run.pages.end;
+                }
+            }
+        }
+        self.remove_entries(next_page..pages.end);
+        Ok(pages.end)
+    }
+
+    #[inline]
+    fn visit_run(
+        &mut self,
+        region: &Region,
+        run: &PageRun,
+        stable_pages: &mut Vec<Range<u64>>,
+        visitor: &mut impl FnMut(PageState) -> ControlFlow<()>,
+    ) -> ControlFlow<u64> {
+        let access = (!run.is_clean()).then(|| PageAccess::open_readable(region, &run.pages));
+        let contents = access.as_ref().map(|access| access.get_bytes().as_chunks().0);
+        let omitted_hash =
+            if region.backing == Backing::Anonymous { self.zero_page_hash } else { 0 };
+        for block in run.pages.start / BLOCK_PAGES..run.pages.end.div_ceil(BLOCK_PAGES) {
+            let entries = self.blocks.entry(block).or_insert_with(|| Box::new([0; _]));
+            for index in clip_to_block(&run.pages, block) {
+                let entry = &mut entries[(index % BLOCK_PAGES) as usize];
+                let previous_hash = *entry & !CHANGED_BIT;
+                let mut hash = previous_hash;
+                if let Some(contents) = contents {
+                    hash = hash_page(&contents[(index - run.pages.start) as usize]);
+                    hash = if hash == omitted_hash { 0 } else { hash };
+                    if hash == previous_hash || previous_hash == 0 {
+                        push_page_index(stable_pages, index);
+                    }
+                }
+                let has_changed = hash != previous_hash && hash != 0;
+                let is_hot = has_changed && *entry & CHANGED_BIT != 0;
+                *entry = hash | u64::from(has_changed);
+                let hash = (hash != 0).then_some(hash);
+                visitor(PageState { index, hash, was_read: contents.is_some(), is_hot })
+                    .map_break(|()| index + 1)?;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn remove_entries(&mut self, pages: Range<u64>) {
+        if pages.is_empty() {
+            return;
+        }
+        let blocks = pages.start / BLOCK_PAGES..=(pages.end - 1) / BLOCK_PAGES;
+        let emptied_blocks = self.blocks.extract_if(blocks, |&block, entries| {
+            clip_to_block(&pages, block)
+                .for_each(|index| entries[(index % BLOCK_PAGES) as usize] = 0);
+            entries.iter().all(|&entry| entry == 0)
+        });
+        emptied_blocks.for_each(drop);
+    }
+}
+
+fn clip_to_block(pages: &Range<u64>, block: u64) -> Range<u64> {
+    pages.start.max(block * BLOCK_PAGES)..pages.end.min((block + 1) * BLOCK_PAGES)
+}
+
+fn hash_page(content: &[u8; PAGE_BYTES]) -> u64 {
+    XxHash3_64::oneshot(content) & !CHANGED_BIT | STORED_BIT
+}

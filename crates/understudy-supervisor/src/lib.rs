@@ -1,0 +1,25 @@
+//! The host side of match processes: starting them, exchanging steps and snapshots with them, and
+//! serving their files.
+
+mod chunk;
+mod compatibility;
+mod content_cache;
+mod error;
+mod export;
+mod host_files;
+mod launcher;
+pub mod runner;
+mod services;
+mod snapshot_port;
+mod step_channel;
+mod visibility;
+
+pub use chunk::MAX_CHUNK_BYTES;
+pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
+pub use content_cache::{ContentCache, ContentWriter};
+pub use error::{ProcessError, SnapshotError};
+pub use host_files::HostFiles;
+pub use launcher::{Launcher, MatchProcess};
+pub use snapshot_port::{Snapshot, SnapshotPort, StagingPass};
+pub use step_channel::StepChannel;
+pub use understudy_channel::manifest::MAX_MANIFEST_BYTES;

@@ -1,0 +1,316 @@
+//! Runs one match without a cluster, for tests and for the developer commands.
+
+mod transcript;
+mod transfer;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use tempfile::TempDir;
+use understudy_core::clock::MatchClock;
+use understudy_protocol::codec::{DecodeError, encode_into};
+use understudy_protocol::ids::{PlayerIndex, Step};
+use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::output::StepOutput;
+use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
+use understudy_protocol::recording;
+use understudy_protocol::time::{HostTime, WallTime};
+
+pub use self::transcript::{PlayerTranscript, Transcript};
+pub use self::transfer::{stage_pages, transfer_snapshot};
+use crate::{ContentCache, HostFiles, Launcher, MatchProcess, ProcessError, SnapshotError};
+
+/// The wall clock at the start of a run in virtual time: 2024-01-01T00:00:00Z.
+const VIRTUAL_START_TIME: WallTime = WallTime(1_704_067_200_000_000_000);
+
+/// The reason why a run cannot continue.
+#[derive(Debug, thiserror::Error)]
+pub enum RunnerError {
+    /// A process or a temporary directory could not be created.
+    #[error("cannot start a match process: {0}")]
+    Launch(#[from] io::Error),
+    /// The match process failed.
+    #[error(transparent)]
+    Process(#[from] ProcessError),
+    /// A snapshot or restore failed.
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+    /// The match process sent an invalid step output.
+    #[error("invalid step output: {0}")]
+    Output(#[from] DecodeError),
+    /// The program ended before the awaited condition held.
+    #[error("the program {status}; its standard error ends with {stderr_tail:?}")]
+    Ended {
+        /// How it ended.
+        status: ExitStatus,
+        /// The end of its standard error.
+        stderr_tail: String,
+    },
+    /// The awaited condition did not hold in time.
+    #[error("the timeout of {timeout:?} expired at step {step}")]
+    Timeout {
+        /// The timeout, on the clock of the run.
+        timeout: Duration,
+        /// The latest step.
+        step: Step,
+    },
+}
+
+/// A launcher with a content cache in a temporary directory. Runs that share one hash each file once.
+pub struct LocalHost {
+    /// The launcher.
+    pub launcher: Launcher,
+    _cache_directory: TempDir,
+}
+
+impl LocalHost {
+    /// Creates a host with an empty cache.
+    pub fn new() -> io::Result<Arc<Self>> {
+        let directory = TempDir::with_prefix("understudy-content-")?;
+        let launcher = Launcher::new(Arc::new(ContentCache::open(directory.path())?))?;
+        Ok(Arc::new(Self { launcher, _cache_directory: directory }))
+    }
+}
+
+/// How a [`LocalRunner`] runs. The default is a repeatable run that never sleeps.
+#[derive(Clone, Default)]
+pub struct RunnerOptions {
+    /// The host to share with other runs. By default the run has its own.
+    pub host: Option<Arc<LocalHost>>,
+    /// The seed of all randomness in the match.
+    pub seed: [u8; 32],
+    /// Whether the run follows the clocks of this host. Otherwise time jumps to the next timer.
+    pub uses_real_time: bool,
+    /// Moves the match to a fresh process after every step whose number is a multiple of this.
+    pub restore_interval: Option<u64>,
+    /// Asks for a memory digest in every step whose number is a multiple of this.
+    pub digest_interval: Option<u64>,
+}
+
+/// Appends the log of one match process, answers its file requests and collects its outputs.
+///
+/// Players receive and acknowledge every update at once. The diagnostics of the runtime go to the
+/// standard error of this process.
+pub struct LocalRunner {
+    options: RunnerOptions,
+    host: Arc<LocalHost>,
+    files: HostFiles,
+    process: MatchProcess,
+    clock: MatchClock,
+    started_at: Instant,
+    virtual_time: HostTime,
+    pending_events: Vec<u8>,
+    /// For each player over TCP, the number of updates that the log has acknowledged.
+    acknowledged_counts: Vec<(PlayerIndex, usize)>,
+    transcript: Transcript,
+    record: Vec<u8>,
+    output: Vec<u8>,
+    recording: Vec<u8>,
+}
+
+impl LocalRunner {
+    /// Starts a match process. The first step loads `program`.
+    pub fn new(program: ProgramSpec, options: RunnerOptions) -> Result<Self, RunnerError> {
+        let host = options.host.clone().map_or_else(LocalHost::new, Ok)?;
+        let wall_time = if options.uses_real_time { read_wall_time() } else { VIRTUAL_START_TIME };
+        let mut runner = Self {
+            files: HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]),
+            process: host.launcher.spawn_process()?,
+            host,
+            options,
+            clock: MatchClock::new(HostTime(0), wall_time),
+            started_at: Instant::now(),
+            virtual_time: HostTime(0),
+            pending_events: Vec::new(),
+            acknowledged_counts: Vec::new(),
+            transcript: Transcript::default(),
+            record: Vec::new(),
+            output: Vec::new(),
+            recording: Vec::new(),
+        };
+        recording::encode_header(&mut runner.recording);
+        runner.push_event(&Event::Start { program: Box::new(program), seed: runner.options.seed });
+        Ok(runner)
+    }
+
+    /// Returns the outputs so far.
+    pub fn get_transcript(&self) -> &Transcript {
+        &self.transcript
+    }
+
+    /// Returns the log so far, in the format of [`understudy_protocol::recording`].
+    pub fn get_recording(&self) -> &[u8] {
+        &self.recording
+    }
+
+    /// Returns the encoded record of the latest step, and its encoded output.
+    pub fn get_latest_step(&self) -> (&[u8], &[u8]) {
+        (&self.record, &self.output)
+    }
+
+    /// Returns the current match process.
+    pub fn get_process(&self) -> &MatchProcess {
+        &self.process
+    }
+
+    /// Returns the launcher of the run.
+    pub fn get_launcher(&self) -> &Launcher {
+        &self.host.launcher
+    }
+
+    /// Returns the time since the start, on the clock of the run.
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.get_host_time() - HostTime(0)
+    }
+
+    /// Adds `event` to the next record. Step 1 must have run before the first call.
+    pub fn push_event(&mut self, event: &Event<'_>) {
+        encode_into(event, &mut self.pending_events);
+    }
+
+    /// Makes a new player join `port` in the next record.
+    pub fn join_player(&mut self, port: Port) -> PlayerIndex {
+        let player = PlayerIndex(self.transcript.players.len() as u32);
+        self.transcript.players.push(PlayerTranscript::default());
+        if port.transport == Transport::Tcp {
+            self.acknowledged_counts.push((player, 0));
+        }
+        self.push_event(&Event::Join { player, port, identity: &[] });
+        player
+    }
+
+    /// Adds an input of `player` to the next record.
+    pub fn send_input(&mut self, player: PlayerIndex, payload: &[u8]) {
+        self.push_event(&Event::Input { player, payload });
+    }
+
+    /// Runs one step: at once if an event is pending or no timer is set, else at the next timer.
+    pub fn run_step(&mut self) -> Result<(), RunnerError> {
+        if let Some(due_time) = self.get_due_time() {
+            self.wait_for_time(due_time);
+        }
+        let wall_time = match self.options.uses_real_time {
+            true => read_wall_time(),
+            false => VIRTUAL_START_TIME + self.get_elapsed_time(),
+        };
+        let next_timer = self.transcript.status.next_timer;
+        let header = self.clock.sample_header(self.get_host_time(), wall_time, next_timer);
+        let is_due = |interval: Option<u64>| {
+            interval.is_some_and(|interval| header.step.0.is_multiple_of(interval))
+        };
+        self.record.clear();
+        let mut writer = RecordWriter::new(&mut self.record, header);
+        writer.write_encoded_events(&self.pending_events);
+        self.pending_events.clear();
+        if is_due(self.options.digest_interval) && header.step != Step(1) {
+            writer.write_event(&Event::DigestMemory);
+        }
+
+        self.process.steps.run_record(&self.record, &mut self.output)?;
+        eprint!("{}", self.process.steps.take_diagnostics());
+        self.transcript.apply_output(StepOutput::decode(&self.output)?)?;
+        recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
+        self.queue_responses();
+        if is_due(self.options.restore_interval) {
+            self.restore_in_fresh_process()?;
+        }
+        Ok(())
+    }
+
+    /// Runs steps until `condition` holds. `timeout` is on the clock of the run.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Transcript) -> bool,
+    ) -> Result<(), RunnerError> {
+        let deadline = self.get_host_time() + timeout;
+        while !condition(&self.transcript) {
+            if let Some(status) = self.transcript.status.exit_status.clone() {
+                let stderr = &self.transcript.stderr;
+                let stderr_tail =
+                    String::from_utf8_lossy(&stderr[stderr.len().saturating_sub(2000)..]);
+                return Err(RunnerError::Ended { status, stderr_tail: stderr_tail.into_owned() });
+            }
+            if self.get_due_time().is_none_or(|due_time| due_time > deadline) {
+                self.wait_for_time(deadline);
+                return Err(RunnerError::Timeout { timeout, step: self.transcript.status.step });
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    /// Runs steps for `duration` on the clock of the run, or until the program ends.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), RunnerError> {
+        match self.run_to_exit(duration) {
+            Ok(_) | Err(RunnerError::Timeout { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Runs steps until the program ends. `timeout` is on the clock of the run.
+    pub fn run_to_exit(&mut self, timeout: Duration) -> Result<ExitStatus, RunnerError> {
+        self.run_until(timeout, |transcript| transcript.status.exit_status.is_some())?;
+        Ok(self.transcript.status.exit_status.clone().expect("the condition holds"))
+    }
+
+    /// Continues in a fresh process that has loaded a whole snapshot, and returns its size in bytes.
+    pub fn restore_in_fresh_process(&mut self) -> Result<usize, RunnerError> {
+        let target = self.host.launcher.spawn_process()?;
+        let byte_count = transfer_snapshot(&self.process.snapshots, &target.snapshots)?;
+        self.replace_process(target);
+        Ok(byte_count)
+    }
+
+    /// Continues in `process`, which holds the state after the latest step. Returns the old process.
+    pub fn replace_process(&mut self, process: MatchProcess) -> MatchProcess {
+        std::mem::replace(&mut self.process, process)
+    }
+
+    /// Queues the file result and the acknowledgements that the latest step calls for.
+    fn queue_responses(&mut self) {
+        if let Some(request) = &self.transcript.status.file_request {
+            self.push_event(&Event::FileResult(self.files.resolve_request(request)));
+        }
+        for (player, acknowledged_count) in &mut self.acknowledged_counts {
+            let PlayerTranscript { updates, update_bytes, .. } =
+                self.transcript.get_player(*player);
+            if std::mem::replace(acknowledged_count, updates.len()) != updates.len() {
+                let event = Event::UpdatesAcknowledged {
+                    player: *player,
+                    update_count: updates.len() as u64,
+                    byte_count: *update_bytes,
+                };
+                encode_into(&event, &mut self.pending_events);
+            }
+        }
+    }
+
+    /// Returns when the next step is due, or `None` if the process waits for events only.
+    fn get_due_time(&self) -> Option<HostTime> {
+        let now = self.get_host_time();
+        if !self.pending_events.is_empty() {
+            return Some(now);
+        }
+        self.transcript.status.next_timer.map(|timer| self.clock.get_due_time(timer).max(now))
+    }
+
+    fn get_host_time(&self) -> HostTime {
+        match self.options.uses_real_time {
+            true => HostTime(0) + self.started_at.elapsed(),
+            false => self.virtual_time,
+        }
+    }
+
+    fn wait_for_time(&mut self, time: HostTime) {
+        match self.options.uses_real_time {
+            true => std::thread::sleep(time - self.get_host_time()),
+            false => self.virtual_time = time,
+        }
+    }
+}
+
+fn read_wall_time() -> WallTime {
+    WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

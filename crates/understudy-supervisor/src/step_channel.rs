@@ -1,0 +1,111 @@
+//! The event-loop side of a match process.
+
+use std::os::fd::BorrowedFd;
+use std::process::Child;
+
+use rustix::event::{PollFd, PollFlags};
+use rustix::process::{Pid, WaitId, WaitIdOptions};
+use understudy_channel::agent::{ChannelError, StepEnd};
+
+use crate::ProcessError;
+use crate::services::Services;
+
+/// The number of bytes of diagnostics that an error quotes.
+const QUOTED_DIAGNOSTIC_BYTES: usize = 1000;
+
+/// Sends records to a match process and receives its step outputs.
+///
+/// Only [`Self::run_record`] blocks. Dropping the channel kills the process.
+pub struct StepChannel {
+    end: StepEnd,
+    /// Present until the channel is dropped.
+    child: Option<Child>,
+    services: &'static Services,
+}
+
+impl StepChannel {
+    pub(crate) fn new(end: StepEnd, child: Child, services: &'static Services) -> Self {
+        Self { end, child: Some(child), services }
+    }
+
+    /// Queues an encoded record. A failure is reported by the next flush or poll.
+    pub fn submit_record(&mut self, record: &[u8]) {
+        self.end.submit_record(record);
+    }
+
+    /// Hands the queued records to the process, with one wake-up for all of them.
+    pub fn flush_records(&mut self) -> Result<(), ProcessError> {
+        self.end.flush_records().map_err(|error| self.describe_failure(error))
+    }
+
+    /// Returns a descriptor for edge-triggered epoll. It becomes ready when there is output, when
+    /// the process can take more queued records, and when it dies. After an event, call
+    /// [`Self::poll_output`] until it returns `false`.
+    pub fn get_event_descriptor(&self) -> BorrowedFd<'_> {
+        self.end.get_event_descriptor()
+    }
+
+    /// Replaces the content of `buffer` with the next encoded step output, and returns whether
+    /// there was one. The bytes are untrusted.
+    pub fn poll_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ProcessError> {
+        self.end.poll_output(buffer).map_err(|error| self.describe_failure(error))
+    }
+
+    /// Submits `record`, waits for the next step output and puts it in `output`.
+    pub fn run_record(&mut self, record: &[u8], output: &mut Vec<u8>) -> Result<(), ProcessError> {
+        self.submit_record(record);
+        self.flush_records()?;
+        while !self.poll_output(output)? {
+            let descriptor = self.get_event_descriptor();
+            // A failed wait only repeats the poll.
+            let _ = rustix::event::poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], None);
+        }
+        Ok(())
+    }
+
+    /// Removes and returns the latest text that the runtime itself has printed.
+    pub fn take_diagnostics(&mut self) -> String {
+        self.end.take_diagnostics()
+    }
+
+    /// Returns the id of the process on this host.
+    pub fn get_process_id(&self) -> u32 {
+        self.get_child().id()
+    }
+
+    fn get_child(&self) -> &Child {
+        self.child.as_ref().expect("only `drop` takes the child")
+    }
+
+    fn describe_failure(&mut self, error: ChannelError) -> ProcessError {
+        if error != ChannelError::Closed {
+            return ProcessError::Channel(error);
+        }
+        // The pipe closes just before the status is available, so the status may be missing.
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status =
+            rustix::process::waitid(WaitId::Pid(Pid::from_child(self.get_child())), options);
+        let status = status.ok().flatten();
+        let mut description =
+            match status.map(|status| (status.terminating_signal(), status.exit_status())) {
+                Some((Some(signal), _)) => format!("signal {signal}"),
+                Some((_, Some(code))) => format!("exit code {code}"),
+                _ => error.to_string(),
+            };
+        let diagnostics = self.take_diagnostics();
+        let start = diagnostics
+            .ceil_char_boundary(diagnostics.len().saturating_sub(QUOTED_DIAGNOSTIC_BYTES));
+        if !diagnostics.is_empty() {
+            description += &format!(", after printing {:?}", diagnostics[start..].trim());
+        }
+        ProcessError::Died(description)
+    }
+}
+
+impl Drop for StepChannel {
+    fn drop(&mut self) {
+        if let Some(child) = self.child.take() {
+            self.services.kill_child(child);
+        }
+    }
+}

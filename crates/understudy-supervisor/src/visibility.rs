@@ -1,0 +1,206 @@
+//! The policy that decides which host paths a match may see.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use understudy_protocol::program::ProgramSpec;
+
+/// The libraries and runtimes of the system. Only what every user may read is visible in them.
+const SYSTEM_PATHS: &[&str] = &[
+    "/bin",
+    "/lib",
+    "/lib32",
+    "/lib64",
+    "/sbin",
+    "/usr/bin",
+    "/usr/games",
+    "/usr/lib",
+    "/usr/lib32",
+    "/usr/lib64",
+    "/usr/libexec",
+    "/usr/sbin",
+    "/usr/share",
+    "/usr/local/bin",
+    "/usr/local/games",
+    "/usr/local/lib",
+    "/usr/local/lib64",
+    "/usr/local/libexec",
+    "/usr/local/share",
+    "/etc/alternatives",
+    "/etc/crypto-policies",
+    "/etc/gai.conf",
+    "/etc/ld.so.cache",
+    "/etc/locale.alias",
+    "/etc/localtime",
+    "/etc/mime.types",
+    "/etc/os-release",
+    "/etc/protocols",
+    "/etc/services",
+    "/etc/ssl/certs",
+    "/etc/ssl/openssl.cnf",
+    "/etc/timezone",
+];
+/// The name prefixes of the directories in `/etc` that belong to language runtimes.
+const RUNTIME_CONFIGURATION_PREFIXES: &[&str] = &["java", "mono", "perl", "python"];
+/// The entries of `PREFIX` that belong to the installation of an executable in `PREFIX/bin`.
+const INSTALLATION_ENTRIES: &[&str] = &["lib", "lib64", "libexec", "pyvenv.cfg"];
+/// Further entries of a Java installation, which the first one identifies.
+const JAVA_INSTALLATION_ENTRIES: &[&str] = &["release", "conf"];
+/// The limits of Linux on symbolic links in one path and on nested `#!` interpreters.
+const MAX_SYMLINK_COUNT: usize = 40;
+const MAX_INTERPRETER_DEPTH: usize = 5;
+const MAX_SHEBANG_BYTES: u64 = 256;
+
+/// How much of a path a match may see.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// Nothing.
+    Hidden,
+    /// A directory or symbolic link on the way to a visible path.
+    Traversal,
+    /// All of it, if every user may read it.
+    IfWorldReadable,
+    /// All of it.
+    Full,
+}
+
+/// All paths in the sets are free of symbolic links before their last component.
+#[derive(Debug, Default)]
+pub(crate) struct Visibility {
+    hidden_trees: BTreeSet<PathBuf>,
+    declared_trees: BTreeSet<PathBuf>,
+    system_trees: BTreeSet<PathBuf>,
+    traversed_paths: BTreeSet<PathBuf>,
+}
+
+impl Visibility {
+    pub fn new<'a>(program: &ProgramSpec, hidden_paths: impl Iterator<Item = &'a Path>) -> Self {
+        let mut visibility = Self::default();
+        visibility.traversed_paths.insert("/".into());
+        for path in hidden_paths {
+            visibility
+                .hidden_trees
+                .extend(fs::canonicalize(path).or_else(|_| std::path::absolute(path)));
+        }
+        let runtime_configurations =
+            fs::read_dir("/etc").into_iter().flatten().flatten().filter(|entry| {
+                let name = entry.file_name();
+                RUNTIME_CONFIGURATION_PREFIXES
+                    .iter()
+                    .any(|prefix| name.as_bytes().starts_with(prefix.as_bytes()))
+            });
+        let system_paths = SYSTEM_PATHS.iter().map(PathBuf::from);
+        for path in system_paths.chain(runtime_configurations.map(|entry| entry.path())) {
+            let target = visibility.traverse_path(&path).pop();
+            visibility.system_trees.extend(target);
+        }
+        for path in &program.read_paths {
+            visibility.declare_path(Path::new(path));
+        }
+        if let Some(directory) = &program.working_directory {
+            visibility.traverse_path(Path::new(directory));
+        }
+        let search_path = program.environment.iter().rfind(|(name, _)| name == "PATH");
+        let search_path = search_path.map_or("", |(_, value)| value);
+        visibility.declare_executable(Path::new(&program.program), search_path, 0);
+        visibility
+    }
+
+    pub fn get_access(&self, path: &Path) -> Access {
+        let is_within =
+            |trees: &BTreeSet<PathBuf>| path.ancestors().any(|tree| trees.contains(tree));
+        if is_within(&self.hidden_trees) {
+            Access::Hidden
+        } else if is_within(&self.declared_trees) {
+            Access::Full
+        } else if is_within(&self.system_trees) {
+            Access::IfWorldReadable
+        } else if self.traversed_paths.contains(path) {
+            Access::Traversal
+        } else {
+            Access::Hidden
+        }
+    }
+
+    fn declare_path(&mut self, path: &Path) -> Vec<PathBuf> {
+        let aliases = self.traverse_path(path);
+        self.declared_trees.extend(aliases.last().cloned());
+        aliases
+    }
+
+    /// Declares an executable, the installations that it belongs to, and its interpreters.
+    fn declare_executable(&mut self, path: &Path, search_path: &str, depth: usize) {
+        if depth > MAX_INTERPRETER_DEPTH || !path.is_file() {
+            return;
+        }
+        for alias in self.declare_path(path) {
+            let directory = alias.parent().filter(|directory| directory.ends_with("bin"));
+            if let Some(prefix) = directory.and_then(Path::parent)
+                && !directory.is_some_and(|directory| self.system_trees.contains(directory))
+            {
+                let is_java = prefix.join(JAVA_INSTALLATION_ENTRIES[0]).is_file();
+                let java_entries = JAVA_INSTALLATION_ENTRIES.iter().filter(|_| is_java);
+                for name in INSTALLATION_ENTRIES.iter().chain(java_entries) {
+                    self.declare_path(&prefix.join(name));
+                }
+            }
+        }
+        if let Some(interpreter) = find_interpreter(path, search_path) {
+            self.declare_executable(&interpreter, search_path, depth + 1);
+        }
+    }
+
+    /// Resolves `path` and records every component that this visits. Returns the successive names
+    /// of the file, ending with its canonical path, or nothing if it does not exist.
+    fn traverse_path(&mut self, path: &Path) -> Vec<PathBuf> {
+        let (mut resolved, mut remainder) = (PathBuf::from("/"), path.to_owned());
+        let (mut aliases, mut symlink_count) = (Vec::new(), 0);
+        loop {
+            let mut components = remainder.components();
+            let Some(component) = components.next() else { break };
+            let mut next_remainder = components.as_path().to_owned();
+            match component {
+                Component::RootDir => resolved = "/".into(),
+                Component::ParentDir => drop(resolved.pop()),
+                Component::Normal(name) => {
+                    resolved.push(name);
+                    if resolved.symlink_metadata().is_err() || symlink_count > MAX_SYMLINK_COUNT {
+                        return Vec::new();
+                    }
+                    self.traversed_paths.insert(resolved.clone());
+                    if let Ok(target) = resolved.read_link() {
+                        if next_remainder.as_os_str().is_empty() {
+                            aliases.push(resolved.clone());
+                        }
+                        symlink_count += 1;
+                        resolved.pop();
+                        next_remainder = target.join(next_remainder);
+                    }
+                }
+                Component::CurDir | Component::Prefix(_) => {}
+            }
+            remainder = next_remainder;
+        }
+        aliases.push(resolved);
+        aliases
+    }
+}
+
+/// Returns the interpreter of a `#!` script. For `env`, it is the program found in `search_path`.
+fn find_interpreter(script: &Path, search_path: &str) -> Option<PathBuf> {
+    let mut start = Vec::new();
+    File::open(script).ok()?.take(MAX_SHEBANG_BYTES).read_to_end(&mut start).ok()?;
+    let line = start.strip_prefix(b"#!")?.split(|&byte| byte == b'\n').next()?;
+    let mut words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let interpreter = Path::new(OsStr::from_bytes(words.next()?));
+    if !interpreter.ends_with("env") {
+        return Some(interpreter.to_owned());
+    }
+    let name = OsStr::from_bytes(words.find(|word| word[0] != b'-' && !word.contains(&b'='))?);
+    let mut candidates = std::env::split_paths(search_path).map(|directory| directory.join(name));
+    candidates.find(|candidate| candidate.is_absolute() && candidate.is_file())
+}
