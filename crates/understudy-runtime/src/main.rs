@@ -1,12 +1,25 @@
 //! The executable inside a match process. It runs an unmodified program as a pure function of the
 //! records that its agent sends, and serves snapshot requests between the steps.
 
+mod busy_wait;
+mod clock;
 mod content;
 mod cpu;
+mod executor;
+mod futex;
+mod guest;
+mod loader;
+mod mapping;
 mod memory;
 mod process;
+mod run;
 mod sandbox;
+mod signals;
 mod snapshot;
+mod spin;
+mod syscalls;
+mod threads;
+mod timers;
 
 use std::error::Error;
 

@@ -19,14 +19,13 @@ pub fn send_written_files(
     content: &mut ContentFiles,
 ) -> io::Result<()> {
     let mut buffer = vec![0; PIECE_BYTES];
-    for entry in process.get_kernel().map(|kernel| kernel.list_written_files()).unwrap_or_default()
-    {
+    for entry in process.list_written_files() {
         match entry.kind {
             WrittenKind::Directory => write_message(stream, &Reply::Directory(entry.path), &[])?,
             WrittenKind::Regular { handle, size } => {
                 write_message(stream, &Reply::File(entry.path), &[])?;
                 for offset in (0..size).step_by(PIECE_BYTES) {
-                    let length = process.read_file(content, handle, offset, &mut buffer);
+                    let length = process.read_written_file(handle, offset, &mut buffer, content);
                     write_message(stream, &Reply::FileData, &[&buffer[..length]])?;
                 }
             }

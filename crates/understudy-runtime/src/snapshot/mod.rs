@@ -114,7 +114,7 @@ impl Replica {
             }
             ControlRequest::FinishLoad => {
                 let mut snapshot = self.mode.get_spare()?.finish_load(index)?;
-                snapshot.process.resume_after_restore();
+                snapshot.process.resume_after_restore().map_err(io::Error::other)?;
                 let step = snapshot.process.get_step();
                 (self.mode, self.digest_cursor) =
                     (Mode::Running(snapshot.process), snapshot.digest_cursor);

@@ -1,0 +1,98 @@
+//! The virtual cost of clock reads and empty polls.
+//!
+//! A thread that waits in a loop must see time pass at least as fast as the loop really runs, or its
+//! next tick is late. A thread that works must not be charged more than a tick, or it skips one. So
+//! the costs start below the native ones, and rise, up to a small bound, only while the thread
+//! neither blocks nor transfers data. journal/busy-waits.md has the derivation.
+
+use serde::{Deserialize, Serialize};
+
+/// The cost of any syscall but a clock read.
+pub const SYSCALL_NANOSECONDS: u64 = 1_000;
+
+const WORKING_READ_NANOSECONDS: u64 = 50;
+const WAITING_READ_NANOSECONDS: u64 = 1_000;
+/// The cost of 1,024 reads, after which a thread counts as waiting for the clock.
+const WAITING_THRESHOLD_NANOSECONDS: u64 = 1_024 * WORKING_READ_NANOSECONDS;
+
+/// The cost of a round of a polling loop is this much times the number of earlier rounds.
+const ROUND_GROWTH_NANOSECONDS: u64 = 250;
+const MAX_ROUND_NANOSECONDS: u64 = 16_000;
+
+/// A syscall number and its first argument.
+pub type PollKey = (u64, u64);
+
+/// What one thread has done since it last made progress.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct BusyWait {
+    read_nanoseconds: u64,
+    /// The poll whose recurrence marks a round. One pass over many sockets is not a loop, so the
+    /// loop is found with Brent's cycle detection.
+    anchor: Option<PollKey>,
+    polls_since_anchor: u32,
+    anchor_interval: u32,
+    round_count: u64,
+}
+
+impl BusyWait {
+    /// Returns whether the thread appears to wait for the clock.
+    pub fn is_waiting_for_clock(&self) -> bool {
+        self.read_nanoseconds >= WAITING_THRESHOLD_NANOSECONDS
+    }
+
+    /// Returns the cost of the next clock read.
+    pub fn get_read_cost(&self) -> u64 {
+        if self.is_waiting_for_clock() {
+            WAITING_READ_NANOSECONDS
+        } else {
+            WORKING_READ_NANOSECONDS
+        }
+    }
+
+    /// Records clock reads with a total cost of `nanoseconds`.
+    pub fn record_reads(&mut self, nanoseconds: u64) {
+        self.read_nanoseconds += nanoseconds;
+    }
+
+    /// Records a poll that found nothing. Returns the cost of the round that it completes, if any.
+    pub fn record_empty_poll(&mut self, key: PollKey) -> Option<u64> {
+        if self.anchor == Some(key) {
+            self.polls_since_anchor = 0;
+            self.round_count += 1;
+            return Some((self.round_count * ROUND_GROWTH_NANOSECONDS).min(MAX_ROUND_NANOSECONDS));
+        }
+        self.polls_since_anchor += 1;
+        if self.polls_since_anchor >= self.anchor_interval {
+            self.anchor = Some(key);
+            self.polls_since_anchor = 0;
+            self.anchor_interval = self.anchor_interval.saturating_mul(2).max(2);
+        }
+        None
+    }
+
+    /// Records that the thread blocked or transferred data.
+    pub fn record_progress(&mut self) {
+        *self = Self::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_pass_over_many_sockets_is_free() {
+        let mut busy_wait = BusyWait::default();
+        assert!((0..10_000).all(|socket| busy_wait.record_empty_poll((45, socket)).is_none()));
+    }
+
+    #[test]
+    fn finds_a_loop_after_unrelated_polls_and_bounds_its_cost() {
+        let mut busy_wait = BusyWait::default();
+        let keys = (100..105).chain((0..3).cycle().take(3_000));
+        let costs: Vec<u64> =
+            keys.filter_map(|key| busy_wait.record_empty_poll((7, key))).collect();
+        assert!(costs.len() >= 990, "{} rounds", costs.len());
+        assert_eq!(costs.last(), Some(&MAX_ROUND_NANOSECONDS));
+    }
+}

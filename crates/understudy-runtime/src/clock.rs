@@ -1,0 +1,162 @@
+//! The clocks of the guest.
+//!
+//! Time is the sample of the current record, plus a deterministic cost for each syscall and clock
+//! read since. It never depends on how long guest code really ran.
+
+use serde::{Deserialize, Serialize};
+use understudy_kernel::Errno;
+use understudy_protocol::log::RecordHeader;
+use understudy_protocol::time::GuestTime;
+
+pub const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+
+/// The shortest sleep and timer interval. It equals the default timer slack of Linux, without which a
+/// loop of tiny sleeps would cost more CPU than natively.
+pub const MIN_SLEEP_NANOSECONDS: u64 = 50_000;
+
+/// A clock that the guest can read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClockKind {
+    Monotonic,
+    Wall,
+    /// The CPU time of the process, which also stands for that of each thread.
+    Cpu,
+}
+
+impl ClockKind {
+    /// Returns the clock with the `clockid_t` value `clock_id`.
+    pub fn from_id(clock_id: u64) -> Result<Self, Errno> {
+        match clock_id as i32 {
+            libc::CLOCK_REALTIME
+            | libc::CLOCK_REALTIME_COARSE
+            | libc::CLOCK_REALTIME_ALARM
+            | libc::CLOCK_TAI => Ok(Self::Wall),
+            libc::CLOCK_MONOTONIC
+            | libc::CLOCK_MONOTONIC_RAW
+            | libc::CLOCK_MONOTONIC_COARSE
+            | libc::CLOCK_BOOTTIME
+            | libc::CLOCK_BOOTTIME_ALARM => Ok(Self::Monotonic),
+            libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => Ok(Self::Cpu),
+            // A negative id names the CPU clock of a process or thread, or with 3 a descriptor.
+            id if id < 0 && id & 3 != 3 => Ok(Self::Cpu),
+            _ => Err(Errno(libc::EINVAL)),
+        }
+    }
+}
+
+/// A time on one clock. A wall deadline follows the slewing of the wall clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deadline {
+    pub clock: ClockKind,
+    pub nanoseconds: u64,
+}
+
+impl From<GuestTime> for Deadline {
+    fn from(time: GuestTime) -> Self {
+        Self { clock: ClockKind::Monotonic, nanoseconds: time.0 }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Clock {
+    /// The monotonic time. It is at least `sample`.
+    now: GuestTime,
+    /// The time of the current record.
+    sample: GuestTime,
+    /// The wall time minus the monotonic time, modulo 2^64.
+    wall_offset: u64,
+    cpu_nanoseconds: u64,
+}
+
+impl Clock {
+    /// Takes the samples of a new record.
+    pub fn begin_step(&mut self, header: &RecordHeader) {
+        self.sample = header.time;
+        self.now = self.now.max(header.time);
+        self.wall_offset = header.wall_time.0.wrapping_sub(header.time.0);
+    }
+
+    pub fn get_time(&self) -> GuestTime {
+        self.now
+    }
+
+    pub fn get_wall_offset(&self) -> u64 {
+        self.wall_offset
+    }
+
+    /// Returns by how many nanoseconds `time` is ahead of the sample of the current record.
+    pub fn get_lead(&self, time: GuestTime) -> u64 {
+        time.0.saturating_sub(self.sample.0)
+    }
+
+    /// Returns the value of `clock` in nanoseconds, without advancing it.
+    pub fn get_value(&self, clock: ClockKind) -> u64 {
+        match clock {
+            ClockKind::Monotonic => self.now.0,
+            ClockKind::Wall => self.now.0.wrapping_add(self.wall_offset),
+            ClockKind::Cpu => self.cpu_nanoseconds,
+        }
+    }
+
+    /// Advances every clock by the cost of work that the guest did.
+    pub fn add_cost(&mut self, nanoseconds: u64) {
+        self.now.0 = self.now.0.saturating_add(nanoseconds);
+        self.cpu_nanoseconds += nanoseconds;
+    }
+
+    /// Advances to `time` without work.
+    pub fn advance_to(&mut self, time: GuestTime) {
+        self.now = self.now.max(time);
+    }
+
+    /// Returns the deadline `nanoseconds` from now. A relative wait ignores wall clock corrections.
+    pub fn create_deadline(&self, clock: ClockKind, nanoseconds: u64) -> Deadline {
+        let clock = if clock == ClockKind::Wall { ClockKind::Monotonic } else { clock };
+        Deadline { clock, nanoseconds: self.get_value(clock).saturating_add(nanoseconds) }
+    }
+
+    /// Returns the nanoseconds until `deadline`, or 0 if it has passed.
+    pub fn get_remaining(&self, deadline: Deadline) -> u64 {
+        deadline.nanoseconds.saturating_sub(self.get_value(deadline.clock))
+    }
+
+    /// Returns when `deadline` passes if no thread runs until then.
+    pub fn get_expiry(&self, deadline: Deadline) -> Option<GuestTime> {
+        let remaining = self.get_remaining(deadline);
+        (deadline.clock != ClockKind::Cpu || remaining == 0)
+            .then_some(GuestTime(self.now.0.saturating_add(remaining)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::ids::Step;
+    use understudy_protocol::time::WallTime;
+
+    use super::*;
+
+    fn begin_step(clock: &mut Clock, time: u64, wall_time: u64) {
+        let (time, wall_time) = (GuestTime(time), WallTime(wall_time));
+        clock.begin_step(&RecordHeader { step: Step(1), time, wall_time });
+    }
+
+    #[test]
+    fn never_returns_to_a_sample_that_costs_have_passed() {
+        let mut clock = Clock::default();
+        begin_step(&mut clock, 100, 5_000);
+        clock.add_cost(50);
+        begin_step(&mut clock, 120, 5_020);
+        assert_eq!(clock.get_time(), GuestTime(150));
+        assert_eq!(clock.get_value(ClockKind::Wall), 5_050);
+    }
+
+    #[test]
+    fn moves_a_wall_deadline_with_the_wall_clock() {
+        let mut clock = Clock::default();
+        let deadline = Deadline { clock: ClockKind::Wall, nanoseconds: 6_000 };
+        begin_step(&mut clock, 100, 5_000);
+        assert_eq!(clock.get_expiry(deadline), Some(GuestTime(1_100)));
+        begin_step(&mut clock, 1_100, 5_980);
+        assert_eq!(clock.get_expiry(deadline), Some(GuestTime(1_120)));
+    }
+}

@@ -1,0 +1,140 @@
+//! The x87, SSE, AVX and AVX-512 registers, in the standard XSAVE format.
+//!
+//! The raw area is not a function of the log: XSAVEOPT leaves stale bytes in unused components, and
+//! the in-use bits and the x87 instruction pointer vary. Only the canonical form leaves this module.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::cpuid::get_host_cpu;
+
+/// The length of the area up to the end of the AVX-512 components, in the layout of any vendor.
+pub const EXTENDED_STATE_BYTES: usize = 2688;
+
+/// The x87 and SSE components.
+const LEGACY_COMPONENTS: u64 = 0b11;
+const X87_CONTROL: Range<usize> = 0..5;
+const MXCSR: Range<usize> = 24..28;
+const MXCSR_MASK: Range<usize> = 28..32;
+const X87_REGISTERS: Range<usize> = 32..160;
+const XMM_REGISTERS: Range<usize> = 160..416;
+const COMPONENT_BITS: Range<usize> = 512..520;
+const HEADER_END: usize = 576;
+
+/// An XSAVE area that XRSTOR accepts.
+#[derive(Debug, Clone)]
+#[repr(C, align(64))]
+pub struct ExtendedState([u8; EXTENDED_STATE_BYTES]);
+
+impl ExtendedState {
+    /// Creates the state of a new program and of a signal handler.
+    pub fn new() -> Self {
+        let mut area = [0; EXTENDED_STATE_BYTES];
+        area[..2].copy_from_slice(&0x037f_u16.to_le_bytes());
+        area[MXCSR].copy_from_slice(&0x1f80_u32.to_le_bytes());
+        area[MXCSR_MASK].copy_from_slice(&0xffff_u32.to_le_bytes());
+        area[COMPONENT_BITS].copy_from_slice(&LEGACY_COMPONENTS.to_le_bytes());
+        Self(area)
+    }
+
+    /// Creates the canonical state with the register values in `area`, which may hold any bytes.
+    pub fn from_bytes(area: &[u8; EXTENDED_STATE_BYTES]) -> Self {
+        let mut state = Self::new();
+        let mut copy_range =
+            |range: Range<usize>| state.0[range.clone()].copy_from_slice(&area[range]);
+        let stored_components = read_component_bits(area);
+        if stored_components & 0b01 != 0 {
+            copy_range(X87_CONTROL);
+            X87_REGISTERS.step_by(16).for_each(|start| copy_range(start..start + 10));
+        }
+        if stored_components & 0b10 != 0 {
+            copy_range(XMM_REGISTERS);
+        }
+        // The upper half of MXCSR is reserved.
+        copy_range(MXCSR.start..MXCSR.start + 2);
+        let mut components = LEGACY_COMPONENTS;
+        for (bit, range) in get_host_cpu().iterate_components() {
+            if stored_components & bit != 0 && area[range.clone()].iter().any(|byte| *byte != 0) {
+                components |= bit;
+                copy_range(range);
+            }
+        }
+        state.0[COMPONENT_BITS].copy_from_slice(&components.to_le_bytes());
+        state
+    }
+
+    /// Returns the canonical bytes: a function of the register values alone.
+    pub fn to_bytes(&self) -> [u8; EXTENDED_STATE_BYTES] {
+        Self::from_bytes(&self.0).0
+    }
+
+    /// Copies the components in use from the XSAVE area of a host signal frame.
+    ///
+    /// # Safety
+    /// `area` must be the `fpregs` pointer of a live signal frame that the host kernel wrote.
+    pub(super) unsafe fn copy_from_frame(&mut self, area: *const u8) {
+        // SAFETY: The kernel stores every component that is enabled in XCR0, at the offsets that
+        // `cpuid` reports; the ranges below belong to such components or to the header.
+        let get_bytes = |range: &Range<usize>| unsafe {
+            std::slice::from_raw_parts(area.add(range.start), range.len())
+        };
+        let host_cpu = get_host_cpu();
+        let legacy_range = 0..XMM_REGISTERS.end;
+        self.0[legacy_range.clone()].copy_from_slice(get_bytes(&legacy_range));
+        let components = read_component_bits(get_bytes(&(0..HEADER_END))) & host_cpu.components;
+        self.0[COMPONENT_BITS].copy_from_slice(&components.to_le_bytes());
+        for (_, range) in host_cpu.iterate_components().filter(|(bit, _)| components & bit != 0) {
+            self.0[range.clone()].copy_from_slice(get_bytes(&range));
+        }
+    }
+}
+
+fn read_component_bits(area: &[u8]) -> u64 {
+    u64::from_le_bytes(area[COMPONENT_BITS].try_into().expect("the range has 8 bytes"))
+}
+
+impl Serialize for ExtendedState {
+    /// Writes the canonical bytes without their trailing zeros.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let area = self.to_bytes();
+        let length = area.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+        serializer.serialize_bytes(&area[..length])
+    }
+}
+
+impl<'de> Deserialize<'de> for ExtendedState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&serde_bytes::Bytes>::deserialize(deserializer)?;
+        let mut area = [0; EXTENDED_STATE_BYTES];
+        area.get_mut(..bytes.len())
+            .ok_or_else(|| serde::de::Error::invalid_length(bytes.len(), &"an XSAVE area"))?
+            .copy_from_slice(bytes);
+        Ok(Self::from_bytes(&area))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::codec::{decode_value, encode_value};
+
+    use super::*;
+
+    #[test]
+    fn drops_the_residue_of_unused_components() {
+        let mut area = [0xab; EXTENDED_STATE_BYTES];
+        area[COMPONENT_BITS].fill(0);
+        area[MXCSR].copy_from_slice(&0xffff_1f80_u32.to_le_bytes());
+        assert_eq!(ExtendedState::from_bytes(&area).0, ExtendedState::new().0);
+    }
+
+    #[test]
+    fn keeps_register_values_through_serialization() {
+        let mut state = ExtendedState::new();
+        state.0[XMM_REGISTERS].fill(7);
+        state.0[HEADER_END..HEADER_END + 256].fill(9);
+        state.0[COMPONENT_BITS.start] = 0b111;
+        let decoded: ExtendedState = decode_value(&encode_value(&state)).unwrap();
+        assert_eq!(decoded.0, state.0);
+    }
+}

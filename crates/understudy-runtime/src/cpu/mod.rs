@@ -1,0 +1,12 @@
+//! Running guest code on the host CPU, and getting control back.
+
+mod context;
+pub mod cpuid;
+mod extended_state;
+mod setup;
+mod switch;
+
+pub use context::{Context, Registers};
+pub use extended_state::{EXTENDED_STATE_BYTES, ExtendedState};
+pub use setup::{TICK_INTERVAL, get_resident_bytes, install_traps};
+pub use switch::{CALL_GATE, Exit, Fault, get_tick_count, run_guest, step_guest};

@@ -1,0 +1,184 @@
+//! The step loop: applies the events of a record, then runs threads until all of them wait.
+
+use understudy_kernel::identity::PARENT_PROCESS_ID;
+use understudy_kernel::{Guest, Kernel, MAX_SYSCALL_OUTPUT_BYTES};
+use understudy_protocol::codec::DecodeError;
+use understudy_protocol::files::FileRequest;
+use understudy_protocol::log::{Event, Record};
+use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, Output, StepStatus};
+use understudy_protocol::program::ExitStatus;
+use understudy_protocol::time::GuestTime;
+
+use crate::busy_wait::SYSCALL_NANOSECONDS;
+use crate::memory::{AddressSpace, ContentSource};
+use crate::process::{StepResult, Task};
+use crate::signals::{MAX_SIGNAL, SignalRecord};
+
+/// How far the clock may run ahead of the record's sample. Then the step ends with a timer at the
+/// current time, which turns a busy-wait into a sleep and lets inputs in.
+const MAX_LEAD_NANOSECONDS: u64 = 1_000_000;
+
+/// A timer that is this close to the record's sample fires within the step. A step costs more than
+/// such a sleep lasts: a record, a round trip and four context switches.
+const MAX_SKIPPED_SLEEP_NANOSECONDS: u64 = 250_000;
+
+/// The outputs at which a step ends early. One more syscall, and the end of the step, still fit.
+const MAX_OUTPUT_BYTES: usize = MAX_STEP_OUTPUT_BYTES - 2 * MAX_SYSCALL_OUTPUT_BYTES;
+
+/// The bound on reports of unsupported features. Later ones are dropped.
+const MAX_REPORTED_FEATURE_COUNT: usize = 512;
+
+/// The process during one step.
+pub struct Executor<'a> {
+    /// `None` during a call of the kernel, which gets the executor as its [`Guest`].
+    kernel: Option<&'a mut Kernel>,
+    pub task: &'a mut Task,
+    pub memory: &'a mut AddressSpace,
+    pub content: &'a mut dyn ContentSource,
+    pub outputs: &'a mut Vec<u8>,
+    /// The request that suspends the process until the next step.
+    pub file_request: Option<FileRequest>,
+    pub was_preempted: bool,
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(
+        kernel: Option<&'a mut Kernel>,
+        task: &'a mut Task,
+        memory: &'a mut AddressSpace,
+        content: &'a mut dyn ContentSource,
+        outputs: &'a mut Vec<u8>,
+    ) -> Self {
+        Self { kernel, task, memory, content, outputs, file_request: None, was_preempted: false }
+    }
+
+    pub fn get_kernel(&mut self) -> &mut Kernel {
+        self.kernel.as_deref_mut().expect("the kernel does not call itself")
+    }
+
+    /// Calls the kernel with the executor as its guest.
+    pub fn call_kernel<T>(&mut self, call: impl FnOnce(&mut Kernel, &mut Self) -> T) -> T {
+        let kernel = self.kernel.take().expect("the kernel does not call itself");
+        let result = call(kernel, self);
+        self.kernel = Some(kernel);
+        result
+    }
+
+    pub fn run_step(mut self, record: &Record<'_>) -> Result<StepResult, DecodeError> {
+        let mut status = StepStatus { step: record.header.step, ..StepStatus::default() };
+        let mut wants_memory_digest = false;
+        if self.task.exit_status.is_none() {
+            self.task.clock.begin_step(&record.header);
+            let now = self.task.clock.get_time();
+            self.get_kernel().advance_time(now);
+            for event in record.iterate_events() {
+                match event? {
+                    Event::DigestMemory => wants_memory_digest = true,
+                    Event::Signal(signal) => self.receive_signal(signal.into()),
+                    event => self.call_kernel(|kernel, guest| kernel.apply_event(guest, &event)),
+                }
+            }
+            self.load_first_program();
+            (status.next_timer, status.wakes_on_input) = self.run_threads();
+            self.call_kernel(|kernel, guest| kernel.finish_step(guest));
+        }
+        status.file_request = self.file_request;
+        status.was_preempted = self.was_preempted;
+        status.exit_status = self.task.exit_status.clone();
+        Ok(StepResult { status, wants_memory_digest })
+    }
+
+    fn receive_signal(&mut self, signal: i32) {
+        if (1..=MAX_SIGNAL).contains(&signal) {
+            let record = SignalRecord::new(signal, libc::SI_USER, PARENT_PROCESS_ID.into(), 0);
+            // A full signal queue loses the signal, as it does for `kill` on Linux.
+            let _ = self.send_signal(record, None);
+        }
+    }
+
+    /// Returns the next timer, and whether an input could wake a thread before it.
+    fn run_threads(&mut self) -> (Option<GuestTime>, bool) {
+        let initial_output_bytes = self.outputs.len();
+        loop {
+            if self.task.exit_status.is_some() {
+                return (None, false);
+            }
+            let now = self.task.clock.get_time();
+            // With a timer at the current time, the clocks stand still until the next step.
+            if self.file_request.is_some()
+                || self.was_preempted
+                || self.outputs.len() - initial_output_bytes >= MAX_OUTPUT_BYTES
+            {
+                return (Some(now), false);
+            }
+            let next_timer = self.wake_threads();
+            if self.task.threads.can_progress() {
+                if self.task.clock.get_lead(now) > MAX_LEAD_NANOSECONDS {
+                    return (Some(now), false);
+                }
+                self.run_current_thread();
+                continue;
+            }
+            if let Some(timer) = next_timer
+                && self.task.clock.get_lead(timer) <= MAX_SKIPPED_SLEEP_NANOSECONDS
+            {
+                self.task.clock.advance_to(timer.max(GuestTime(now.0 + SYSCALL_NANOSECONDS)));
+                continue;
+            }
+            let wakes_on_input = self.get_kernel().wakes_on_input();
+            if next_timer.is_some() || wakes_on_input || !self.task.threads.has_runnable_thread() {
+                return (next_timer, wakes_on_input);
+            }
+            self.abort_process(
+                "the program hung: a thread spins, and no other can ever run".into(),
+            );
+        }
+    }
+
+    /// Fires the timers that are due and makes woken threads runnable. Returns the next timer.
+    fn wake_threads(&mut self) -> Option<GuestTime> {
+        let now = self.task.clock.get_time();
+        let mut next_timer = self.get_next_timer();
+        if next_timer.is_some_and(|timer| timer <= now) {
+            self.get_kernel().advance_time(now);
+            self.expire_timers();
+            self.task.threads.wake_due_threads(now);
+            next_timer = self.get_next_timer();
+        }
+        if std::mem::take(&mut self.task.has_new_blocked_signal) {
+            self.get_kernel().notify_signal_pending();
+        }
+        while let Some(id) = self.get_kernel().pop_woken_thread() {
+            self.task.threads.wake_thread(id);
+        }
+        next_timer
+    }
+
+    fn get_next_timer(&mut self) -> Option<GuestTime> {
+        let timers = [
+            self.get_kernel().get_next_timer(),
+            self.task.timers.get_next_expiry(&self.task.clock),
+            self.task.threads.get_next_wake_time(),
+        ];
+        timers.into_iter().flatten().min()
+    }
+
+    /// Ends the program. Its memory stays, since it holds the written files.
+    pub fn exit_process(&mut self, status: ExitStatus) {
+        self.call_kernel(|kernel, guest| kernel.close_all_descriptors(guest));
+        self.task.exit_status = Some(status);
+    }
+
+    pub fn abort_process(&mut self, reason: String) {
+        self.exit_process(ExitStatus::Aborted(reason));
+    }
+
+    /// Reports the first use of an unsupported `feature`.
+    pub fn report_unsupported(&mut self, feature: &str) {
+        let reported = &mut self.task.reported_features;
+        if reported.len() < MAX_REPORTED_FEATURE_COUNT && !reported.contains(feature) {
+            reported.insert(feature.to_owned());
+            self.emit_output(&Output::Unsupported(feature));
+        }
+    }
+}

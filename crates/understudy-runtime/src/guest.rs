@@ -1,0 +1,162 @@
+//! The services that the runtime gives to the descriptor half of the virtual kernel.
+
+use std::fs::File;
+use std::io::Write;
+use std::mem::ManuallyDrop;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::FileExt;
+
+use rand_chacha::rand_core::Rng;
+use understudy_kernel::{Errno, Guest, ProcessFile, ProcessStatistics, SignalInformation};
+use understudy_protocol::codec::encode_into;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::output::Output;
+use understudy_protocol::time::{GuestTime, WallTime};
+
+use crate::clock::ClockKind;
+use crate::executor::Executor;
+use crate::memory::{Backing, GUEST_END, Protection, Region, RegionKind, STORE_START};
+use crate::signals::SignalRecord;
+
+/// The column at which Linux starts the name in a line of `/proc/self/maps`.
+const MAPS_NAME_COLUMN: usize = 73;
+
+impl Guest for Executor<'_> {
+    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
+        buffer.copy_from_slice(self.memory.get_bytes(address, buffer.len())?);
+        Ok(())
+    }
+
+    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.memory.write_bytes(address, bytes)
+    }
+
+    fn read_mapping(&mut self, address: u64, buffer: &mut [u8]) {
+        self.memory.force_read(address, buffer);
+    }
+
+    fn write_mapping(&mut self, address: u64, bytes: &[u8]) {
+        self.memory.force_write(address, bytes);
+    }
+
+    fn allocate_store(&mut self, length: u64) -> Option<u64> {
+        let range = self.memory.find_free_range(length, STORE_START..GUEST_END).ok()?;
+        let region = Region::new(range.clone(), Protection::READ_WRITE, RegionKind::Store);
+        self.memory.map_region(region, self.content).ok()?;
+        Some(range.start)
+    }
+
+    fn free_store(&mut self, address: u64, length: u64) {
+        let range = address..address + length;
+        // With a full region table the range stays mapped, but its pages are freed.
+        if self.memory.unmap_range(range.clone()).is_err() {
+            self.memory.discard_range(range, self.content, |_| true);
+        }
+    }
+
+    fn read_content(&mut self, content: &ContentReference, offset: u64, buffer: &mut [u8]) {
+        let descriptor = self.content.open_content(&content.hash);
+        // SAFETY: The descriptor is open while it is borrowed, and `ManuallyDrop` does not close it.
+        let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor.as_raw_fd()) });
+        if let Err(error) = file.read_exact_at(buffer, offset) {
+            panic!("cannot read offset {offset} of content {}: {error}", content.hash);
+        }
+    }
+
+    fn get_time(&self) -> GuestTime {
+        self.task.clock.get_time()
+    }
+
+    fn get_wall_time(&self) -> WallTime {
+        WallTime(self.task.clock.get_value(ClockKind::Wall))
+    }
+
+    fn fill_random(&mut self, buffer: &mut [u8]) {
+        self.task.random.fill_bytes(buffer);
+    }
+
+    fn emit_output(&mut self, output: &Output<'_>) {
+        encode_into(output, self.outputs);
+    }
+
+    fn raise_signal(&mut self, signal: i32) {
+        let thread = self.task.threads.get_current_id();
+        self.send_signal(SignalRecord::from_process(signal, libc::SI_USER), Some(thread))
+            .expect("a standard signal for a live thread is never refused");
+    }
+
+    fn get_pending_signals(&self) -> u64 {
+        match self.task.threads.has_runnable_thread() {
+            true => self.get_pending_mask(),
+            false => self.task.signals.pending.get_mask(),
+        }
+    }
+
+    fn dequeue_signal(&mut self, mask: u64) -> Option<SignalInformation> {
+        self.pop_signal(mask).map(|record| SignalInformation {
+            number: record.number as u32,
+            code: record.code,
+            sender_process_id: record.source as u32,
+            sender_user_id: (record.source >> 32) as u32,
+            value: record.value,
+        })
+    }
+
+    fn get_process_statistics(&self) -> ProcessStatistics {
+        let regions = self.memory.iterate_regions();
+        ProcessStatistics {
+            thread_ids: self.task.threads.iterate_threads().map(|thread| thread.id).collect(),
+            virtual_bytes: regions.map(|region| region.end - region.start).sum(),
+            resident_bytes: self.memory.get_committed_bytes(),
+            cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
+            stack_start: self.task.image.stack.stack_pointer,
+        }
+    }
+
+    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {
+        let read_range = |range: &Range<u64>| {
+            let bytes = self.memory.get_bytes(range.start, (range.end - range.start) as usize);
+            bytes.unwrap_or_default().to_vec()
+        };
+        let stack = &self.task.image.stack;
+        match file {
+            ProcessFile::Maps => self.memory.iterate_regions().flat_map(format_region).collect(),
+            ProcessFile::CommandLine => read_range(&stack.arguments),
+            ProcessFile::Environment => read_range(&stack.environment),
+            ProcessFile::AuxiliaryVector => read_range(&stack.auxiliary_vector),
+        }
+    }
+}
+
+/// Returns the line of `region` in `/proc/self/maps`.
+fn format_region(region: &Region) -> Vec<u8> {
+    let (offset, inode, name): (u64, u32, &[u8]) = match (&region.backing, region.kind) {
+        (_, RegionKind::Store) => return Vec::new(),
+        (Backing::File { content, offset }, _) => {
+            let [inode, ..]: [u32; 8] = zerocopy::transmute!(content.hash.0);
+            (*offset, inode, &content.path)
+        }
+        (_, RegionKind::Heap) => (0, 0, b"[heap]"),
+        (_, RegionKind::Stack) => (0, 0, b"[stack]"),
+        (_, RegionKind::Vdso) if region.protection.is_executable() => (0, 0, b"[vdso]"),
+        (_, RegionKind::Vdso) => (0, 0, b"[vvar]"),
+        _ => (0, 0, b""),
+    };
+    let permissions: String =
+        [(libc::PROT_READ, 'r'), (libc::PROT_WRITE, 'w'), (libc::PROT_EXEC, 'x')]
+            .map(|(bit, letter)| if region.protection.0 & bit != 0 { letter } else { '-' })
+            .into_iter()
+            .chain([if region.kind == RegionKind::Shared { 's' } else { 'p' }])
+            .collect();
+    let mut line = Vec::new();
+    let (start, end) = (region.start, region.end);
+    write!(line, "{start:08x}-{end:08x} {permissions} {offset:08x} 00:00 {inode} ")
+        .expect("a Vec accepts every write");
+    if !name.is_empty() {
+        line.resize(line.len().max(MAPS_NAME_COLUMN), b' ');
+    }
+    line.extend(name);
+    line.push(b'\n');
+    line
+}

@@ -1,0 +1,154 @@
+// The image of the guest's vDSO: a shared object without relocations or symbol versions. The
+// operands in braces are defined in vdso.rs.
+
+.pushsection .rodata.understudy_vdso, "a"
+.p2align 4
+.globl understudy_vdso_start, understudy_vdso_end
+.hidden understudy_vdso_start, understudy_vdso_end
+understudy_vdso_start:
+.Lvdso:
+.set .Lclock_time, .Lvdso + {page_bytes}
+.set .Lclock_limit, .Lclock_time + 8
+.set .Lclock_read_cost, .Lclock_time + 16
+.set .Lclock_wall_offset, .Lclock_time + 24
+
+    .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0 // ELF, 64-bit, little-endian, version 1
+    .quad 0
+    .short 3, 62 // ET_DYN, EM_X86_64
+    .long 1
+    .quad 0, .Lprogram_headers - .Lvdso, 0
+    .long 0
+    .short 64, 56, 2, 64, 0, 0
+
+.Lprogram_headers:
+    .long 1, 5 // PT_LOAD, readable and executable
+    .quad 0, 0, 0, {page_bytes}, {page_bytes}, {page_bytes}
+    .long 2, 4 // PT_DYNAMIC, readable
+    .quad .Ldynamic - .Lvdso, .Ldynamic - .Lvdso, .Ldynamic - .Lvdso
+    .quad .Lsymbols - .Ldynamic, .Lsymbols - .Ldynamic, 8
+
+.Ldynamic:
+    .quad 4, .Lhash - .Lvdso // DT_HASH
+    .quad 5, .Lstrings - .Lvdso // DT_STRTAB
+    .quad 6, .Lsymbols - .Lvdso // DT_SYMTAB
+    .quad 10, .Lstrings_end - .Lstrings // DT_STRSZ
+    .quad 11, 24 // DT_SYMENT
+    .quad 14, .Lsoname - .Lstrings // DT_SONAME
+    .quad 0, 0
+
+.Lsymbols:
+    .zero 24
+.irp name, clock_gettime, gettimeofday, time, clock_getres, getcpu
+    .long .Lname_\name - .Lstrings
+    .byte 0x12, 0 // STB_GLOBAL, STT_FUNC
+    .short 1
+    .quad .Lcode_\name - .Lvdso, 0
+.endr
+
+// One bucket, whose chain holds all five symbols.
+.Lhash:
+    .long 1, 6, 1, 0, 2, 3, 4, 5, 0
+
+.Lstrings:
+    .byte 0
+.Lsoname:
+    .asciz "linux-vdso.so.1"
+.irp name, clock_gettime, gettimeofday, time, clock_getres, getcpu
+.Lname_\name:
+    .asciz "__vdso_\name"
+.endr
+.Lstrings_end:
+
+.macro call_runtime number
+    mov eax, \number
+    jmp .Lcall_runtime
+.endm
+
+// Advances the clock and loads it into rax, or jumps to `exhausted` once it reaches the limit. One
+// instruction does the update, so that a preemption cannot undo the reads of other threads.
+.macro advance_clock exhausted
+    mov rax, [rip + .Lclock_read_cost]
+    xadd [rip + .Lclock_time], rax
+    add rax, [rip + .Lclock_read_cost]
+    cmp rax, [rip + .Lclock_limit]
+    ja \exhausted
+.endm
+
+// Splits the nanoseconds in rax into seconds in rdx and nanoseconds in rcx.
+.macro split_seconds
+    mov rcx, rax
+    shr rax, 9
+    movabs rdx, 0x44b82fa09b5a53
+    mul rdx
+    shr rdx, 11
+    imul rax, rdx, 1000000000
+    sub rcx, rax
+.endm
+
+.p2align 4
+.Lcode_clock_gettime:
+    cmp edi, 7
+    ja .Lslow_clock_gettime
+    mov eax, {vdso_clocks}
+    bt eax, edi
+    jnc .Lslow_clock_gettime
+    advance_clock .Lslow_clock_gettime
+    mov ecx, {wall_clocks}
+    bt ecx, edi
+    jnc .Lstore_timespec
+    add rax, [rip + .Lclock_wall_offset]
+.Lstore_timespec:
+    split_seconds
+    mov [rsi], rdx
+    mov [rsi + 8], rcx
+    xor eax, eax
+    ret
+.Lslow_clock_gettime:
+    call_runtime 228
+
+.p2align 4
+.Lcode_gettimeofday:
+    test rdi, rdi
+    jz .Lslow_gettimeofday
+    advance_clock .Lslow_gettimeofday
+    add rax, [rip + .Lclock_wall_offset]
+    split_seconds
+    imul rcx, rcx, 0x10624dd3 // divides by 1,000
+    shr rcx, 38
+    mov [rdi], rdx
+    mov [rdi + 8], rcx
+    xor eax, eax
+    test rsi, rsi
+    jz .Lreturn
+    mov [rsi], rax
+    ret
+.Lslow_gettimeofday:
+    call_runtime 96
+
+.p2align 4
+.Lcode_time:
+    advance_clock .Lslow_time
+    add rax, [rip + .Lclock_wall_offset]
+    split_seconds
+    mov rax, rdx
+    test rdi, rdi
+    jz .Lreturn
+    mov [rdi], rax
+    ret
+.Lslow_time:
+    call_runtime 201
+
+.Lcode_clock_getres:
+    call_runtime 229
+
+.Lcode_getcpu:
+    call_runtime 309
+
+.Lcall_runtime:
+    lea rcx, [rip + .Lreturn]
+    movabs r11, {call_gate}
+    jmp r11
+.Lreturn:
+    ret
+understudy_vdso_end:
+.popsection

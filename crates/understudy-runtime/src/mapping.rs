@@ -1,0 +1,81 @@
+//! Changes of the guest's mappings that also concern files.
+
+use std::ops::Range;
+
+use understudy_kernel::{Errno, MappableFile};
+
+use crate::executor::Executor;
+use crate::memory::{Backing, Protection, Region, RegionKind, align_up};
+
+/// How much of a written file is copied into a mapping at a time.
+const COPY_BYTES: u64 = 64 << 10;
+
+impl Executor<'_> {
+    /// Maps `region` over whatever its range holds.
+    pub fn map_region(&mut self, region: Region) -> Result<(), Errno> {
+        self.release_range(region.get_range());
+        self.memory.map_region(region, self.content)
+    }
+
+    /// Maps `file` from `offset` as the anonymous `region`. Pages after the end of the file are zero.
+    pub fn map_file(
+        &mut self,
+        region: Region,
+        file: &MappableFile,
+        offset: u64,
+    ) -> Result<(), Errno> {
+        let range = region.get_range();
+        let length = range.end - range.start;
+        let file_bytes = file.size.saturating_sub(offset).min(length);
+        if let Some(content) = &file.content {
+            let file_end = range.start + align_up(file_bytes);
+            if file_end < range.end {
+                self.map_region(Region { start: file_end, ..region.clone() })?;
+            }
+            if file_end > range.start {
+                let backing = Backing::File { content: content.clone(), offset };
+                self.map_region(Region { end: file_end, backing, ..region })?;
+            }
+            return Ok(());
+        }
+
+        self.map_region(Region::new(range.clone(), Protection::READ_WRITE, region.kind))?;
+        let mut buffer = vec![0; file_bytes.min(COPY_BYTES) as usize];
+        for position in (0..file_bytes).step_by(COPY_BYTES as usize) {
+            let chunk = &mut buffer[..(file_bytes - position).min(COPY_BYTES) as usize];
+            self.call_kernel(|kernel, guest| {
+                kernel.read_file(guest, file.handle, offset + position, chunk)
+            });
+            self.memory.write_bytes(range.start + position, chunk)?;
+        }
+        if region.kind == RegionKind::Shared {
+            self.call_kernel(|kernel, guest| {
+                kernel.add_shared_mapping(guest, file.handle, range.start, length, offset);
+            });
+        }
+        self.protect_range(range, region.protection)
+    }
+
+    pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
+        self.release_range(range.clone());
+        self.memory.unmap_range(range)
+    }
+
+    pub fn protect_range(
+        &mut self,
+        range: Range<u64>,
+        protection: Protection,
+    ) -> Result<(), Errno> {
+        self.memory.protect_range(range, protection)
+    }
+
+    /// Detaches `range` from files, before it is unmapped, replaced or moved.
+    pub fn release_range(&mut self, range: Range<u64>) {
+        let is_shared = |region: &Region| region.kind == RegionKind::Shared;
+        if self.memory.iterate_overlapping(range.clone()).any(is_shared) {
+            self.call_kernel(|kernel, guest| {
+                kernel.remove_shared_mappings(guest, range.start, range.end - range.start);
+            });
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The table of regions and the operations that change it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use understudy_kernel::Errno;
+
+use super::{Backing, ContentSource, Protection, Region, host};
+
+/// The bound on the table. It leaves half of the default `vm.max_map_count` unused, so that the
+/// guest gets `ENOMEM` from the runtime, at the same call on every host.
+const MAX_REGION_COUNT: usize = 32_768;
+
+/// The regions of the guest. Every region is mapped on the host with its protection.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AddressSpace {
+    /// Disjoint regions by start address.
+    regions: BTreeMap<u64, Region>,
+    committed_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl AddressSpace {
+    /// Creates an empty address space in which at most `limit_bytes` can be committed.
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, ..Self::default() }
+    }
+
+    /// Returns the memory limit.
+    pub fn get_limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// Returns the total length of the writable regions that are not sparse.
+    pub fn get_committed_bytes(&self) -> u64 {
+        self.committed_bytes
+    }
+
+    /// Returns the regions in ascending order.
+    pub fn iterate_regions(&self) -> impl Iterator<Item = &Region> {
+        self.regions.values()
+    }
+
+    /// Returns the regions that overlap `range`, in ascending order.
+    pub fn iterate_overlapping(&self, range: Range<u64>) -> impl Iterator<Item = &Region> {
+        let first = self.find_region(range.start).map_or(range.start, |region| region.start);
+        self.regions.range(first..range.end.max(first)).map(|(_, region)| region)
+    }
+
+    /// Returns the region that contains `address`.
+    pub fn find_region(&self, address: u64) -> Option<&Region> {
+        let (_, region) = self.regions.range(..=address).next_back()?;
+        (address < region.end).then_some(region)
+    }
+
+    /// Returns whether no page of `range` is mapped.
+    pub fn is_free(&self, range: Range<u64>) -> bool {
+        self.iterate_overlapping(range).next().is_none()
+    }
+
+    /// Returns whether regions that satisfy `predicate` cover all of `range`.
+    pub fn is_covered(&self, range: Range<u64>, predicate: impl Fn(&Region) -> bool) -> bool {
+        let mut address = range.start;
+        while address < range.end {
+            match self.find_region(address) {
+                Some(region) if predicate(region) => address = region.end,
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// Returns the highest free range of `length` bytes within `bounds`.
+    pub fn find_free_range(&self, length: u64, bounds: Range<u64>) -> Result<Range<u64>, Errno> {
+        let mut end = bounds.end;
+        for (_, region) in self.regions.range(..bounds.end).rev() {
+            if end.saturating_sub(region.end) >= length {
+                break;
+            }
+            end = region.start;
+        }
+        let start = end.checked_sub(length).filter(|start| *start >= bounds.start);
+        start.map(|start| start..end).ok_or(Errno(libc::ENOMEM))
+    }
+
+    /// Maps `region` over whatever its range holds.
+    pub fn map_region(
+        &mut self,
+        region: Region,
+        content: &mut dyn ContentSource,
+    ) -> Result<(), Errno> {
+        self.check_capacity(region.get_range(), region.get_committed_bytes())?;
+        host::map_region(&region, content);
+        self.remove_regions(region.get_range());
+        self.insert_region(region);
+        Ok(())
+    }
+
+    /// Unmaps `range`, which may contain holes.
+    pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
+        let splits_region = self
+            .find_region(range.start)
+            .is_some_and(|region| region.start < range.start && range.end < region.end);
+        if splits_region {
+            self.check_capacity(range.clone(), 0)?;
+        }
+        host::unmap_range(range.clone());
+        self.remove_regions(range);
+        Ok(())
+    }
+
+    /// Sets the protection of `range`, or returns `ENOMEM` if it has a hole or exceeds the limit.
+    pub fn protect_range(
+        &mut self,
+        range: Range<u64>,
+        protection: Protection,
+    ) -> Result<(), Errno> {
+        if !self.is_covered(range.clone(), |_| true) {
+            return Err(Errno(libc::ENOMEM));
+        }
+        let committed_bytes = self.iterate_overlapping(range.clone()).map(|region| {
+            let part = region.start.max(range.start)..region.end.min(range.end);
+            Region::new(part, protection, region.kind).get_committed_bytes()
+        });
+        self.check_capacity(range.clone(), committed_bytes.sum())?;
+        host::protect_range(range.clone(), protection);
+        self.update_regions(range, |region| {
+            region.protection = protection;
+            region.was_writable |= protection.is_writable();
+        });
+        Ok(())
+    }
+
+    /// Resets the pages of `range` that satisfy `predicate` to their backing.
+    pub fn discard_range(
+        &mut self,
+        range: Range<u64>,
+        content: &mut dyn ContentSource,
+        predicate: impl Fn(&Region) -> bool,
+    ) {
+        self.update_regions(range, |region| {
+            if region.was_writable && predicate(region) {
+                match region.backing {
+                    Backing::Anonymous => host::discard_range(region.get_range()),
+                    // A restored region may be anonymous on the host, so map the file again.
+                    Backing::File { .. } => host::map_region(region, content),
+                }
+                region.was_writable = region.protection.is_writable();
+            }
+        });
+    }
+
+    /// Moves the mapped `range` to the free range at `destination`.
+    pub fn move_range(&mut self, range: Range<u64>, destination: u64) -> Result<(), Errno> {
+        self.check_capacity(range.clone(), 0)?;
+        self.update_regions(range.clone(), |region| {
+            let target = destination + (region.start - range.start);
+            host::move_range(region.get_range(), target);
+            (region.start, region.end) = (target, target + (region.end - region.start));
+        });
+        Ok(())
+    }
+
+    /// Records that the pages of `range` may differ from their backing.
+    pub(super) fn mark_written(&mut self, range: Range<u64>) {
+        self.update_regions(range, |region| region.was_writable = true);
+    }
+
+    /// Checks that the limits allow replacing `range` with regions that commit `committed_bytes`.
+    fn check_capacity(&self, range: Range<u64>, committed_bytes: u64) -> Result<(), Errno> {
+        let released_bytes: u64 = self
+            .iterate_overlapping(range.clone())
+            .filter(|region| region.get_committed_bytes() > 0)
+            .map(|region| region.end.min(range.end) - region.start.max(range.start))
+            .sum();
+        let total_bytes = self.committed_bytes - released_bytes + committed_bytes;
+        if total_bytes > self.limit_bytes || self.regions.len() >= MAX_REGION_COUNT {
+            return Err(Errno(libc::ENOMEM));
+        }
+        Ok(())
+    }
+
+    /// Applies `update` to each part of a region within `range`, in ascending order.
+    fn update_regions(&mut self, mut range: Range<u64>, mut update: impl FnMut(&mut Region)) {
+        while let Some(mut region) = self.take_first_region(range.clone()) {
+            range.start = region.end;
+            update(&mut region);
+            self.insert_region(region);
+        }
+    }
+
+    fn remove_regions(&mut self, range: Range<u64>) {
+        while self.take_first_region(range.clone()).is_some() {}
+    }
+
+    /// Removes the first part of a region within `range` from the table.
+    fn take_first_region(&mut self, range: Range<u64>) -> Option<Region> {
+        if range.is_empty() {
+            return None;
+        }
+        let start = self.iterate_overlapping(range.clone()).next()?.start;
+        let mut region = self.regions.remove(&start)?;
+        if region.start < range.start {
+            let tail = region.split_off(range.start);
+            self.regions.insert(start, std::mem::replace(&mut region, tail));
+        }
+        if region.end > range.end {
+            self.regions.insert(range.end, region.split_off(range.end));
+        }
+        self.committed_bytes -= region.get_committed_bytes();
+        Some(region)
+    }
+
+    /// Adds `region` in a free range of the table, merged with its neighbours where possible.
+    fn insert_region(&mut self, mut region: Region) {
+        self.committed_bytes += region.get_committed_bytes();
+        if self.regions.get(&region.end).is_some_and(|next| region.is_continued_by(next))
+            && let Some(next) = self.regions.remove(&region.end)
+        {
+            region.end = next.end;
+        }
+        match self.regions.range_mut(..region.start).next_back() {
+            Some((_, previous)) if previous.is_continued_by(&region) => previous.end = region.end,
+            _ => drop(self.regions.insert(region.start, region)),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The host syscalls that change the guest range.
+//!
+//! A failure here depends on the host, so the guest must not see it: the process panics, and the
+//! agent replaces the replica.
+
+use std::ffi::c_void;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use super::{Backing, ContentSource, GUEST_END, GUEST_START, Protection, Region, align_down};
+
+/// `MAP_NORESERVE` keeps the overcommit heuristic of the host from refusing a mapping.
+const MAPPING_FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
+
+/// Replaces the pages of `region` with its backing.
+pub fn map_region(region: &Region, content: &mut dyn ContentSource) {
+    match &region.backing {
+        Backing::Anonymous => map_anonymous(region.get_range(), region.protection),
+        Backing::File { content: reference, offset } => {
+            let descriptor = content.open_content(&reference.hash).as_raw_fd();
+            map_range(region.get_range(), region.protection, MAPPING_FLAGS, descriptor, *offset);
+        }
+    }
+}
+
+/// Replaces the pages of `range` with zeros.
+pub fn map_anonymous(range: Range<u64>, protection: Protection) {
+    map_range(range, protection, MAPPING_FLAGS | libc::MAP_ANONYMOUS, -1, 0);
+}
+
+fn map_range(range: Range<u64>, protection: Protection, flags: i32, descriptor: i32, offset: u64) {
+    let (address, length) = check_range(&range);
+    let protection = get_host_protection(protection);
+    // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
+    let result =
+        unsafe { libc::mmap(address, length, protection, flags, descriptor, offset as i64) };
+    expect_success(result == address, "mmap", &range);
+}
+
+/// Unmaps `range`, which may contain holes.
+pub fn unmap_range(range: Range<u64>) {
+    let (address, length) = check_range(&range);
+    // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
+    expect_success(unsafe { libc::munmap(address, length) } == 0, "munmap", &range);
+}
+
+/// Sets the protection of the mapped `range`.
+pub fn protect_range(range: Range<u64>, protection: Protection) {
+    let (address, length) = check_range(&range);
+    // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
+    let result = unsafe { libc::mprotect(address, length, get_host_protection(protection)) };
+    expect_success(result == 0, "mprotect", &range);
+}
+
+/// Zeroes the anonymous pages of `range` and frees their memory.
+pub fn discard_range(range: Range<u64>) {
+    let (address, length) = check_range(&range);
+    // SAFETY: `check_range` confines the call to the guest range, which holds no Rust value.
+    let result = unsafe { libc::madvise(address, length, libc::MADV_DONTNEED) };
+    expect_success(result == 0, "madvise", &range);
+}
+
+/// Moves the pages of the mapped `range` to `destination`, which does not overlap it.
+pub fn move_range(range: Range<u64>, destination: u64) {
+    let (source, length) = check_range(&range);
+    let (target, _) = check_range(&(destination..destination + length as u64));
+    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+    // SAFETY: `check_range` confines both ranges to the guest range, which holds no Rust value.
+    if unsafe { libc::mremap(source, length, length, flags, target) } == target {
+        return;
+    }
+    // `mremap` refuses a range that spans several host mappings, whose bounds are not known here.
+    let half_length = align_down(length as u64 / 2);
+    let spans_mappings = io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT);
+    expect_success(spans_mappings && half_length > 0, "mremap", &range);
+    move_range(range.start..range.start + half_length, destination);
+    move_range(range.start + half_length..range.end, destination + half_length);
+}
+
+/// Adds `PROT_READ`, since hosts with protection keys would make `PROT_EXEC` alone unreadable.
+fn get_host_protection(protection: Protection) -> i32 {
+    if protection.is_readable() { protection.0 | libc::PROT_READ } else { libc::PROT_NONE }
+}
+
+fn check_range(range: &Range<u64>) -> (*mut c_void, usize) {
+    assert!(
+        GUEST_START <= range.start && range.start < range.end && range.end <= GUEST_END,
+        "range {range:x?} is outside the guest range"
+    );
+    (range.start as *mut c_void, (range.end - range.start) as usize)
+}
+
+fn expect_success(is_successful: bool, operation: &str, range: &Range<u64>) {
+    assert!(is_successful, "{operation} of {range:x?} failed: {}", io::Error::last_os_error());
+}

@@ -1,0 +1,51 @@
+//! The address space of the guest.
+//!
+//! The runtime picks every address, within a range that the host kernel does not use for the
+//! runtime itself. [`AddressSpace`] is the table of regions, and it mirrors each change on the host.
+
+mod access;
+mod address_space;
+pub mod host;
+mod region;
+
+use std::os::fd::BorrowedFd;
+
+pub use address_space::AddressSpace;
+pub use region::{Backing, Protection, Region, RegionKind};
+use understudy_protocol::ids::ContentHash;
+
+/// The size of a page.
+pub const PAGE_BYTES: u64 = 4096;
+/// The lowest guest address.
+pub const GUEST_START: u64 = 0x1_0000;
+/// The load address of a position-independent executable.
+pub const EXECUTABLE_BASE: u64 = 0x0555_5555_4000;
+/// Mappings without a usable hint are placed downwards from this address.
+pub const MAPPING_END: u64 = 0x1e00_0000_0000;
+/// The end of the stack of the main thread.
+pub const STACK_END: u64 = 0x1eff_ffff_f000;
+/// The end of the range that the syscalls of the guest can map, unmap and protect.
+pub const USER_END: u64 = 0x1f00_0000_0000;
+/// The page with the code of the vDSO. Its data page follows.
+pub const VDSO_START: u64 = USER_END;
+/// The start of the range that holds the data of written files.
+pub const STORE_START: u64 = 0x1f10_0000_0000;
+/// The end of the guest range. Linux places a static-pie executable, its heap, its stack and its
+/// mappings above 0x2aaa_aaaa_a000 in every layout, given a moderate `RLIMIT_STACK`.
+pub const GUEST_END: u64 = 0x2000_0000_0000;
+
+/// The read-only file content that the log refers to.
+pub trait ContentSource {
+    /// Returns a readable descriptor of the content with `hash`. Ends the process if there is none.
+    fn open_content(&mut self, hash: &ContentHash) -> BorrowedFd<'_>;
+}
+
+/// Returns the start of the page that contains `address`.
+pub const fn align_down(address: u64) -> u64 {
+    address & !(PAGE_BYTES - 1)
+}
+
+/// Rounds `value` up to a whole page. Values in the last page saturate to its start.
+pub const fn align_up(value: u64) -> u64 {
+    align_down(value.saturating_add(PAGE_BYTES - 1))
+}

@@ -1,0 +1,136 @@
+//! One run of guest pages with equal attributes.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::files::ContentReference;
+
+/// A set of `PROT_*` bits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection(pub i32);
+
+impl Protection {
+    /// No access.
+    pub const NONE: Self = Self(libc::PROT_NONE);
+    /// Data.
+    pub const READ_WRITE: Self = Self(libc::PROT_READ | libc::PROT_WRITE);
+    /// Code.
+    pub const READ_EXECUTE: Self = Self(libc::PROT_READ | libc::PROT_EXEC);
+
+    /// Returns whether the pages can be read. On x86-64 every other access implies it.
+    pub fn is_readable(self) -> bool {
+        self != Self::NONE
+    }
+
+    /// Returns whether the pages can be written.
+    pub fn is_writable(self) -> bool {
+        self.0 & libc::PROT_WRITE != 0
+    }
+
+    /// Returns whether the pages can be executed.
+    pub fn is_executable(self) -> bool {
+        self.0 & libc::PROT_EXEC != 0
+    }
+}
+
+/// The initial content of a region.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Backing {
+    /// Zeros.
+    Anonymous,
+    /// A private mapping of cached content. Every page starts before the end of the content.
+    File {
+        /// The content.
+        content: ContentReference,
+        /// The offset in the content of the first page.
+        offset: u64,
+    },
+}
+
+/// The use of a region.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegionKind {
+    /// A private mapping.
+    Private,
+    /// A mapping with `MAP_NORESERVE` or `MAP_STACK`. Only its resident pages count as memory.
+    Sparse,
+    /// A mapping with `MAP_SHARED`. `MADV_DONTNEED` keeps its content.
+    Shared,
+    /// The `brk` heap.
+    Heap,
+    /// The stack of the main thread.
+    Stack,
+    /// A page of the vDSO.
+    Vdso,
+    /// Data of written files.
+    Store,
+}
+
+/// A page-aligned, non-empty range of the guest's address space.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    /// The first address.
+    pub start: u64,
+    /// The address after the last.
+    pub end: u64,
+    /// The current protection.
+    pub protection: Protection,
+    /// The initial content.
+    pub backing: Backing,
+    /// Whether the pages may differ from `backing`.
+    pub was_writable: bool,
+    /// The use of the region.
+    pub kind: RegionKind,
+}
+
+impl Region {
+    /// Creates a region of zero pages.
+    pub fn new(range: Range<u64>, protection: Protection, kind: RegionKind) -> Self {
+        Self {
+            start: range.start,
+            end: range.end,
+            protection,
+            backing: Backing::Anonymous,
+            was_writable: protection.is_writable(),
+            kind,
+        }
+    }
+
+    /// Returns the addresses of the region.
+    pub fn get_range(&self) -> Range<u64> {
+        self.start..self.end
+    }
+
+    /// Returns the length that counts against the memory limit.
+    pub(super) fn get_committed_bytes(&self) -> u64 {
+        let is_sparse = matches!(self.kind, RegionKind::Sparse | RegionKind::Stack);
+        if self.protection.is_writable() && !is_sparse { self.end - self.start } else { 0 }
+    }
+
+    /// Shortens the region to end at `address`, and returns the rest.
+    pub fn split_off(&mut self, address: u64) -> Self {
+        let mut tail = self.clone();
+        tail.start = address;
+        if let Backing::File { offset, .. } = &mut tail.backing {
+            *offset += address - self.start;
+        }
+        self.end = address;
+        tail
+    }
+
+    /// Returns whether `next` continues this region with the same attributes.
+    pub(super) fn is_continued_by(&self, next: &Self) -> bool {
+        let is_backing_continued = match (&self.backing, &next.backing) {
+            (Backing::Anonymous, Backing::Anonymous) => true,
+            (
+                Backing::File { content, offset },
+                Backing::File { content: next_content, offset: next_offset },
+            ) => content == next_content && offset + (self.end - self.start) == *next_offset,
+            _ => false,
+        };
+        is_backing_continued
+            && self.end == next.start
+            && (self.protection, self.was_writable, self.kind)
+                == (next.protection, next.was_writable, next.kind)
+    }
+}

@@ -1,0 +1,167 @@
+//! The whole state of a match process, and its interface to the step channel.
+
+use std::collections::BTreeSet;
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+use understudy_kernel::{FileHandle, Kernel, WrittenEntry};
+use understudy_protocol::codec::DecodeError;
+use understudy_protocol::ids::Step;
+use understudy_protocol::log::{Event, Record};
+use understudy_protocol::output::StepStatus;
+use understudy_protocol::program::{ExitStatus, ProgramSpec};
+
+use crate::clock::Clock;
+use crate::cpu::cpuid::{HostCpu, get_host_cpu};
+use crate::executor::Executor;
+use crate::futex::Futexes;
+use crate::loader::Image;
+use crate::memory::{AddressSpace, ContentSource};
+use crate::signals::ProcessSignals;
+use crate::syscalls::Attributes;
+use crate::threads::Scheduler;
+use crate::timers::Timers;
+
+/// The reason why a record cannot run or a state cannot resume.
+#[derive(Debug, thiserror::Error)]
+pub enum ProcessError {
+    #[error("the record is malformed: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("expected the record of step {expected}, got step {actual}")]
+    UnexpectedStep { expected: Step, actual: Step },
+    #[error("the first record does not start a program")]
+    MissingStart,
+    #[error("the match started on CPU {expected:?}, but this host has {actual:?}")]
+    IncompatibleCpu { expected: Box<HostCpu>, actual: Box<HostCpu> },
+}
+
+/// What a step reports, besides its outputs.
+#[derive(Debug)]
+pub struct StepResult {
+    pub status: StepStatus,
+    /// Whether the record asks for `status.memory_digest`, which the caller fills.
+    pub wants_memory_digest: bool,
+}
+
+/// The state of the started program that is neither memory nor descriptors.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Task {
+    /// The program, until it is loaded. Loading takes a step for each file request.
+    pub unloaded_program: Option<Box<ProgramSpec>>,
+    pub image: Image,
+    pub threads: Scheduler,
+    pub futexes: Futexes,
+    pub signals: ProcessSignals,
+    /// Whether the kernel has yet to learn of a signal that only a signal descriptor can take.
+    pub has_new_blocked_signal: bool,
+    pub clock: Clock,
+    pub timers: Timers,
+    pub random: ChaCha20Rng,
+    pub attributes: Attributes,
+    /// The unsupported features that were reported.
+    pub reported_features: BTreeSet<String>,
+    pub hang_timeout_seconds: u32,
+    pub exit_status: Option<ExitStatus>,
+    host_cpu: HostCpu,
+}
+
+/// Everything that a snapshot holds besides the pages of the regions.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Process {
+    step: Step,
+    pub memory: AddressSpace,
+    /// `None` before step 1.
+    program: Option<Box<(Kernel, Task)>>,
+}
+
+impl Process {
+    /// Creates a process that expects step 1.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns the last step that ran.
+    pub fn get_step(&self) -> Step {
+        self.step
+    }
+
+    /// Runs `record` until every thread waits, and appends the encoded outputs to `outputs`.
+    pub fn run_step(
+        &mut self,
+        record: &Record<'_>,
+        content: &mut dyn ContentSource,
+        outputs: &mut Vec<u8>,
+    ) -> Result<StepResult, ProcessError> {
+        let (expected, actual) = (self.step.get_next(), record.header.step);
+        if actual != expected {
+            return Err(ProcessError::UnexpectedStep { expected, actual });
+        }
+        if self.program.is_none() {
+            self.start_program(record)?;
+        }
+        self.step = actual;
+        let (kernel, task) = self.program.as_deref_mut().ok_or(ProcessError::MissingStart)?;
+        Ok(Executor::new(Some(kernel), task, &mut self.memory, content, outputs)
+            .run_step(record)?)
+    }
+
+    fn start_program(&mut self, record: &Record<'_>) -> Result<(), ProcessError> {
+        let Some(Event::Start { program, seed }) = record.iterate_events().next().transpose()?
+        else {
+            return Err(ProcessError::MissingStart);
+        };
+        self.memory = AddressSpace::new(program.memory_limit_bytes);
+        let kernel = Kernel::new(&program, record.header.wall_time);
+        let task = Task {
+            image: Image::default(),
+            threads: Scheduler::default(),
+            futexes: Futexes::default(),
+            signals: ProcessSignals::default(),
+            has_new_blocked_signal: false,
+            clock: Clock::default(),
+            timers: Timers::default(),
+            random: ChaCha20Rng::from_seed(seed),
+            attributes: Attributes::default(),
+            reported_features: BTreeSet::new(),
+            hang_timeout_seconds: program.hang_timeout_seconds,
+            exit_status: None,
+            host_cpu: get_host_cpu().clone(),
+            unloaded_program: Some(program),
+        };
+        self.program = Some(Box::new((kernel, task)));
+        Ok(())
+    }
+
+    /// Checks that this host can continue a deserialised process whose memory is in place.
+    pub fn resume_after_restore(&mut self) -> Result<(), ProcessError> {
+        match self.program.as_deref() {
+            Some((_, task)) if task.host_cpu != *get_host_cpu() => {
+                Err(ProcessError::IncompatibleCpu {
+                    expected: Box::new(task.host_cpu.clone()),
+                    actual: Box::new(get_host_cpu().clone()),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the files that the program created or changed, parents before children.
+    pub fn list_written_files(&self) -> Vec<WrittenEntry> {
+        self.program.as_deref().map(|(kernel, _)| kernel.list_written_files()).unwrap_or_default()
+    }
+
+    /// Reads from `offset` of a written file, and returns the count, which is short only at the end.
+    pub fn read_written_file(
+        &mut self,
+        file: FileHandle,
+        offset: u64,
+        buffer: &mut [u8],
+        content: &mut dyn ContentSource,
+    ) -> usize {
+        let Some((kernel, task)) = self.program.as_deref_mut() else { return 0 };
+        let mut outputs = Vec::new();
+        let mut guest = Executor::new(None, task, &mut self.memory, content, &mut outputs);
+        kernel.read_file(&mut guest, file, offset, buffer)
+    }
+}

@@ -1,0 +1,213 @@
+//! Runs the current thread up to its next syscall, fault, spin or preemption.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::clock::ClockKind;
+use crate::cpu::cpuid::get_host_cpu;
+use crate::cpu::{self, Exit, Fault, TICK_INTERVAL};
+use crate::executor::Executor;
+use crate::loader::vdso;
+use crate::spin::{self, Probe};
+use crate::threads::{Wait, WaitKind};
+
+const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
+
+/// A thread is first probed for a spin after this many ticks without a syscall, and again whenever
+/// the count has doubled.
+const FIRST_PROBE_TICK_COUNT: u64 = 2;
+/// The instructions that a probe may single-step for each tick that the thread has run. At about
+/// 3 µs a step, probing costs a computing thread at most 5% of its time.
+const PROBE_LENGTH_PER_TICK: u64 = 32;
+/// The virtual cost of a spin, so that threads that only spin for each other let time pass.
+const SPIN_NANOSECONDS: u64 = 50_000;
+/// How long a preempted thread pauses, so that threads that sleep get to run.
+const PREEMPTION_PAUSE_NANOSECONDS: u64 = 100_000_000;
+/// The ticks between two checks of resident memory.
+const MEMORY_CHECK_TICK_COUNT: u64 = 8;
+/// The resident memory that the runtime itself may add to the limit of the match.
+const RUNTIME_MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
+
+const GENERAL_PROTECTION_TRAP: u64 = 13;
+const PAGE_FAULT_TRAP: u64 = 14;
+/// The write, user and instruction-fetch bits. The others depend on which pages are resident.
+const PAGE_FAULT_ERROR_BITS: u64 = 0b1_0110;
+const SEGV_MAPERR: i32 = 1;
+const SEGV_ACCERR: i32 = 2;
+
+/// Why the current thread no longer runs.
+enum Stop {
+    Exited(Exit),
+    Spinning(usize),
+    Preempted,
+    Aborted(String),
+}
+
+impl Executor<'_> {
+    pub fn run_current_thread(&mut self) {
+        if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
+            self.task.threads.record_progress();
+            return self.resume_wait(wait);
+        }
+        self.deliver_signals();
+        if self.task.exit_status.is_some() {
+            return;
+        }
+
+        let thread = self.task.threads.get_current_mut();
+        let clock_page = vdso::publish_clock(&self.task.clock, thread.busy_wait.get_read_cost());
+        let stop = self.run_until_stop();
+        let thread = self.task.threads.get_current_mut();
+        let read_nanoseconds = clock_page.get_consumed_nanoseconds();
+        thread.busy_wait.record_reads(read_nanoseconds);
+        self.task.clock.add_cost(read_nanoseconds);
+
+        match stop {
+            Stop::Exited(exit) => {
+                thread.preemption_count = 0;
+                self.task.threads.record_progress();
+                self.handle_exit(exit);
+            }
+            Stop::Spinning(length) => {
+                thread.spin_length = Some(length);
+                self.task.clock.add_cost(SPIN_NANOSECONDS);
+                self.task.threads.yield_spinning();
+            }
+            Stop::Preempted => {
+                thread.preemption_count += 1;
+                self.was_preempted = true;
+                self.task.threads.record_progress();
+                let clock = &self.task.clock;
+                let deadline =
+                    clock.create_deadline(ClockKind::Monotonic, PREEMPTION_PAUSE_NANOSECONDS);
+                self.begin_wait(Wait { kind: WaitKind::Preemption, deadline: Some(deadline) });
+            }
+            Stop::Aborted(reason) => self.abort_process(reason),
+        }
+    }
+
+    /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
+    fn run_until_stop(&mut self) -> Stop {
+        let task = &mut *self.task;
+        let thread = task.threads.get_current_mut();
+        if let Some(length) = thread.spin_length.take() {
+            match spin::find_register_cycle(&mut thread.context, self.memory, length) {
+                Probe::Spinning(new_length) if new_length == length => {
+                    return Stop::Spinning(length);
+                }
+                Probe::Exited(exit) => return Stop::Exited(exit),
+                Probe::Spinning(_) | Probe::Working => task.threads.record_progress(),
+            }
+        }
+
+        let start_tick = cpu::get_tick_count();
+        let mut next_probe_tick_count = FIRST_PROBE_TICK_COUNT;
+        loop {
+            if let Err(reason) = check_resident_memory(self.memory.get_limit_bytes()) {
+                return Stop::Aborted(reason);
+            }
+            let context = &mut task.threads.get_current_mut().context;
+            let tick_limit = cpu::get_tick_count() + FIRST_PROBE_TICK_COUNT;
+            match cpu::run_guest(context, self.memory, context.registers.rip, tick_limit) {
+                Exit::TickLimit => {}
+                exit => return Stop::Exited(exit),
+            }
+
+            let tick_count = cpu::get_tick_count() - start_tick;
+            let is_alone = task.threads.get_thread_count() == 1 && !task.timers.has_armed_timer();
+            let thread = task.threads.get_current_mut();
+            let timeout = task.hang_timeout_seconds;
+            if tick_count / TICKS_PER_SECOND + u64::from(thread.preemption_count) >= timeout.into()
+            {
+                return Stop::Aborted(format!(
+                    "the program hung: a thread used {timeout} s of CPU without a syscall"
+                ));
+            }
+            if is_alone {
+                continue;
+            }
+            if tick_count >= TICKS_PER_SECOND {
+                return Stop::Preempted;
+            }
+            if tick_count >= next_probe_tick_count {
+                next_probe_tick_count = 2 * tick_count;
+                let max_length = (tick_count * PROBE_LENGTH_PER_TICK) as usize;
+                match spin::find_spin(&mut thread.context, self.memory, max_length) {
+                    Probe::Spinning(length) => {
+                        task.threads.record_progress();
+                        return Stop::Spinning(length);
+                    }
+                    Probe::Exited(exit) => return Stop::Exited(exit),
+                    Probe::Working => {}
+                }
+            }
+        }
+    }
+
+    fn handle_exit(&mut self, exit: Exit) {
+        match exit {
+            Exit::Syscall | Exit::GateCall => self.handle_syscall(),
+            Exit::LegacySyscall => {
+                self.report_unsupported("32-bit syscalls");
+                self.task.threads.get_current_mut().context.registers.rax = -libc::ENOSYS as u64;
+            }
+            Exit::Fault(fault) => {
+                if fault.trap_number != GENERAL_PROTECTION_TRAP || !self.emulate_instruction() {
+                    self.deliver_fault(self.normalize_fault(fault));
+                }
+            }
+            Exit::TickLimit => unreachable!("run_until_stop resumes the thread after a tick"),
+        }
+    }
+
+    /// Emulates `cpuid`, `rdtsc` or `rdtscp`, and returns whether the current thread is at one.
+    fn emulate_instruction(&mut self) -> bool {
+        let mut registers = self.task.threads.get_current().context.registers;
+        let has_opcode = |opcode: &[u8]| {
+            self.memory.get_bytes(registers.rip, opcode.len()).is_ok_and(|bytes| bytes == opcode)
+        };
+        if has_opcode(&[0x0f, 0xa2]) {
+            let values = get_host_cpu().emulate_cpuid(registers.rax as u32, registers.rcx as u32);
+            [registers.rax, registers.rbx, registers.rcx, registers.rdx] = values.map(u64::from);
+            registers.rip += 2;
+            self.task.threads.get_current_mut().context.registers = registers;
+            return true;
+        }
+        if has_opcode(&[0x0f, 0x31]) {
+            registers.rip += 2;
+        } else if has_opcode(&[0x0f, 0x01, 0xf9]) {
+            (registers.rip, registers.rcx) = (registers.rip + 3, 0);
+        } else {
+            return false;
+        }
+        // The counter runs at 1 GHz. A trap takes microseconds, so a loop of them is a polling loop.
+        let counter = self.read_clock(ClockKind::Monotonic);
+        (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
+        self.task.threads.get_current_mut().context.registers = registers;
+        self.record_empty_poll((u64::MAX, registers.rip));
+        true
+    }
+
+    /// Replaces the details of `fault` that depend on the host.
+    fn normalize_fault(&self, fault: Fault) -> Fault {
+        if fault.trap_number != PAGE_FAULT_TRAP {
+            return fault;
+        }
+        let is_mapped = self.memory.find_region(fault.address).is_some();
+        let code = if is_mapped { SEGV_ACCERR } else { SEGV_MAPERR };
+        assert_eq!(fault.signal, libc::SIGSEGV, "the host failed to provide a page: {fault:x?}");
+        Fault { code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
+    }
+}
+
+/// Bounds the memory of sparse regions, which the address space does not count.
+fn check_resident_memory(limit_bytes: u64) -> Result<(), String> {
+    static NEXT_CHECK_TICK: AtomicU64 = AtomicU64::new(MEMORY_CHECK_TICK_COUNT);
+    let tick = cpu::get_tick_count();
+    if tick >= NEXT_CHECK_TICK.load(Relaxed) {
+        NEXT_CHECK_TICK.store(tick + MEMORY_CHECK_TICK_COUNT, Relaxed);
+        if cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES) {
+            return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));
+        }
+    }
+    Ok(())
+}

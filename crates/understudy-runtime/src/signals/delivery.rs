@@ -1,0 +1,174 @@
+//! The generation and delivery of signals.
+
+use understudy_kernel::{Errno, ThreadId};
+use understudy_protocol::program::ExitStatus;
+
+use super::{SignalAction, SignalRecord, frame, get_signal_bit};
+use crate::cpu::Fault;
+use crate::executor::Executor;
+use crate::threads::{Thread, Wait, WaitKind};
+use crate::timers::TimerId;
+
+/// Returns the signals for which `thread` should wake.
+fn get_accepted_signals(thread: &Thread) -> u64 {
+    match thread.wait {
+        Some(Wait { kind: WaitKind::Signal { mask, .. }, .. }) => mask | !thread.signals.mask,
+        _ => !thread.signals.mask,
+    }
+}
+
+impl Executor<'_> {
+    /// Makes `record` pending for `thread`, or for the process, and wakes a thread that accepts it.
+    pub fn send_signal(
+        &mut self,
+        record: SignalRecord,
+        thread: Option<ThreadId>,
+    ) -> Result<(), Errno> {
+        let bit = get_signal_bit(record.number);
+        let task = &mut *self.task;
+        if let Some(id) = thread {
+            task.threads.find_thread(id).ok_or(Errno(libc::ESRCH))?;
+        }
+        let receivers = || {
+            task.threads.iterate_threads().filter(|other| thread.is_none_or(|id| id == other.id))
+        };
+        let is_ignored = task.signals.get_action(record.number).ignores_signal(record.number);
+        if is_ignored && receivers().next().is_none_or(|first| first.signals.mask & bit == 0) {
+            return Ok(());
+        }
+        let receiver = receivers().find(|thread| get_accepted_signals(thread) & bit != 0);
+        let receiver = receiver.map(|thread| thread.id);
+        match thread.and_then(|id| task.threads.find_thread(id)) {
+            Some(thread) => thread.signals.pending.push_signal(record)?,
+            None => task.signals.pending.push_signal(record)?,
+        }
+        match receiver {
+            Some(id) => task.threads.wake_thread(id),
+            None => task.has_new_blocked_signal = true,
+        }
+        Ok(())
+    }
+
+    /// Wakes other threads for the signals of the process that the current thread will not take.
+    pub fn forward_process_signals(&mut self) {
+        let mut pending = self.task.signals.pending.get_mask();
+        while pending != 0 {
+            let threads = &mut self.task.threads;
+            let Some((id, accepted)) = threads
+                .iterate_threads()
+                .map(|thread| (thread.id, get_accepted_signals(thread)))
+                .find(|(_, accepted)| accepted & pending != 0)
+            else {
+                return;
+            };
+            threads.wake_thread(id);
+            pending &= !accepted;
+        }
+    }
+
+    /// Returns the signals that are pending for the process or the current thread.
+    pub fn get_pending_mask(&self) -> u64 {
+        let thread = self.task.threads.get_current();
+        thread.signals.pending.get_mask() | self.task.signals.pending.get_mask()
+    }
+
+    /// Removes the first signal in `mask` that is pending for the process or the current thread.
+    pub fn pop_signal(&mut self, mask: u64) -> Option<SignalRecord> {
+        let thread = self.task.threads.get_current_mut();
+        let record = thread.signals.pending.pop_signal(mask);
+        let record = record.or_else(|| self.task.signals.pending.pop_signal(mask))?;
+        if let Some((id, overrun_count)) = record.get_timer()
+            && let Some(timer) = self.task.timers.table.get_mut(&TimerId::Posix(id))
+        {
+            timer.overrun_count = overrun_count;
+        }
+        Some(record)
+    }
+
+    /// Discards the pending signals that satisfy `predicate` from every queue.
+    pub fn discard_signals(&mut self, predicate: impl Fn(&SignalRecord) -> bool) {
+        self.task.signals.pending.discard_signals(&predicate);
+        for thread in self.task.threads.iterate_threads_mut() {
+            thread.signals.pending.discard_signals(&predicate);
+        }
+    }
+
+    /// Returns the action of a pending signal that must interrupt the current thread.
+    pub fn find_interrupting_action(&mut self) -> Option<SignalAction> {
+        loop {
+            let unblocked = self.get_pending_mask() & !self.task.threads.get_current().signals.mask;
+            if unblocked == 0 {
+                return None;
+            }
+            let signal = unblocked.trailing_zeros() as i32 + 1;
+            let action = self.task.signals.get_action(signal);
+            if !action.ignores_signal(signal) {
+                return Some(action);
+            }
+            self.pop_signal(get_signal_bit(signal));
+        }
+    }
+
+    /// Acts on every signal that is pending and unblocked for the current thread.
+    pub fn deliver_signals(&mut self) {
+        while self.task.exit_status.is_none() {
+            let mask = self.task.threads.get_current().signals.mask;
+            match self.pop_signal(!mask) {
+                Some(record) => self.deliver_signal(record, None),
+                None if self.task.threads.get_current_mut().signals.restore_mask() => {}
+                None => return,
+            }
+        }
+    }
+
+    /// Delivers the signal of a fault of the current thread. It cannot be blocked or ignored.
+    pub fn deliver_fault(&mut self, fault: Fault) {
+        let mask = self.task.threads.get_current().signals.mask;
+        let is_blocked = mask & get_signal_bit(fault.signal) != 0;
+        if is_blocked || !self.task.signals.get_action(fault.signal).has_handler() {
+            return self.exit_process(ExitStatus::Signaled(fault.signal as u8));
+        }
+        let record = SignalRecord::new(fault.signal, fault.code, fault.address, 0);
+        self.deliver_signal(record, Some(&fault));
+    }
+
+    /// Returns the current thread from a signal handler.
+    pub fn return_from_signal(&mut self) {
+        if frame::pop_frame(self.task.threads.get_current_mut(), self.memory).is_err() {
+            self.report_bad_frame();
+        }
+    }
+
+    fn deliver_signal(&mut self, record: SignalRecord, fault: Option<&Fault>) {
+        let action = self.task.signals.get_action(record.number);
+        if action.ignores_signal(record.number) {
+            return;
+        }
+        if !action.has_handler() {
+            return self.exit_process(ExitStatus::Signaled(record.number as u8));
+        }
+        if action.has_flag(libc::SA_RESETHAND) {
+            let handler = libc::SIG_DFL as u64;
+            self.task.signals.set_action(record.number, SignalAction { handler, ..action });
+        }
+        let thread = self.task.threads.get_current_mut();
+        thread.spin_length = None;
+        match frame::push_frame(thread, self.memory, record, &action, fault) {
+            Ok(()) => {
+                let is_deferred = !action.has_flag(libc::SA_NODEFER);
+                let own_bit = if is_deferred { get_signal_bit(record.number) } else { 0 };
+                thread.signals.set_mask(thread.signals.mask | action.mask | own_bit);
+                self.forward_process_signals();
+            }
+            Err(_) if record.number == libc::SIGSEGV => {
+                self.exit_process(ExitStatus::Signaled(libc::SIGSEGV as u8));
+            }
+            Err(_) => self.report_bad_frame(),
+        }
+    }
+
+    fn report_bad_frame(&mut self) {
+        let (signal, code) = (libc::SIGSEGV, libc::SI_KERNEL);
+        self.deliver_fault(Fault { signal, code, address: 0, trap_number: 0, error_code: 0 });
+    }
+}

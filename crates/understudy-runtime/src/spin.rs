@@ -1,0 +1,139 @@
+//! The detection of a thread that spins on memory.
+//!
+//! A timer stops such a thread at a different instruction in each replica. But if registers and
+//! memory repeat with some period, the thread loops forever, so every replica finds the same cycle
+//! and can step to the same point of it. The switch to another thread then needs no log record.
+
+use crate::cpu::{Context, Exit, Fault, Registers, step_guest};
+use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
+
+/// What single-stepping has shown about a thread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Probe {
+    /// The thread is at the canonical point of a cycle of this many instructions.
+    Spinning(usize),
+    /// The state of the thread did not repeat.
+    Working,
+    /// The thread stopped for a reason of its own.
+    Exited(Exit),
+}
+
+/// Runs `context` until its general registers repeat, for at most `max_length` instructions.
+pub fn find_register_cycle(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    max_length: usize,
+) -> Probe {
+    let start = context.registers;
+    for length in 1..=max_length {
+        if let Some(exit) = step_guest(context, memory, context.registers.rip) {
+            return Probe::Exited(exit);
+        }
+        if context.registers == start {
+            return Probe::Spinning(length);
+        }
+    }
+    Probe::Working
+}
+
+/// Looks for a cycle of at most `max_length` instructions that changes no state.
+pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: usize) -> Probe {
+    let length = match find_register_cycle(context, memory, max_length) {
+        Probe::Spinning(length) => length,
+        probe => return probe,
+    };
+    let (start, start_vectors) = (context.registers, context.extended_state.to_bytes());
+    let mut watch = WriteWatch::new(memory);
+    let mut states = Vec::with_capacity(length);
+    while states.len() < length {
+        match step_guest(context, watch.memory, context.registers.rip) {
+            None => states.push(context.registers),
+            Some(Exit::Fault(fault)) if watch.allow_write(&fault) => {}
+            Some(exit) => return Probe::Exited(exit),
+        }
+    }
+    let is_unchanged = context.registers == start
+        && context.extended_state.to_bytes() == start_vectors
+        && watch.is_memory_unchanged();
+    drop(watch);
+    let Some(index) = find_canonical_index(&states).filter(|_| is_unchanged) else {
+        return Probe::Working;
+    };
+    for _ in 0..(index + 1) % length {
+        if let Some(exit) = step_guest(context, memory, context.registers.rip) {
+            return Probe::Exited(exit);
+        }
+    }
+    Probe::Spinning(length)
+}
+
+/// Returns the index of the least state that occurs once. It does not depend on where the cycle was
+/// entered, whereas equal registers at two indexes may come with different memory.
+fn find_canonical_index(states: &[Registers]) -> Option<usize> {
+    let mut indexes: Vec<usize> = (0..states.len()).collect();
+    indexes.sort_by_key(|index| states[*index]);
+    let mut groups = indexes.chunk_by(|left, right| states[*left] == states[*right]);
+    groups.find(|group| group.len() == 1).map(|group| group[0])
+}
+
+/// Write-protects all guest memory on the host while it lives, and copies each page that is written.
+struct WriteWatch<'a> {
+    memory: &'a mut AddressSpace,
+    /// At most one entry for each page that the instructions of one cycle write.
+    original_pages: Vec<(u64, Vec<u8>)>,
+}
+
+impl<'a> WriteWatch<'a> {
+    fn new(memory: &'a mut AddressSpace) -> Self {
+        for region in memory.iterate_regions().filter(|region| region.protection.is_writable()) {
+            let protection = Protection(region.protection.0 & !libc::PROT_WRITE | libc::PROT_READ);
+            host::protect_range(region.get_range(), protection);
+        }
+        Self { memory, original_pages: Vec::new() }
+    }
+
+    /// Returns whether the watch caused `fault`, and if so lets the write proceed.
+    fn allow_write(&mut self, fault: &Fault) -> bool {
+        let page = align_down(fault.address);
+        let is_new_page = self.original_pages.iter().all(|(address, _)| *address != page);
+        if fault.signal == libc::SIGSEGV
+            && is_new_page
+            && let Some(region) = self.memory.find_region(page)
+            && region.protection.is_writable()
+            && let Ok(bytes) = self.memory.get_bytes(page, PAGE_BYTES as usize)
+        {
+            self.original_pages.push((page, bytes.to_vec()));
+            host::protect_range(page..page + PAGE_BYTES, region.protection);
+            return true;
+        }
+        false
+    }
+
+    fn is_memory_unchanged(&self) -> bool {
+        let mut pages = self.original_pages.iter();
+        pages.all(|(address, bytes)| self.memory.get_bytes(*address, bytes.len()) == Ok(bytes))
+    }
+}
+
+impl Drop for WriteWatch<'_> {
+    fn drop(&mut self) {
+        let regions = self.memory.iterate_regions();
+        for region in regions.filter(|region| region.protection.is_writable()) {
+            host::protect_range(region.get_range(), region.protection);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn picks_the_same_unique_state_from_every_rotation() {
+        let mut states = [1, 4, 1, 3, 5].map(|rip| Registers { rip, ..Registers::default() });
+        for _ in 0..states.len() {
+            assert_eq!(states[find_canonical_index(&states).unwrap()].rip, 3);
+            states.rotate_left(1);
+        }
+    }
+}

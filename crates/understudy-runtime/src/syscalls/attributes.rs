@@ -1,0 +1,263 @@
+//! Syscalls for the identity, limits and scheduling attributes of the process, and for its machine.
+
+use rand_chacha::rand_core::Rng;
+use serde::{Deserialize, Serialize};
+use understudy_kernel::Errno;
+use understudy_kernel::identity::{
+    CPU_COUNT, HOST_NAME, KERNEL_RELEASE, MAX_DESCRIPTOR_COUNT, PROCESS_ID,
+};
+
+use super::{Action, EINVAL, EPERM, ESRCH, SUCCESS, SyscallResult};
+use crate::clock::{ClockKind, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
+use crate::executor::Executor;
+use crate::memory::{Region, RegionKind, STACK_END, align_up};
+use crate::signals::MAX_QUEUED_SIGNAL_COUNT;
+use crate::threads::MAX_THREAD_COUNT;
+
+const UNLIMITED: u64 = libc::RLIM_INFINITY;
+const DEFAULT_STACK_BYTES: u64 = 8 << 20;
+const MAX_STACK_BYTES: u64 = 1 << 30;
+const MAX_RANDOM_BYTES: u64 = (32 << 20) - 1;
+const CAPABILITY_VERSION_1: u32 = 0x1998_0330;
+const CAPABILITY_VERSION_2: u32 = 0x2007_1026;
+const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
+const CPU_MASK: u64 = (1 << CPU_COUNT) - 1;
+
+/// Values that the guest can set and read back. Only the stack and descriptor limits have an effect.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Attributes {
+    /// The soft and hard limit of each resource.
+    limits: [[u64; 2]; 16],
+    nice_value: i32,
+}
+
+impl Default for Attributes {
+    fn default() -> Self {
+        let limits = std::array::from_fn(|resource| match resource as u32 {
+            libc::RLIMIT_STACK => [DEFAULT_STACK_BYTES, UNLIMITED],
+            libc::RLIMIT_CORE => [0, UNLIMITED],
+            libc::RLIMIT_NPROC => [MAX_THREAD_COUNT as u64; 2],
+            libc::RLIMIT_NOFILE => [MAX_DESCRIPTOR_COUNT.into(); 2],
+            libc::RLIMIT_SIGPENDING => [MAX_QUEUED_SIGNAL_COUNT as u64; 2],
+            libc::RLIMIT_NICE | libc::RLIMIT_RTPRIO => [0; 2],
+            _ => [UNLIMITED; 2],
+        });
+        Self { limits, nice_value: 0 }
+    }
+}
+
+impl Attributes {
+    /// Returns the size of the stack of the main thread.
+    pub fn get_stack_bytes(&self) -> u64 {
+        let [soft_limit, _] = self.limits[libc::RLIMIT_STACK as usize];
+        align_up(soft_limit.clamp(DEFAULT_STACK_BYTES, MAX_STACK_BYTES))
+    }
+}
+
+/// Accepts a `setuid`-like call that changes no id.
+pub(super) fn keep_ids(requested_ids: &[u64], id: u32) -> SyscallResult {
+    let is_unchanged = |requested: &u64| [id, u32::MAX].contains(&(*requested as u32));
+    if requested_ids.iter().all(is_unchanged) { SUCCESS } else { Err(EPERM) }
+}
+
+pub(super) fn get_priority_bound(policy: u64, realtime_bound: u64) -> SyscallResult {
+    match policy as i32 {
+        libc::SCHED_FIFO | libc::SCHED_RR => Ok(Action::Return(realtime_bound)),
+        libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE => SUCCESS,
+        _ => Err(EINVAL),
+    }
+}
+
+impl Executor<'_> {
+    /// Checks that `id` is 0 or names the process or one of its threads.
+    pub(super) fn check_own_id(&mut self, id: u64) -> Result<(), Errno> {
+        match id as u32 {
+            0 | PROCESS_ID => Ok(()),
+            id => self.task.threads.find_thread(id).map(drop).ok_or(ESRCH),
+        }
+    }
+
+    pub(super) fn write_ids(&mut self, addresses: &[u64], id: u32) -> SyscallResult {
+        addresses.iter().try_for_each(|address| self.memory.write_value(*address, id)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_capget(&mut self, header_address: u64, address: u64) -> SyscallResult {
+        match self.memory.read_value(header_address)? {
+            CAPABILITY_VERSION_1 => self.memory.write_optional(address, [0_u32; 3])?,
+            CAPABILITY_VERSION_2 | CAPABILITY_VERSION_3 => {
+                self.memory.write_optional(address, [0_u32; 6])?
+            }
+            _ => {
+                self.memory.write_value(header_address, CAPABILITY_VERSION_3)?;
+                if address != 0 {
+                    return Err(EINVAL);
+                }
+            }
+        }
+        SUCCESS
+    }
+
+    pub(super) fn handle_uname(&mut self, address: u64) -> SyscallResult {
+        let fields =
+            ["Linux", HOST_NAME, KERNEL_RELEASE, "#1 SMP", "x86_64", "(none)"].map(|text| {
+                let mut field = [0; 65];
+                field[..text.len()].copy_from_slice(text.as_bytes());
+                field
+            });
+        self.memory.write_value(address, fields).and(SUCCESS)
+    }
+
+    pub(super) fn handle_sysinfo(&mut self, address: u64) -> SyscallResult {
+        let total_bytes = self.memory.get_limit_bytes();
+        let mut information = [0_u64; size_of::<libc::sysinfo>() / 8];
+        let mut set_field = |offset: usize, value| information[offset / 8] = value;
+        let uptime = self.task.clock.get_value(ClockKind::Monotonic) / NANOSECONDS_PER_SECOND;
+        set_field(std::mem::offset_of!(libc::sysinfo, uptime), uptime);
+        set_field(std::mem::offset_of!(libc::sysinfo, totalram), total_bytes);
+        let free_bytes = total_bytes - self.memory.get_committed_bytes();
+        set_field(std::mem::offset_of!(libc::sysinfo, freeram), free_bytes);
+        set_field(std::mem::offset_of!(libc::sysinfo, procs), 1);
+        set_field(std::mem::offset_of!(libc::sysinfo, mem_unit), 1);
+        self.memory.write_value(address, information).and(SUCCESS)
+    }
+
+    pub(super) fn handle_getrandom(
+        &mut self,
+        address: u64,
+        length: u64,
+        flags: u64,
+    ) -> SyscallResult {
+        if flags as u32 & !(libc::GRND_NONBLOCK | libc::GRND_RANDOM | libc::GRND_INSECURE) != 0 {
+            return Err(EINVAL);
+        }
+        let length = length.min(MAX_RANDOM_BYTES);
+        self.task.random.fill_bytes(self.memory.get_bytes_mut(address, length as usize)?);
+        Ok(Action::Return(length))
+    }
+
+    pub(super) fn handle_prlimit(
+        &mut self,
+        id: u64,
+        resource: u64,
+        new_address: u64,
+        old_address: u64,
+    ) -> SyscallResult {
+        self.check_own_id(id)?;
+        let limits = self.task.attributes.limits.get_mut(resource as u32 as usize).ok_or(EINVAL)?;
+        let old_limits = *limits;
+        if let Some([soft_limit, hard_limit]) =
+            self.memory.read_optional::<[u64; 2]>(new_address)?
+        {
+            if soft_limit > hard_limit {
+                return Err(EINVAL);
+            }
+            if hard_limit > old_limits[1] {
+                return Err(EPERM);
+            }
+            *limits = [soft_limit, hard_limit];
+            match resource as u32 {
+                libc::RLIMIT_NOFILE => self.get_kernel().set_descriptor_limit(soft_limit),
+                libc::RLIMIT_STACK => self.extend_stack()?,
+                _ => {}
+            }
+        }
+        self.memory.write_optional(old_address, old_limits).and(SUCCESS)
+    }
+
+    /// Maps the stack of the main thread down to its limit.
+    fn extend_stack(&mut self) -> Result<(), Errno> {
+        let start = STACK_END - self.task.attributes.get_stack_bytes();
+        let lowest = self.memory.iterate_overlapping(start..STACK_END).next().cloned();
+        match lowest.filter(|region| region.kind == RegionKind::Stack && region.start > start) {
+            Some(stack) => {
+                self.map_region(Region::new(start..stack.start, stack.protection, stack.kind))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn handle_prctl(&mut self, operation: u64, argument: u64) -> SyscallResult {
+        let name = &mut self.task.threads.get_current_mut().name;
+        match operation as i32 {
+            libc::PR_SET_NAME => {
+                let text = self.memory.read_string(argument, name.len() - 1)?;
+                name.fill(0);
+                name[..text.len()].copy_from_slice(text);
+                SUCCESS
+            }
+            libc::PR_GET_NAME => self.memory.write_value(argument, *name).and(SUCCESS),
+            libc::PR_GET_TIMERSLACK => Ok(Action::Return(MIN_SLEEP_NANOSECONDS)),
+            libc::PR_GET_DUMPABLE | libc::PR_GET_NO_NEW_PRIVS => Ok(Action::Return(1)),
+            libc::PR_GET_PDEATHSIG => self.memory.write_value(argument, 0_i32).and(SUCCESS),
+            libc::PR_CAPBSET_READ
+            | libc::PR_GET_KEEPCAPS
+            | libc::PR_GET_SECCOMP
+            | libc::PR_GET_THP_DISABLE
+            | libc::PR_SET_DUMPABLE
+            | libc::PR_SET_KEEPCAPS
+            | libc::PR_SET_NO_NEW_PRIVS
+            | libc::PR_SET_PDEATHSIG
+            | libc::PR_SET_PTRACER
+            | libc::PR_SET_THP_DISABLE
+            | libc::PR_SET_TIMERSLACK
+            | libc::PR_SET_VMA => SUCCESS,
+            operation => {
+                self.report_unsupported(&format!("prctl operation {operation}"));
+                Err(EINVAL)
+            }
+        }
+    }
+
+    pub(super) fn handle_getcpu(&mut self, cpu_address: u64, node_address: u64) -> SyscallResult {
+        self.memory.write_optional(cpu_address, 0_u32)?;
+        self.memory.write_optional(node_address, 0_u32).and(SUCCESS)
+    }
+
+    pub(super) fn handle_getpriority(&mut self) -> SyscallResult {
+        Ok(Action::Return((20 - self.task.attributes.nice_value) as u64))
+    }
+
+    pub(super) fn handle_setpriority(&mut self, nice_value: u64) -> SyscallResult {
+        self.task.attributes.nice_value = (nice_value as i32).clamp(-20, 19);
+        SUCCESS
+    }
+
+    pub(super) fn handle_sched_getaffinity(
+        &mut self,
+        id: u64,
+        size: u64,
+        address: u64,
+    ) -> SyscallResult {
+        self.check_own_id(id)?;
+        let mask_bytes = size_of_val(&CPU_MASK) as u64;
+        if size as u32 == 0 || !size.is_multiple_of(mask_bytes) {
+            return Err(EINVAL);
+        }
+        self.memory.write_value(address, CPU_MASK).map(|()| Action::Return(mask_bytes))
+    }
+
+    pub(super) fn handle_sched_setaffinity(
+        &mut self,
+        id: u64,
+        size: u64,
+        address: u64,
+    ) -> SyscallResult {
+        self.check_own_id(id)?;
+        let has_cpu = size > 0 && u64::from(self.memory.read_value::<u8>(address)?) & CPU_MASK != 0;
+        if has_cpu { SUCCESS } else { Err(EINVAL) }
+    }
+
+    pub(super) fn handle_sched_setscheduler(&mut self, id: u64, policy: u64) -> SyscallResult {
+        self.check_own_id(id)?;
+        match policy as i32 & !libc::SCHED_RESET_ON_FORK {
+            libc::SCHED_OTHER | libc::SCHED_BATCH | libc::SCHED_IDLE => SUCCESS,
+            libc::SCHED_FIFO | libc::SCHED_RR => Err(EPERM),
+            _ => Err(EINVAL),
+        }
+    }
+
+    pub(super) fn handle_sched_getparam(&mut self, id: u64, address: u64) -> SyscallResult {
+        self.check_own_id(id)?;
+        self.memory.write_value(address, 0_i32).and(SUCCESS)
+    }
+}

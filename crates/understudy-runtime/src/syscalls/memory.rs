@@ -1,0 +1,251 @@
+//! Syscalls that change the address space.
+
+use std::ops::Range;
+
+use understudy_kernel::Errno;
+
+use super::{Action, Arguments, EINVAL, ENOMEM, EPERM, SUCCESS, SyscallResult};
+use crate::executor::Executor;
+use crate::memory::{
+    Backing, GUEST_START, MAPPING_END, PAGE_BYTES, Protection, Region, RegionKind, USER_END,
+    align_down, align_up,
+};
+
+const ACCESS_BITS: i32 = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
+/// The addresses of `MAP_32BIT`.
+const LOW_MAPPING_BOUNDS: Range<u64> = 1 << 30..2 << 30;
+const MADV_DONTNEED_LOCKED: i32 = 24;
+/// The last advice value that is a mere hint, `MADV_POPULATE_WRITE`.
+const MAX_HINT_ADVICE: i32 = 23;
+
+/// Returns the pages of a range argument, or `errno` if they end above the guest's range.
+fn get_page_range(address: u64, length: u64, errno: Errno) -> Result<Range<u64>, Errno> {
+    if !address.is_multiple_of(PAGE_BYTES) {
+        return Err(EINVAL);
+    }
+    let end = address.checked_add(align_up(length)).filter(|end| *end <= USER_END);
+    Ok(address..end.ok_or(errno)?)
+}
+
+/// One thread runs at a time, so every barrier has already happened.
+pub(super) fn handle_membarrier(command: u64) -> SyscallResult {
+    const SUPPORTED_COMMANDS: u64 = 0x7f;
+    match command as u32 as u64 {
+        0 => Ok(Action::Return(SUPPORTED_COMMANDS)),
+        command if command.is_power_of_two() && command & SUPPORTED_COMMANDS != 0 => SUCCESS,
+        _ => Err(EINVAL),
+    }
+}
+
+impl Executor<'_> {
+    pub(super) fn handle_brk(&mut self, address: u64) -> SyscallResult {
+        let heap = self.task.image.heap.clone();
+        let (old_end, new_end) = (align_up(heap.end), align_up(address));
+        let is_moved = if !(heap.start..MAPPING_END).contains(&address) {
+            false
+        } else if new_end > old_end {
+            let region = Region::new(old_end..new_end, Protection::READ_WRITE, RegionKind::Heap);
+            self.memory.is_free(old_end..new_end) && self.map_region(region).is_ok()
+        } else {
+            new_end == old_end || self.unmap_range(new_end..old_end).is_ok()
+        };
+        if is_moved {
+            self.task.image.heap.end = address;
+        }
+        Ok(Action::Return(self.task.image.heap.end))
+    }
+
+    pub(super) fn handle_mmap(&mut self, arguments: Arguments) -> SyscallResult {
+        let [address, length, protection, flags, descriptor, offset] = arguments;
+        let (protection, flags) = (Protection(protection as i32 & ACCESS_BITS), flags as i32);
+        let kind = match flags & libc::MAP_TYPE {
+            libc::MAP_SHARED | libc::MAP_SHARED_VALIDATE => RegionKind::Shared,
+            libc::MAP_PRIVATE if flags & (libc::MAP_NORESERVE | libc::MAP_STACK) != 0 => {
+                RegionKind::Sparse
+            }
+            libc::MAP_PRIVATE => RegionKind::Private,
+            _ => return Err(EINVAL),
+        };
+        if length == 0 || !offset.is_multiple_of(PAGE_BYTES) {
+            return Err(EINVAL);
+        }
+        if flags & libc::MAP_HUGETLB != 0 {
+            return Err(ENOMEM);
+        }
+        let file = match flags & libc::MAP_ANONYMOUS {
+            0 if offset.saturating_add(length) > i64::MAX as u64 => {
+                return Err(Errno(libc::EOVERFLOW));
+            }
+            0 => self.call_kernel(|kernel, guest| {
+                let is_shared = kind == RegionKind::Shared;
+                kernel.prepare_mapping(guest, descriptor as i32, protection.0, is_shared)
+            })?,
+            _ => None,
+        };
+        let region = Region::new(self.place_mapping(address, length, flags)?, protection, kind);
+        let start = region.start;
+        match file {
+            Some(file) => self.map_file(region, &file, offset)?,
+            None => self.map_region(region)?,
+        }
+        Ok(Action::Return(start))
+    }
+
+    fn place_mapping(&self, address: u64, length: u64, flags: i32) -> Result<Range<u64>, Errno> {
+        if flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0 {
+            let range = get_page_range(address, length, ENOMEM)?;
+            if range.start < GUEST_START {
+                return Err(EPERM);
+            }
+            if flags & libc::MAP_FIXED_NOREPLACE != 0 && !self.memory.is_free(range.clone()) {
+                return Err(Errno(libc::EEXIST));
+            }
+            return Ok(range);
+        }
+        let bounds = if flags & libc::MAP_32BIT != 0 {
+            LOW_MAPPING_BOUNDS
+        } else {
+            GUEST_START..MAPPING_END
+        };
+        match get_page_range(align_down(address), length, ENOMEM) {
+            Ok(range)
+                if range.start >= GUEST_START
+                    && range.end <= bounds.end
+                    && self.memory.is_free(range.clone()) =>
+            {
+                Ok(range)
+            }
+            _ => self.memory.find_free_range(align_up(length), bounds),
+        }
+    }
+
+    pub(super) fn handle_munmap(&mut self, address: u64, length: u64) -> SyscallResult {
+        let range = get_page_range(address, length, EINVAL)?;
+        if range.is_empty() {
+            return Err(EINVAL);
+        }
+        if range.end > GUEST_START {
+            self.unmap_range(range.start.max(GUEST_START)..range.end)?;
+        }
+        SUCCESS
+    }
+
+    pub(super) fn handle_mprotect(
+        &mut self,
+        address: u64,
+        length: u64,
+        bits: u64,
+    ) -> SyscallResult {
+        let (mut range, bits) = (self.check_mapped_range(address, length)?, bits as i32);
+        if bits & !(ACCESS_BITS | libc::PROT_GROWSDOWN) != 0 {
+            return Err(EINVAL);
+        }
+        if bits & libc::PROT_GROWSDOWN != 0 {
+            let region = self.memory.find_region(address);
+            range.start =
+                region.filter(|region| region.kind == RegionKind::Stack).ok_or(EINVAL)?.start;
+        }
+        if !range.is_empty() {
+            self.protect_range(range, Protection(bits & ACCESS_BITS))?;
+        }
+        SUCCESS
+    }
+
+    pub(super) fn handle_mremap(&mut self, arguments: Arguments) -> SyscallResult {
+        let [address, old_length, new_length, flags, new_address, _] = arguments;
+        let (mut source, flags) = (get_page_range(address, old_length, EINVAL)?, flags as i32);
+        let new_length = align_up(new_length);
+        let is_fixed = flags == libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+        if !(is_fixed || flags & !libc::MREMAP_MAYMOVE == 0) || source.is_empty() || new_length == 0
+        {
+            return Err(EINVAL);
+        }
+        let kept_end = source.end.min(address.saturating_add(new_length));
+        let last_region = self.memory.find_region(kept_end - 1).cloned();
+        let is_mapped = self.memory.is_covered(address..kept_end, |_| true);
+        let last_region = last_region.filter(|_| is_mapped).ok_or(Errno(libc::EFAULT))?;
+
+        let target = match get_page_range(address, new_length, ENOMEM) {
+            _ if is_fixed => self.place_mapping(new_address, new_length, libc::MAP_FIXED)?,
+            Ok(range) if range.end <= source.end || self.memory.is_free(source.end..range.end) => {
+                range
+            }
+            _ if flags != 0 => self.place_mapping(0, new_length, 0)?,
+            _ => return Err(ENOMEM),
+        };
+        if is_fixed && target.start < source.end && source.start < target.end {
+            return Err(EINVAL);
+        }
+        let is_moved = target.start != source.start;
+        let extension = target.start + (kept_end - address)..target.end;
+        if (is_moved || !extension.is_empty())
+            && (last_region.kind == RegionKind::Shared || last_region.backing != Backing::Anonymous)
+        {
+            self.report_unsupported("mremap that moves or extends a file or shared mapping");
+            return Err(ENOMEM);
+        }
+
+        if is_fixed {
+            self.unmap_range(target.clone())?;
+        }
+        if !extension.is_empty() {
+            self.map_region(Region::new(extension, last_region.protection, last_region.kind))?;
+        }
+        if kept_end < source.end {
+            self.unmap_range(kept_end..source.end)?;
+            source.end = kept_end;
+        }
+        if is_moved {
+            self.release_range(source.clone());
+            self.memory.move_range(source, target.start)?;
+        }
+        Ok(Action::Return(target.start))
+    }
+
+    pub(super) fn handle_madvise(
+        &mut self,
+        address: u64,
+        length: u64,
+        advice: i32,
+    ) -> SyscallResult {
+        let range = get_page_range(address, length, ENOMEM)?;
+        match advice {
+            // `MADV_FREE` may zero the pages at any time, so it does so at once on every replica.
+            libc::MADV_DONTNEED | libc::MADV_FREE | MADV_DONTNEED_LOCKED => {
+                let is_private = |region: &Region| region.kind != RegionKind::Shared;
+                self.memory.discard_range(range, self.content, is_private);
+            }
+            libc::MADV_REMOVE => return Err(Errno(libc::EOPNOTSUPP)),
+            libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=MAX_HINT_ADVICE => {}
+            _ => return Err(EINVAL),
+        }
+        self.check_mapped_range(address, length).and(SUCCESS)
+    }
+
+    /// Reports every mapped page as resident.
+    pub(super) fn handle_mincore(
+        &mut self,
+        address: u64,
+        length: u64,
+        output: u64,
+    ) -> SyscallResult {
+        let range = self.check_mapped_range(address, length)?;
+        let page_count = (range.end - range.start) / PAGE_BYTES;
+        self.memory.get_bytes_mut(output, page_count as usize)?.fill(1);
+        SUCCESS
+    }
+
+    pub(super) fn handle_mlock(&mut self, address: u64, length: u64) -> SyscallResult {
+        let length = length.saturating_add(address % PAGE_BYTES);
+        self.check_mapped_range(align_down(address), length).and(SUCCESS)
+    }
+
+    pub(super) fn check_mapped_range(
+        &self,
+        address: u64,
+        length: u64,
+    ) -> Result<Range<u64>, Errno> {
+        let range = get_page_range(address, length, ENOMEM)?;
+        self.memory.is_covered(range.clone(), |_| true).then_some(range).ok_or(ENOMEM)
+    }
+}

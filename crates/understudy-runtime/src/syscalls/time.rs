@@ -1,0 +1,265 @@
+//! Syscalls for clocks, sleeps and timers.
+
+use understudy_kernel::Errno;
+use zerocopy::FromBytes;
+
+use super::signals::check_signal;
+use super::{Action, Arguments, EINVAL, SUCCESS, SyscallResult};
+use crate::clock::{ClockKind, Deadline, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
+use crate::executor::Executor;
+use crate::signals::SignalRecord;
+use crate::threads::{Wait, WaitKind};
+use crate::timers::{Timer, TimerId};
+
+/// `USER_HZ`.
+pub const CLOCK_TICKS_PER_SECOND: u64 = 100;
+
+/// The bound on timers. Beyond it `timer_create` returns `EAGAIN`.
+const MAX_TIMER_COUNT: usize = 1_024;
+const NANOSECONDS_PER_MICROSECOND: u64 = 1_000;
+
+/// The used prefix of `struct sigevent`.
+#[derive(FromBytes)]
+#[repr(C)]
+struct SignalEvent {
+    value: u64,
+    signal: u32,
+    notification: i32,
+    thread: u32,
+}
+
+pub(super) fn encode_timespec(nanoseconds: u64) -> [u64; 2] {
+    [nanoseconds / NANOSECONDS_PER_SECOND, nanoseconds % NANOSECONDS_PER_SECOND]
+}
+
+fn encode_timeval(nanoseconds: u64) -> [u64; 2] {
+    let [seconds, fraction] = encode_timespec(nanoseconds);
+    [seconds, fraction / NANOSECONDS_PER_MICROSECOND]
+}
+
+/// Saturates at about 292 years, as Linux does.
+fn decode_timespec([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
+    if (seconds as i64) < 0 || fraction >= NANOSECONDS_PER_SECOND {
+        return Err(EINVAL);
+    }
+    Ok(seconds.saturating_mul(NANOSECONDS_PER_SECOND).saturating_add(fraction).min(i64::MAX as u64))
+}
+
+fn decode_timeval([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
+    decode_timespec([seconds, fraction.saturating_mul(NANOSECONDS_PER_MICROSECOND)])
+}
+
+impl Executor<'_> {
+    /// Charges a clock read to the current thread, and returns the value in nanoseconds.
+    pub fn read_clock(&mut self, clock: ClockKind) -> u64 {
+        let busy_wait = &mut self.task.threads.get_current_mut().busy_wait;
+        let cost = busy_wait.get_read_cost();
+        busy_wait.record_reads(cost);
+        self.task.clock.add_cost(cost);
+        self.task.clock.get_value(clock)
+    }
+
+    /// Reads the timeout at `address`, if it is not null.
+    pub(super) fn read_deadline(
+        &self,
+        address: u64,
+        clock: ClockKind,
+        is_absolute: bool,
+    ) -> Result<Option<Deadline>, Errno> {
+        let nanoseconds = self.memory.read_optional(address)?.map(decode_timespec).transpose()?;
+        Ok(nanoseconds.map(|nanoseconds| match nanoseconds {
+            _ if is_absolute => Deadline { clock, nanoseconds },
+            0 => self.task.clock.create_deadline(clock, 0),
+            _ => self.task.clock.create_deadline(clock, nanoseconds.max(MIN_SLEEP_NANOSECONDS)),
+        }))
+    }
+
+    pub(super) fn handle_clock_gettime(&mut self, clock_id: u64, address: u64) -> SyscallResult {
+        let value = self.read_clock(ClockKind::from_id(clock_id)?);
+        self.memory.write_value(address, encode_timespec(value)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_clock_getres(&mut self, clock_id: u64, address: u64) -> SyscallResult {
+        ClockKind::from_id(clock_id)?;
+        self.memory.write_optional(address, encode_timespec(1)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_gettimeofday(&mut self, address: u64, zone_address: u64) -> SyscallResult {
+        let value = self.read_clock(ClockKind::Wall);
+        self.memory.write_optional(address, encode_timeval(value))?;
+        self.memory.write_optional(zone_address, [0_i32; 2]).and(SUCCESS)
+    }
+
+    pub(super) fn handle_time(&mut self, address: u64) -> SyscallResult {
+        let seconds = self.read_clock(ClockKind::Wall) / NANOSECONDS_PER_SECOND;
+        self.memory.write_optional(address, seconds).map(|()| Action::Return(seconds))
+    }
+
+    pub(super) fn handle_times(&mut self, address: u64) -> SyscallResult {
+        let get_ticks = |clock| {
+            self.task.clock.get_value(clock) / (NANOSECONDS_PER_SECOND / CLOCK_TICKS_PER_SECOND)
+        };
+        self.memory.write_optional(address, [get_ticks(ClockKind::Cpu), 0, 0, 0])?;
+        Ok(Action::Return(get_ticks(ClockKind::Monotonic)))
+    }
+
+    pub(super) fn handle_getrusage(&mut self, target: u64, address: u64) -> SyscallResult {
+        let mut usage = [0_u64; size_of::<libc::rusage>() / 8];
+        match target as i32 {
+            libc::RUSAGE_SELF | libc::RUSAGE_THREAD => {
+                [usage[0], usage[1]] = encode_timeval(self.task.clock.get_value(ClockKind::Cpu));
+                usage[4] = self.memory.get_committed_bytes() / 1_024;
+            }
+            libc::RUSAGE_CHILDREN => {}
+            _ => return Err(EINVAL),
+        }
+        self.memory.write_value(address, usage).and(SUCCESS)
+    }
+
+    pub(super) fn handle_clock_nanosleep(&mut self, arguments: Arguments) -> SyscallResult {
+        let [clock_id, flags, address, remaining_address, ..] = arguments;
+        let clock = ClockKind::from_id(clock_id)?;
+        if clock == ClockKind::Cpu {
+            self.report_unsupported("clock_nanosleep on a CPU clock");
+            return Err(EINVAL);
+        }
+        let is_absolute = flags as i32 & libc::TIMER_ABSTIME != 0;
+        let deadline =
+            self.read_deadline(address, clock, is_absolute)?.ok_or(Errno(libc::EFAULT))?;
+        if self.task.clock.get_remaining(deadline) == 0 {
+            return Ok(Action::ReturnFromEmptyPoll(0));
+        }
+        let remaining_address = if is_absolute { 0 } else { remaining_address };
+        Ok(Action::Block(Wait {
+            kind: WaitKind::Sleep { remaining_address },
+            deadline: Some(deadline),
+        }))
+    }
+
+    /// Returns the id of the interval timer `which`, which is created on first use.
+    fn find_interval_timer(&mut self, which: u64) -> Result<TimerId, Errno> {
+        let (clock, signal) = match which as i32 {
+            libc::ITIMER_REAL => (ClockKind::Monotonic, libc::SIGALRM),
+            libc::ITIMER_VIRTUAL => (ClockKind::Cpu, libc::SIGVTALRM),
+            libc::ITIMER_PROF => (ClockKind::Cpu, libc::SIGPROF),
+            _ => return Err(EINVAL),
+        };
+        let (id, signal) =
+            (TimerId::Interval(which as u32), SignalRecord::new(signal, libc::SI_KERNEL, 0, 0));
+        self.task.timers.table.entry(id).or_insert(Timer::new(clock, Some(signal), None));
+        Ok(id)
+    }
+
+    /// Returns the period of a timer and the time to its next expiry.
+    fn get_schedule(&self, id: TimerId) -> Result<[u64; 2], Errno> {
+        Ok(self.task.timers.table.get(&id).ok_or(EINVAL)?.get_schedule(&self.task.clock))
+    }
+
+    /// Arms a timer, or disarms it if `expiry` is 0, and returns its old schedule.
+    fn replace_schedule(
+        &mut self,
+        id: TimerId,
+        [interval, expiry]: [u64; 2],
+        is_absolute: bool,
+    ) -> Result<[u64; 2], Errno> {
+        let timer = self.task.timers.table.get_mut(&id).ok_or(EINVAL)?;
+        let old_schedule = timer.get_schedule(&self.task.clock);
+        (timer.deadline, timer.interval_nanoseconds) = match expiry {
+            0 => (None, 0),
+            _ if is_absolute => {
+                (Some(Deadline { clock: timer.clock, nanoseconds: expiry }), interval)
+            }
+            _ => (Some(self.task.clock.create_deadline(timer.clock, expiry)), interval),
+        };
+        Ok(old_schedule)
+    }
+
+    pub(super) fn handle_alarm(&mut self, seconds: u64) -> SyscallResult {
+        let id = self.find_interval_timer(libc::ITIMER_REAL as u64)?;
+        let expiry = u64::from(seconds as u32) * NANOSECONDS_PER_SECOND;
+        let [_, remaining] = self.replace_schedule(id, [0, expiry], false)?;
+        let rounded = (remaining + NANOSECONDS_PER_SECOND / 2) / NANOSECONDS_PER_SECOND;
+        Ok(Action::Return(rounded.max(remaining.min(1))))
+    }
+
+    pub(super) fn handle_getitimer(&mut self, which: u64, address: u64) -> SyscallResult {
+        let id = self.find_interval_timer(which)?;
+        let schedule = self.get_schedule(id)?;
+        self.memory.write_value(address, schedule.map(encode_timeval)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_setitimer(
+        &mut self,
+        which: u64,
+        new_address: u64,
+        old_address: u64,
+    ) -> SyscallResult {
+        let [interval, expiry] = self.memory.read_optional(new_address)?.unwrap_or([[0; 2]; 2]);
+        let schedule = [decode_timeval(interval)?, decode_timeval(expiry)?];
+        let id = self.find_interval_timer(which)?;
+        let old_schedule = self.replace_schedule(id, schedule, false)?;
+        self.memory.write_optional(old_address, old_schedule.map(encode_timeval)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_timer_create(
+        &mut self,
+        clock_id: u64,
+        event_address: u64,
+        id_address: u64,
+    ) -> SyscallResult {
+        let clock = ClockKind::from_id(clock_id)?;
+        let id = self.task.timers.next_posix_id;
+        let event = self.memory.read_optional(event_address)?.unwrap_or(SignalEvent {
+            value: id.into(),
+            signal: libc::SIGALRM as u32,
+            notification: libc::SIGEV_SIGNAL,
+            thread: 0,
+        });
+        let signal = check_signal(event.signal.into())
+            .map(|signal| SignalRecord::new(signal, libc::SI_TIMER, id.into(), event.value));
+        let timer = match event.notification {
+            libc::SIGEV_NONE => Timer::new(clock, None, None),
+            libc::SIGEV_SIGNAL | libc::SIGEV_THREAD => Timer::new(clock, Some(signal?), None),
+            libc::SIGEV_THREAD_ID if self.task.threads.find_thread(event.thread).is_some() => {
+                Timer::new(clock, Some(signal?), Some(event.thread))
+            }
+            _ => return Err(EINVAL),
+        };
+        if self.task.timers.table.len() >= MAX_TIMER_COUNT || id == i32::MAX as u32 {
+            return Err(Errno(libc::EAGAIN));
+        }
+        self.memory.write_value(id_address, id)?;
+        self.task.timers.table.insert(TimerId::Posix(id), timer);
+        self.task.timers.next_posix_id += 1;
+        SUCCESS
+    }
+
+    pub(super) fn handle_timer_settime(&mut self, arguments: Arguments) -> SyscallResult {
+        let [id, flags, new_address, old_address, ..] = arguments;
+        let [interval, expiry] =
+            self.memory.read_optional::<[[u64; 2]; 2]>(new_address)?.ok_or(EINVAL)?;
+        let schedule = [decode_timespec(interval)?, decode_timespec(expiry)?];
+        let is_absolute = flags as i32 & libc::TIMER_ABSTIME != 0;
+        let old_schedule =
+            self.replace_schedule(TimerId::Posix(id as u32), schedule, is_absolute)?;
+        self.memory.write_optional(old_address, old_schedule.map(encode_timespec)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_timer_gettime(&mut self, id: u64, address: u64) -> SyscallResult {
+        let schedule = self.get_schedule(TimerId::Posix(id as u32))?;
+        self.memory.write_value(address, schedule.map(encode_timespec)).and(SUCCESS)
+    }
+
+    pub(super) fn handle_timer_getoverrun(&mut self, id: u64) -> SyscallResult {
+        let timer = self.task.timers.table.get(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
+        Ok(Action::Return(timer.overrun_count.into()))
+    }
+
+    pub(super) fn handle_timer_delete(&mut self, id: u64) -> SyscallResult {
+        self.task.timers.table.remove(&TimerId::Posix(id as u32)).ok_or(EINVAL)?;
+        self.discard_signals(|record| {
+            record.get_timer().is_some_and(|(timer, _)| timer == id as u32)
+        });
+        SUCCESS
+    }
+}

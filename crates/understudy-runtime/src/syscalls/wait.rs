@@ -1,0 +1,142 @@
+//! The life cycle of a syscall: attempt, wait, interruption and completion.
+
+use understudy_kernel::{Errno, Interruption};
+
+use super::Action;
+use super::time::encode_timespec;
+use crate::busy_wait::{PollKey, SYSCALL_NANOSECONDS};
+use crate::executor::Executor;
+use crate::signals::SignalAction;
+use crate::threads::{Wait, WaitKind};
+
+const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
+
+fn encode_errno(Errno(errno): Errno) -> u64 {
+    -i64::from(errno) as u64
+}
+
+impl Executor<'_> {
+    /// Attempts the syscall in the registers of the current thread.
+    pub fn handle_syscall(&mut self) {
+        let registers = &self.task.threads.get_current().context.registers;
+        let (number, arguments) = (registers.rax as u32, registers.get_syscall_arguments());
+        let is_clock_read = matches!(
+            number.into(),
+            libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time
+        );
+        if !is_clock_read {
+            self.task.clock.add_cost(SYSCALL_NANOSECONDS);
+        }
+        let action = self.dispatch_syscall(number, arguments);
+        match action.unwrap_or_else(|errno| Action::Return(encode_errno(errno))) {
+            Action::Return(result) => {
+                self.finish_syscall(result);
+                let threads = &mut self.task.threads;
+                if is_clock_read && threads.get_current().busy_wait.is_waiting_for_clock() {
+                    threads.yield_current();
+                } else {
+                    threads.consume_slice();
+                }
+            }
+            Action::ReturnFromEmptyPoll(result) => {
+                self.finish_syscall(result);
+                self.record_empty_poll((number.into(), arguments[0]));
+            }
+            Action::Block(wait) => self.begin_wait(wait),
+            Action::RequestFile(request) => {
+                self.file_request = Some(request);
+                let wait = Wait { kind: WaitKind::File, deadline: None };
+                self.task.threads.get_current_mut().wait = Some(wait);
+            }
+            Action::Continue => {}
+        }
+    }
+
+    fn finish_syscall(&mut self, result: u64) {
+        let thread = self.task.threads.get_current_mut();
+        thread.context.registers.rax = result;
+        thread.signals.restore_mask();
+    }
+
+    /// Charges a round of a polling loop of the current thread, and lets the other threads run.
+    pub fn record_empty_poll(&mut self, key: PollKey) {
+        match self.task.threads.get_current_mut().busy_wait.record_empty_poll(key) {
+            Some(cost) => {
+                self.task.clock.add_cost(cost);
+                self.task.threads.yield_current();
+            }
+            None => self.task.threads.consume_slice(),
+        }
+    }
+
+    /// Blocks the current thread, unless a signal interrupts it at once.
+    pub fn begin_wait(&mut self, wait: Wait) {
+        if let Some(action) = self.find_interrupting_action() {
+            return self.interrupt_wait(wait, &action);
+        }
+        let thread = self.task.threads.get_current_mut();
+        thread.wait = Some(wait);
+        thread.busy_wait.record_progress();
+        let wake_time = wait.deadline.and_then(|deadline| self.task.clock.get_expiry(deadline));
+        self.task.threads.block_current(wake_time);
+    }
+
+    /// Continues the wait of the current thread after a wake-up, which may be spurious.
+    pub fn resume_wait(&mut self, wait: Wait) {
+        let has_expired =
+            wait.deadline.is_some_and(|deadline| self.task.clock.get_remaining(deadline) == 0);
+        match wait.kind {
+            WaitKind::Descriptor | WaitKind::File => self.handle_syscall(),
+            WaitKind::Signal { mask, information_address }
+                if self.get_pending_mask() & mask != 0 || has_expired =>
+            {
+                let result = self.accept_signal(mask, information_address);
+                self.finish_syscall(result.unwrap_or_else(encode_errno));
+            }
+            WaitKind::Futex | WaitKind::FutexLock if has_expired => {
+                self.task.futexes.remove_waiter(self.task.threads.get_current_id());
+                self.finish_syscall(encode_errno(Errno(libc::ETIMEDOUT)));
+            }
+            WaitKind::Sleep { .. } if has_expired => self.finish_syscall(0),
+            WaitKind::Preemption if has_expired => {}
+            _ => self.begin_wait(wait),
+        }
+    }
+
+    /// Ends `wait` for a signal with `action`. A temporary mask stays until the frame has saved the
+    /// original one.
+    fn interrupt_wait(&mut self, wait: Wait, action: &SignalAction) {
+        const INTERRUPTED: i64 = -(libc::EINTR as i64);
+        let id = self.task.threads.get_current_id();
+        self.task.futexes.remove_waiter(id);
+        let interruption = match wait.kind {
+            WaitKind::Preemption => return,
+            WaitKind::FutexLock | WaitKind::File => return self.restart_syscall(),
+            WaitKind::Descriptor => {
+                self.call_kernel(|kernel, guest| kernel.interrupt_syscall(guest, id))
+            }
+            WaitKind::Futex if wait.deadline.is_none() => Interruption::Restartable,
+            WaitKind::Futex | WaitKind::Signal { .. } => Interruption::Done(INTERRUPTED),
+            WaitKind::Sleep { remaining_address } => {
+                let remaining = wait.deadline.map_or(0, |time| self.task.clock.get_remaining(time));
+                match self.memory.write_optional(remaining_address, encode_timespec(remaining)) {
+                    Ok(()) => Interruption::Done(INTERRUPTED),
+                    Err(errno) => Interruption::Done(encode_errno(errno) as i64),
+                }
+            }
+        };
+        let result = match interruption {
+            Interruption::Restartable if action.has_flag(libc::SA_RESTART) => {
+                return self.restart_syscall();
+            }
+            Interruption::Restartable => INTERRUPTED,
+            Interruption::Done(result) => result,
+        };
+        self.task.threads.get_current_mut().context.registers.rax = result as u64;
+    }
+
+    fn restart_syscall(&mut self) {
+        let registers = &mut self.task.threads.get_current_mut().context.registers;
+        registers.rip = registers.rip.wrapping_sub(SYSCALL_INSTRUCTION_BYTES);
+    }
+}

@@ -1,0 +1,243 @@
+//! Guest threads and their scheduler.
+//!
+//! Threads take turns on one host thread, in first-in, first-out order. Every switch happens at a
+//! point that all replicas reach, so a data race has the same outcome on each.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use understudy_kernel::ThreadId;
+use understudy_kernel::identity::PROCESS_ID;
+use understudy_protocol::time::GuestTime;
+
+use crate::busy_wait::BusyWait;
+use crate::clock::Deadline;
+use crate::cpu::Context;
+use crate::signals::ThreadSignals;
+
+/// The bound on live threads. Beyond it `clone` returns `EAGAIN`.
+pub const MAX_THREAD_COUNT: usize = 4_096;
+
+/// Thread ids wrap here, as with the largest `kernel.pid_max`.
+const THREAD_ID_END: ThreadId = 1 << 22;
+
+/// The syscalls after which a thread that does not block lets the others run.
+const SLICE_SYSCALL_COUNT: u32 = 1_024;
+
+/// What an unfinished syscall waits for. Until it finishes, `rax` still holds its number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitKind {
+    /// A descriptor. The syscall is repeated after each wake-up.
+    Descriptor,
+    /// A file result. The syscall is repeated in the next step, and no signal interrupts it.
+    File,
+    /// A futex wake-up.
+    Futex,
+    /// The ownership of a priority-inheritance futex.
+    FutexLock,
+    /// The deadline, or a signal handler. The time left goes to `remaining_address`, if not null.
+    Sleep { remaining_address: u64 },
+    /// One of the signals in `mask`, which goes to `information_address`, if not null.
+    Signal { mask: u64, information_address: u64 },
+    /// The end of the pause after a preemption. The thread is not in a syscall.
+    Preemption,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub kind: WaitKind,
+    pub deadline: Option<Deadline>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Thread {
+    pub id: ThreadId,
+    pub context: Context,
+    /// The unfinished wait. A woken thread keeps it until it runs and finds out why it woke.
+    pub wait: Option<Wait>,
+    pub signals: ThreadSignals,
+    pub busy_wait: BusyWait,
+    /// The number of instructions in the memory spin at which the thread stopped.
+    pub spin_length: Option<usize>,
+    /// The preemptions since the last syscall.
+    pub preemption_count: u32,
+    pub clear_child_tid: u64,
+    pub robust_list: u64,
+    pub name: [u8; 16],
+    is_runnable: bool,
+    /// The key of the thread in `Scheduler::wake_times`.
+    wake_time: Option<GuestTime>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Scheduler {
+    threads: BTreeMap<ThreadId, Box<Thread>>,
+    /// The runnable threads, each once. The first is the current thread.
+    run_queue: VecDeque<ThreadId>,
+    wake_times: BTreeSet<(GuestTime, ThreadId)>,
+    last_id: ThreadId,
+    slice_syscall_count: u32,
+    /// The threads that were found spinning since anything else happened.
+    spinning_count: usize,
+}
+
+impl Scheduler {
+    /// Replaces all threads with a main thread.
+    pub fn reset_threads(&mut self, context: Context, signals: ThreadSignals, name: [u8; 16]) {
+        *self = Self { last_id: self.last_id.max(PROCESS_ID), ..Self::default() };
+        self.insert_thread(PROCESS_ID, context, signals, name);
+    }
+
+    /// Adds a runnable thread after the others.
+    pub fn create_thread(
+        &mut self,
+        context: Context,
+        signals: ThreadSignals,
+        name: [u8; 16],
+    ) -> &mut Thread {
+        loop {
+            self.last_id = ((self.last_id + 1) % THREAD_ID_END).max(PROCESS_ID + 1);
+            if !self.threads.contains_key(&self.last_id) {
+                return self.insert_thread(self.last_id, context, signals, name);
+            }
+        }
+    }
+
+    fn insert_thread(
+        &mut self,
+        id: ThreadId,
+        context: Context,
+        signals: ThreadSignals,
+        name: [u8; 16],
+    ) -> &mut Thread {
+        self.run_queue.push_back(id);
+        self.threads.entry(id).or_insert(Box::new(Thread {
+            id,
+            context,
+            wait: None,
+            signals,
+            busy_wait: BusyWait::default(),
+            spin_length: None,
+            preemption_count: 0,
+            clear_child_tid: 0,
+            robust_list: 0,
+            name,
+            is_runnable: true,
+            wake_time: None,
+        }))
+    }
+
+    pub fn remove_current(&mut self) {
+        if let Some(id) = self.run_queue.pop_front() {
+            self.threads.remove(&id);
+        }
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.len()
+    }
+
+    pub fn iterate_threads(&self) -> impl Iterator<Item = &Thread> {
+        self.threads.values().map(Box::as_ref)
+    }
+
+    pub fn iterate_threads_mut(&mut self) -> impl Iterator<Item = &mut Thread> {
+        self.threads.values_mut().map(Box::as_mut)
+    }
+
+    pub fn find_thread(&mut self, id: ThreadId) -> Option<&mut Thread> {
+        self.threads.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub fn get_current_id(&self) -> ThreadId {
+        *self.run_queue.front().expect("a thread is running")
+    }
+
+    pub fn get_current(&self) -> &Thread {
+        &self.threads[&self.get_current_id()]
+    }
+
+    pub fn get_current_mut(&mut self) -> &mut Thread {
+        self.find_thread(self.get_current_id()).expect("the run queue holds live threads")
+    }
+
+    /// Returns whether running the current thread could change anything.
+    pub fn can_progress(&self) -> bool {
+        self.spinning_count < self.run_queue.len()
+    }
+
+    /// Returns whether a thread is runnable, even if it only spins.
+    pub fn has_runnable_thread(&self) -> bool {
+        !self.run_queue.is_empty()
+    }
+
+    /// Records a change that a spinning thread may be waiting for.
+    pub fn record_progress(&mut self) {
+        self.spinning_count = 0;
+    }
+
+    /// Switches away from the current thread, which spins on memory.
+    pub fn yield_spinning(&mut self) {
+        self.spinning_count += 1;
+        self.yield_current();
+    }
+
+    /// Moves the current thread behind the other runnable threads.
+    pub fn yield_current(&mut self) {
+        self.slice_syscall_count = 0;
+        self.run_queue.rotate_left(1);
+    }
+
+    /// Counts a completed syscall against the slice of the current thread.
+    pub fn consume_slice(&mut self) {
+        self.slice_syscall_count += 1;
+        if self.slice_syscall_count >= SLICE_SYSCALL_COUNT {
+            self.yield_current();
+        }
+    }
+
+    /// Suspends the current thread until it is woken, at `wake_time` at the latest.
+    pub fn block_current(&mut self, wake_time: Option<GuestTime>) {
+        let thread = self.get_current_mut();
+        (thread.is_runnable, thread.wake_time) = (false, wake_time);
+        let id = thread.id;
+        self.wake_times.extend(wake_time.map(|time| (time, id)));
+        self.run_queue.pop_front();
+        self.slice_syscall_count = 0;
+    }
+
+    /// Makes the thread `id` runnable, if it exists.
+    pub fn wake_thread(&mut self, id: ThreadId) {
+        self.record_progress();
+        let Some(thread) = self.threads.get_mut(&id).filter(|thread| !thread.is_runnable) else {
+            return;
+        };
+        thread.is_runnable = true;
+        if let Some(time) = thread.wake_time.take() {
+            self.wake_times.remove(&(time, id));
+        }
+        self.run_queue.push_back(id);
+    }
+
+    /// Finishes the syscall of the waiting thread `id` with `result`.
+    pub fn complete_wait(&mut self, id: ThreadId, result: u64) {
+        if let Some(thread) = self.find_thread(id) {
+            thread.wait = None;
+            thread.context.registers.rax = result;
+            self.wake_thread(id);
+        }
+    }
+
+    pub fn get_next_wake_time(&self) -> Option<GuestTime> {
+        self.wake_times.first().map(|(time, _)| *time)
+    }
+
+    /// Wakes the threads whose wake time is at or before `now`.
+    pub fn wake_due_threads(&mut self, now: GuestTime) {
+        while let Some(&(time, id)) = self.wake_times.first()
+            && time <= now
+        {
+            self.wake_thread(id);
+        }
+    }
+}

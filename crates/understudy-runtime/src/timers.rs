@@ -1,0 +1,98 @@
+//! Interval timers and POSIX timers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use understudy_kernel::ThreadId;
+use understudy_protocol::time::GuestTime;
+
+use crate::clock::{Clock, ClockKind, Deadline, MIN_SLEEP_NANOSECONDS};
+use crate::executor::Executor;
+use crate::signals::SignalRecord;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TimerId {
+    /// The `which` of `setitimer`.
+    Interval(u32),
+    /// The id from `timer_create`.
+    Posix(u32),
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Timer {
+    pub clock: ClockKind,
+    /// The signal of an expiry.
+    pub signal: Option<SignalRecord>,
+    /// The receiver of the signal, if it is not the process.
+    pub thread: Option<ThreadId>,
+    /// The next expiry, if the timer is armed.
+    pub deadline: Option<Deadline>,
+    /// The period, or 0 for a single expiry.
+    pub interval_nanoseconds: u64,
+    /// The expiries that the last delivered signal also stood for.
+    pub overrun_count: u32,
+}
+
+impl Timer {
+    /// Creates a timer that is not armed.
+    pub fn new(clock: ClockKind, signal: Option<SignalRecord>, thread: Option<ThreadId>) -> Self {
+        Self { clock, signal, thread, deadline: None, interval_nanoseconds: 0, overrun_count: 0 }
+    }
+
+    /// Returns the period and the time to the next expiry, in nanoseconds.
+    pub fn get_schedule(&self, clock: &Clock) -> [u64; 2] {
+        let remaining = self.deadline.map_or(0, |deadline| clock.get_remaining(deadline).max(1));
+        [self.interval_nanoseconds, remaining]
+    }
+
+    /// Rearms or disarms the timer if it is due, and returns the number of expiries.
+    fn take_expiries(&mut self, clock: &Clock) -> u64 {
+        let Some(deadline) = &mut self.deadline else { return 0 };
+        let Some(lateness) = clock.get_value(deadline.clock).checked_sub(deadline.nanoseconds)
+        else {
+            return 0;
+        };
+        if self.interval_nanoseconds == 0 {
+            self.deadline = None;
+            return 1;
+        }
+        let interval = self.interval_nanoseconds.max(MIN_SLEEP_NANOSECONDS);
+        let expiry_count = lateness / interval + 1;
+        deadline.nanoseconds = deadline.nanoseconds.saturating_add(expiry_count * interval);
+        expiry_count
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Timers {
+    pub table: BTreeMap<TimerId, Timer>,
+    pub next_posix_id: u32,
+}
+
+impl Timers {
+    pub fn get_next_expiry(&self, clock: &Clock) -> Option<GuestTime> {
+        self.table.values().filter_map(|timer| clock.get_expiry(timer.deadline?)).min()
+    }
+
+    /// Returns whether any timer is armed.
+    pub fn has_armed_timer(&self) -> bool {
+        self.table.values().any(|timer| timer.deadline.is_some())
+    }
+}
+
+impl Executor<'_> {
+    /// Sends the signals of the timers that are due.
+    pub fn expire_timers(&mut self) {
+        while let Some((expiry_count, timer)) =
+            self.task.timers.table.values_mut().find_map(|timer| {
+                let expiry_count = timer.take_expiries(&self.task.clock);
+                (expiry_count > 0).then_some((expiry_count, *timer))
+            })
+        {
+            if let Some(signal) = timer.signal {
+                // A full signal queue loses the expiry, which has no caller to receive an error.
+                let _ = self.send_signal(signal.add_overruns(expiry_count - 1), timer.thread);
+            }
+        }
+    }
+}
