@@ -1,81 +1,76 @@
-//! The interface to the runtime.
-#![allow(unused_variables)]
+//! The state of the kernel, and its entry points for syscalls and events.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::files::ContentReference;
 use understudy_protocol::log::Event;
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::{GuestTime, WallTime};
 
-use crate::{Errno, FileError, Guest, Interruption, Outcome, ThreadId};
+use crate::context::Context;
+use crate::descriptors::Descriptor;
+use crate::failure::*;
+use crate::fs::device::Device;
+use crate::fs::locks::Lock;
+use crate::fs::tree::FileSystem;
+use crate::guest::{Guest, ThreadId};
+use crate::identity::MAX_DESCRIPTOR_COUNT;
+use crate::net::Network;
+use crate::open_file::{FileId, OpenFile};
+use crate::outcome::{Errno, FileError, Interruption, Outcome};
+use crate::slab::Slab;
+use crate::wait::Waits;
+
+/// The payload after which a syscall that emits outputs returns a short count.
+pub(crate) const MAX_WRITE_BYTES: usize = 1 << 20;
 
 /// A bound on the encoded outputs that one syscall emits.
-pub const MAX_SYSCALL_OUTPUT_BYTES: usize = 2 << 20;
-
-/// A regular file. The handle is valid until the next syscall.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct FileHandle(pub(crate) u32);
-
-/// A regular file to map or execute.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct MappableFile {
-    /// The argument for [`Kernel::read_file`] and [`Kernel::add_shared_mapping`].
-    pub handle: FileHandle,
-    /// The absolute path without symbolic links.
-    pub path: Vec<u8>,
-    /// The length in bytes.
-    pub size: u64,
-    /// The cached host content, which can be mapped directly. If it is `None`, map anonymous
-    /// memory and fill it with [`Kernel::read_file`].
-    pub content: Option<ContentReference>,
-}
-
-/// The type of a [`WrittenEntry`].
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum WrittenKind {
-    /// A directory.
-    Directory,
-    /// A regular file.
-    Regular {
-        /// The argument for [`Kernel::read_file`].
-        handle: FileHandle,
-        /// The length in bytes.
-        size: u64,
-    },
-    /// A symbolic link with this target, which the program chose.
-    Symlink(Vec<u8>),
-}
-
-/// A file that the program created or changed.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct WrittenEntry {
-    /// The absolute path, without `.`, `..` or symbolic links.
-    pub path: Vec<u8>,
-    /// The permission bits of the mode.
-    pub permissions: u16,
-    /// The type of the file.
-    pub kind: WrittenKind,
-}
+pub const MAX_SYSCALL_OUTPUT_BYTES: usize = 2 * MAX_WRITE_BYTES;
 
 /// All descriptors, sockets and files of one match.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Kernel {}
-
-const ENOSYS: FileError = FileError::Errno(Errno(libc::ENOSYS));
+pub struct Kernel {
+    pub(crate) descriptors: Slab<Descriptor>,
+    pub(crate) descriptor_limit: u32,
+    pub(crate) files: Slab<OpenFile>,
+    pub(crate) file_system: FileSystem,
+    pub(crate) locks: Vec<Lock>,
+    pub(crate) network: Network,
+    pub(crate) waits: Waits,
+    /// The armed timer descriptors whose expiry has not been announced.
+    pub(crate) timers: BTreeSet<(GuestTime, FileId)>,
+    pub(crate) signal_files: Vec<FileId>,
+    pub(crate) inotify_files: Vec<FileId>,
+    pub(crate) reported_features: BTreeSet<String>,
+    /// The memory limit of the match, which `/proc/meminfo` and `statfs` show as the total.
+    pub(crate) memory_bytes: u64,
+    #[serde(skip)]
+    pub(crate) scratch: Vec<u8>,
+}
 
 impl Kernel {
     /// Creates the kernel with descriptors 0 to 2 open and the home directory as working directory.
     pub fn new(program: &ProgramSpec, wall_time: WallTime) -> Self {
-        Self {}
-    }
-
-    /// Changes the working directory, as `chdir` does.
-    pub fn change_directory(
-        &mut self,
-        guest: &mut dyn Guest,
-        path: &[u8],
-    ) -> Result<(), FileError> {
-        Err(ENOSYS)
+        let mut kernel = Self {
+            descriptors: Slab::default(),
+            descriptor_limit: MAX_DESCRIPTOR_COUNT,
+            files: Slab::default(),
+            file_system: FileSystem::new(program, wall_time),
+            locks: Vec::new(),
+            network: Network::new(&program.ports),
+            waits: Waits::default(),
+            timers: BTreeSet::new(),
+            signal_files: Vec::new(),
+            inotify_files: Vec::new(),
+            reported_features: BTreeSet::new(),
+            memory_bytes: program.memory_limit_bytes,
+            scratch: Vec::new(),
+        };
+        for (descriptor, device) in (0..).zip([Device::Stdin, Device::Stdout, Device::Stderr]) {
+            let file = kernel.open_standard_stream(device, wall_time);
+            kernel.install_descriptor(descriptor, file, 0);
+        }
+        kernel
     }
 
     /// Attempts a syscall of `thread`. Returns `None` if `number` is not a descriptor or file
@@ -87,109 +82,89 @@ impl Kernel {
         number: i64,
         arguments: [u64; 6],
     ) -> Option<Outcome> {
-        None
+        if !self.timers.is_empty() {
+            self.advance_time(guest.get_time());
+        }
+        let progress = self.end_wait(thread);
+        let mut context = Context { thread, progress, ..Context::new(self, guest) };
+        let result = context.dispatch_syscall(number, arguments).transpose()?;
+        let Context { progress, is_empty_poll, .. } = context;
+        Some(match result {
+            Ok(value) if is_empty_poll => Outcome::EmptyPoll(value as i64),
+            Ok(value) => Outcome::Done(value as i64),
+            Err(EAGAIN) => Outcome::EmptyPoll(-i64::from(libc::EAGAIN)),
+            Err(Failure::Errno(errno)) => Outcome::Done(-i64::from(errno)),
+            Err(Failure::NeedsFile) => Outcome::NeedsFile(self.file_system.get_pending_request()),
+            Err(Failure::Blocked) => {
+                self.save_progress(thread, progress);
+                Outcome::Blocked { deadline: progress.deadline }
+            }
+        })
     }
 
     /// Abandons the syscall that last returned [`Outcome::Blocked`] in `thread`.
     pub fn interrupt_syscall(&mut self, guest: &mut dyn Guest, thread: ThreadId) -> Interruption {
-        Interruption::Restartable
-    }
-
-    /// Discards the state of a thread that has exited.
-    pub fn remove_thread(&mut self, thread: ThreadId) {}
-
-    /// Returns the next blocked thread that should repeat its syscall. Every call that changes the
-    /// kernel may wake threads.
-    pub fn pop_woken_thread(&mut self) -> Option<ThreadId> {
-        None
+        let progress = self.end_wait(thread);
+        Context { progress, ..Context::new(self, guest) }.write_remaining_time();
+        match progress.transferred_count {
+            0 if progress.is_restartable => Interruption::Restartable,
+            0 => Interruption::Done(-i64::from(libc::EINTR)),
+            count => Interruption::Done(count as i64),
+        }
     }
 
     /// Applies a player event or a file result, and ignores other events.
-    pub fn apply_event(&mut self, guest: &mut dyn Guest, event: &Event<'_>) {}
-
-    /// Expires the timer descriptors that are due at `now`.
-    pub fn advance_time(&mut self, now: GuestTime) {}
-
-    /// Returns the earliest expiry of a timer descriptor.
-    pub fn get_next_timer(&self) -> Option<GuestTime> {
-        None
+    pub fn apply_event(&mut self, guest: &mut dyn Guest, event: &Event<'_>) {
+        let mut context = Context::new(self, guest);
+        match *event {
+            Event::Join { player, port, .. } => context.apply_join(player, port),
+            Event::Input { player, payload } => self.apply_input(player, payload),
+            Event::InputEnd { player } => self.apply_input_end(player),
+            Event::Leave { player } => context.apply_leave(player),
+            Event::UpdatesAcknowledged { player, byte_count, .. } => {
+                self.apply_acknowledgement(player, byte_count)
+            }
+            Event::FileResult(ref result) => self.file_system.apply_result(result),
+            _ => {}
+        }
     }
-
-    /// Wakes the waiters of signal descriptors. Call it when a blocked signal becomes pending.
-    pub fn notify_signal_pending(&mut self) {}
-
-    /// Returns whether a player event could wake a blocked thread.
-    pub fn wakes_on_input(&self) -> bool {
-        false
-    }
-
-    /// Emits the `InputsConsumed` outputs of the step. Call it last in every step.
-    pub fn finish_step(&mut self, guest: &mut dyn Guest) {}
 
     /// Sets the soft limit of `RLIMIT_NOFILE`.
-    pub fn set_descriptor_limit(&mut self, limit: u64) {}
-
-    /// Checks `mmap` of `descriptor` with `PROT_*` bits `protection`, and returns the file, or `None`
-    /// for `/dev/zero`.
-    pub fn prepare_mapping(
-        &mut self,
-        guest: &mut dyn Guest,
-        descriptor: i32,
-        protection: i32,
-        is_shared: bool,
-    ) -> Result<Option<MappableFile>, Errno> {
-        Err(Errno(libc::ENOSYS))
+    pub fn set_descriptor_limit(&mut self, limit: u64) {
+        self.descriptor_limit = limit.min(MAX_DESCRIPTOR_COUNT.into()) as u32;
     }
 
-    /// Records a filled `MAP_SHARED` mapping of a file without cached content. The kernel then keeps
-    /// it coherent with `read` and `write`.
-    pub fn add_shared_mapping(
+    /// Changes the working directory, as `chdir` does.
+    pub fn change_directory(
         &mut self,
         guest: &mut dyn Guest,
-        file: FileHandle,
-        address: u64,
-        length: u64,
-        offset: u64,
-    ) {
-    }
-
-    /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped,
-    /// replaced or moved.
-    pub fn remove_shared_mappings(&mut self, guest: &mut dyn Guest, address: u64, length: u64) {}
-
-    /// Resolves a program or interpreter and checks that it is executable. `directory` and `flags`
-    /// are those of `execveat`.
-    pub fn open_executable(
-        &mut self,
-        guest: &mut dyn Guest,
-        directory: i32,
         path: &[u8],
-        flags: i32,
-    ) -> Result<MappableFile, FileError> {
-        Err(ENOSYS)
-    }
-
-    /// Reads from `offset` of `file`, and returns the count, which is short only at the end.
-    pub fn read_file(
-        &self,
-        guest: &mut dyn Guest,
-        file: FileHandle,
-        offset: u64,
-        buffer: &mut [u8],
-    ) -> usize {
-        0
+    ) -> Result<(), FileError> {
+        let result = Context::new(self, guest).change_directory(path);
+        result.map(drop).map_err(|failure| self.convert_failure(failure))
     }
 
     /// Closes the close-on-exec descriptors, forgets all threads and shared mappings, and points
     /// `/proc/self/exe` at `executable_path`. Call it before the old image is unmapped, and for the
     /// first image too.
-    pub fn commit_exec(&mut self, guest: &mut dyn Guest, executable_path: &[u8]) {}
+    pub fn commit_exec(&mut self, guest: &mut dyn Guest, executable_path: &[u8]) {
+        self.remove_all_threads();
+        self.remove_shared_mappings(guest, 0, u64::MAX);
+        self.file_system.set_executable_path(executable_path);
+        Context::new(self, guest).close_descriptors(|_, descriptor| descriptor.closes_on_exec);
+    }
 
     /// Closes every descriptor, as process exit does, which ends the TCP connections of players.
-    pub fn close_all_descriptors(&mut self, guest: &mut dyn Guest) {}
+    pub fn close_all_descriptors(&mut self, guest: &mut dyn Guest) {
+        self.remove_all_threads();
+        Context::new(self, guest).close_descriptors(|_, _| true);
+    }
 
-    /// Returns what the program created or changed, parents before children.
-    pub fn list_written_files(&self) -> Vec<WrittenEntry> {
-        Vec::new()
+    pub(crate) fn convert_failure(&self, failure: Failure) -> FileError {
+        match failure {
+            Failure::Errno(errno) => FileError::Errno(Errno(errno)),
+            Failure::NeedsFile => FileError::NeedsFile(self.file_system.get_pending_request()),
+            Failure::Blocked => unreachable!("path resolution does not block"),
+        }
     }
 }

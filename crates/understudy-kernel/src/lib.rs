@@ -5,13 +5,35 @@
 
 #![forbid(unsafe_code)]
 
+mod buffers;
+mod byte_queue;
+mod context;
+mod control;
+mod descriptors;
+mod dispatch;
+mod duration;
+mod epoll;
+mod eventfd;
+mod failure;
+mod fs;
 mod guest;
 pub mod identity;
 mod kernel;
+mod net;
+mod open_file;
 mod outcome;
+mod pipe;
+mod poll;
+mod readiness;
+mod signalfd;
+mod slab;
+mod timerfd;
+mod transfer;
+mod wait;
 
+pub use fs::export::{WrittenEntry, WrittenKind};
+pub use fs::mapping::{FileHandle, MappableFile};
 pub use guest::{Guest, ProcessFile, ProcessStatistics, SignalInformation, ThreadId};
-pub use kernel::{
-    FileHandle, Kernel, MAX_SYSCALL_OUTPUT_BYTES, MappableFile, WrittenEntry, WrittenKind,
-};
+pub use kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
+pub use net::player_address::get_player_address;
 pub use outcome::{Errno, FileError, Interruption, Outcome};

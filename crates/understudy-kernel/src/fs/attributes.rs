@@ -1,0 +1,79 @@
+//! Permissions, owners and times.
+
+use super::node::{NodeId, Timestamp, convert_wall_time};
+use super::resolve::{Location, Target};
+use crate::context::Context;
+use crate::failure::*;
+use crate::identity::{GROUP_ID, USER_ID};
+
+/// The layout of the two times of `utime`, `utimes` and `utimensat`.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum TimesFormat {
+    Seconds,
+    Timevals,
+    Timespecs,
+}
+
+impl Context<'_> {
+    pub fn handle_access(&mut self, target: Target, mode: i32) -> SyscallResult {
+        check_condition(mode & !0o7 == 0, EINVAL)?;
+        let (id, _) = self.resolve_target(target)?;
+        self.kernel.file_system.nodes[id].check_access(mode).map(|()| 0)
+    }
+
+    fn resolve_owned_target(&mut self, target: Target) -> SyscallResult<(NodeId, Location)> {
+        let (id, location) = self.resolve_target(target)?;
+        check_condition(self.kernel.file_system.nodes[id].is_owned, EPERM)?;
+        Ok((id, location))
+    }
+
+    pub fn handle_chmod(&mut self, target: Target, mode: u32) -> SyscallResult {
+        let (id, location) = self.resolve_owned_target(target)?;
+        self.kernel.file_system.nodes[id].permissions = mode as u16 & 0o7777;
+        self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
+        Ok(0)
+    }
+
+    /// Accepts only the current owner and group, since the user has no other.
+    pub fn handle_chown(&mut self, target: Target, user_id: i32, group_id: i32) -> SyscallResult {
+        if (user_id, group_id) == (-1, -1) {
+            return self.resolve_target(target).map(|_| 0);
+        }
+        self.resolve_owned_target(target)?;
+        let is_unchanged =
+            [-1, USER_ID as i32].contains(&user_id) && [-1, GROUP_ID as i32].contains(&group_id);
+        check_condition(is_unchanged, EPERM).map(|()| 0)
+    }
+
+    pub fn set_times(
+        &mut self,
+        target: Target,
+        address: u64,
+        format: TimesFormat,
+    ) -> SyscallResult {
+        let times: [Timestamp; 2] = match format {
+            _ if address == 0 => [[0, libc::UTIME_NOW]; 2],
+            TimesFormat::Seconds => {
+                self.read_value::<[i64; 2]>(address)?.map(|seconds| [seconds, 0])
+            }
+            TimesFormat::Timevals => self
+                .read_value::<[Timestamp; 2]>(address)?
+                .map(|[seconds, microseconds]| [seconds, microseconds.saturating_mul(1000)]),
+            TimesFormat::Timespecs => self.read_value(address)?,
+        };
+        let (id, location) = self.resolve_owned_target(target)?;
+        let now = convert_wall_time(self.guest.get_wall_time());
+        let select_time = |requested: Timestamp, current: Timestamp| match requested[1] {
+            libc::UTIME_NOW => Ok(now),
+            libc::UTIME_OMIT => Ok(current),
+            0..1_000_000_000 => Ok(requested),
+            _ => Err(EINVAL),
+        };
+        let node = &mut self.kernel.file_system.nodes[id];
+        let accessed = select_time(times[0], node.accessed.unwrap_or(node.modified))?;
+        node.modified = select_time(times[1], node.modified)?;
+        node.accessed = Some(accessed);
+        self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
+        Ok(0)
+    }
+}

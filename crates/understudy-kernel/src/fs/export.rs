@@ -1,0 +1,66 @@
+//! The listing of written files.
+
+use super::mapping::FileHandle;
+use super::node::NodeKind;
+use super::tree::{ROOT_NODE, join_path};
+use crate::kernel::Kernel;
+
+/// The type of a [`WrittenEntry`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum WrittenKind {
+    /// A directory.
+    Directory,
+    /// A regular file.
+    Regular {
+        /// The argument for [`Kernel::read_file`].
+        handle: FileHandle,
+        /// The length in bytes.
+        size: u64,
+    },
+    /// A symbolic link with this target, which the program chose.
+    Symlink(Vec<u8>),
+}
+
+/// A file that the program created or changed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WrittenEntry {
+    /// The absolute path, without `.`, `..` or symbolic links.
+    pub path: Vec<u8>,
+    /// The permission bits of the mode.
+    pub permissions: u16,
+    /// The type of the file.
+    pub kind: WrittenKind,
+}
+
+impl Kernel {
+    /// Returns what the program created or changed, parents before children. Unchanged ancestors
+    /// are omitted.
+    pub fn list_written_files(&self) -> Vec<WrittenEntry> {
+        let mut entries = Vec::new();
+        let mut stack = vec![(Vec::new(), ROOT_NODE)];
+        while let Some((path, id)) = stack.pop() {
+            let node = &self.file_system.nodes[id];
+            let kind = match &node.kind {
+                NodeKind::Directory(directory) => {
+                    stack.extend(
+                        directory
+                            .entries
+                            .iter()
+                            .rev()
+                            .map(|(name, &child)| (join_path(&path, name), child)),
+                    );
+                    WrittenKind::Directory
+                }
+                NodeKind::Regular(data) => {
+                    WrittenKind::Regular { handle: FileHandle(id), size: data.size }
+                }
+                NodeKind::Symlink(target) => WrittenKind::Symlink(target.to_vec()),
+                _ => continue,
+            };
+            if node.is_written || self.file_system.is_mapped(id) {
+                entries.push(WrittenEntry { path, permissions: node.permissions, kind });
+            }
+        }
+        entries
+    }
+}

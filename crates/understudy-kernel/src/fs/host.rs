@@ -1,0 +1,156 @@
+//! Requests for host files, and the nodes that their logged results become.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+use understudy_protocol::files::{FileKind, FileMetadata, FileRequest, FileResult};
+
+use super::data::{Base, FileData};
+use super::node::{Node, NodeId, NodeKind};
+use super::tree::{FileSystem, join_path};
+use crate::failure::*;
+
+/// The number of host paths remembered as missing. All are forgotten on overflow, which only
+/// repeats requests.
+const MAX_MISSING_PATH_COUNT: usize = 256;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct HostCache {
+    /// The declared paths. The user of the match owns them, so the overlay accepts writes there.
+    owned_paths: BTreeSet<ByteBuf>,
+    missing_paths: BTreeSet<ByteBuf>,
+    /// The unanswered request, with the node that it lists, fills or looks in.
+    pending: Option<(FileRequest, NodeId)>,
+}
+
+impl HostCache {
+    pub fn new<'a>(owned_paths: impl Iterator<Item = &'a String>) -> Self {
+        let owned_paths =
+            owned_paths.map(|path| ByteBuf::from(path.trim_end_matches('/'))).collect();
+        Self { owned_paths, ..Self::default() }
+    }
+
+    fn is_owned(&self, path: &[u8]) -> bool {
+        let ancestor_lengths = (0..path.len()).filter(|&index| path[index] == b'/');
+        ancestor_lengths
+            .chain([path.len()])
+            .any(|length| self.owned_paths.contains(Bytes::new(&path[..length])))
+    }
+}
+
+impl FileSystem {
+    pub fn get_pending_request(&self) -> FileRequest {
+        self.host
+            .pending
+            .as_ref()
+            .expect("`NeedsFile` is returned with a pending request")
+            .0
+            .clone()
+    }
+
+    fn request_from_host<T>(&mut self, request: FileRequest, node: NodeId) -> SyscallResult<T> {
+        self.host.pending = Some((request, node));
+        Err(Failure::NeedsFile)
+    }
+
+    /// Returns the host path of the entry `name` of the host directory `parent`.
+    fn get_host_path(&self, parent: NodeId, name: &[u8]) -> SyscallResult<Vec<u8>> {
+        Ok(join_path(self.get_directory(parent)?.host_path.as_ref().ok_or(ENOENT)?, name))
+    }
+
+    /// Returns the entry `name` of directory `parent`, and asks the host if it is not known.
+    pub(super) fn find_entry(
+        &mut self,
+        parent: NodeId,
+        name: &[u8],
+    ) -> SyscallResult<Option<NodeId>> {
+        let entry = self.find_cached_entry(parent, name);
+        if entry.is_some() || self.get_directory(parent)?.is_complete {
+            return Ok(entry);
+        }
+        let path = self.get_host_path(parent, name)?;
+        if self.host.missing_paths.contains(Bytes::new(&path)) {
+            return Ok(None);
+        }
+        self.request_from_host(FileRequest::Metadata(path), parent)
+    }
+
+    /// Makes sure that directory `id` has all its entries.
+    pub(super) fn load_listing(&mut self, id: NodeId) -> SyscallResult<()> {
+        let directory = self.get_directory(id)?;
+        match &directory.host_path {
+            Some(path) if !directory.is_complete => {
+                self.request_from_host(FileRequest::Listing(path.to_vec()), id)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes sure that the content of `id`, the entry `name` of `parent`, is known if it is a regular
+    /// file. This precedes every open, link and rename, since they lose the host path.
+    pub(super) fn load_content(
+        &mut self,
+        parent: NodeId,
+        name: &[u8],
+        id: NodeId,
+    ) -> SyscallResult<()> {
+        match self.nodes[id].kind {
+            NodeKind::Regular(FileData { base: Base::Unknown, .. }) => {
+                self.request_from_host(FileRequest::Content(self.get_host_path(parent, name)?), id)
+            }
+            NodeKind::Regular(FileData { base: Base::Unreadable(errno), .. }) => {
+                Err(Failure::Errno(errno))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies the answer to the pending request. An answer of the wrong type counts as an error.
+    pub fn apply_result(&mut self, result: &FileResult) {
+        let Some((request, id)) = self.host.pending.take() else { return };
+        match (request, result) {
+            (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
+                self.add_host_node(id, path, metadata)
+            }
+            (FileRequest::Metadata(path), _) => {
+                if self.host.missing_paths.len() == MAX_MISSING_PATH_COUNT {
+                    self.host.missing_paths.clear();
+                }
+                self.host.missing_paths.insert(ByteBuf::from(path));
+            }
+            (FileRequest::Listing(path), result) => {
+                if let FileResult::Listing(entries) = result {
+                    for entry in entries {
+                        self.add_host_node(id, join_path(&path, &entry.name), &entry.metadata);
+                    }
+                }
+                self.get_directory_mut(id).is_complete = true;
+            }
+            (FileRequest::Content(_), FileResult::Content(content)) => {
+                *self.get_data_mut(id) = FileData::from_content(content)
+            }
+            (FileRequest::Content(_), FileResult::Error(errno)) => {
+                self.get_data_mut(id).base = Base::Unreadable(*errno)
+            }
+            (FileRequest::Content(_), _) => {
+                self.get_data_mut(id).base = Base::Unreadable(libc::EIO)
+            }
+        }
+    }
+
+    /// Adds the host file at `path` to `parent`, unless its name is taken.
+    fn add_host_node(&mut self, parent: NodeId, path: Vec<u8>, metadata: &FileMetadata) {
+        let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        if self.find_cached_entry(parent, name).is_some() {
+            return;
+        }
+        let kind = match &metadata.kind {
+            FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
+            FileKind::Directory => NodeKind::new_directory(Some(path.clone())),
+            FileKind::Symlink(target) => NodeKind::Symlink(ByteBuf::from(target.as_slice())),
+        };
+        let node = Node::new(kind, metadata.permissions, [metadata.modified_seconds, 0]);
+        self.add_node(parent, name, Node { is_owned: self.host.is_owned(&path), ..node });
+    }
+}

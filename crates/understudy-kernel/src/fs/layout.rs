@@ -1,0 +1,151 @@
+//! The directories and files that exist before the program starts.
+
+use serde_bytes::ByteBuf;
+use understudy_protocol::program::ProgramSpec;
+use understudy_protocol::time::WallTime;
+
+use super::device::Device;
+use super::generated::GENERATED_FILES;
+use super::host::HostCache;
+use super::node::{Node, NodeId, NodeKind, convert_wall_time};
+use super::tree::{FileSystem, ROOT_NODE, join_path};
+use crate::identity::{HOME_DIRECTORY, PROCESS_ID};
+
+const TEMPORARY_DIRECTORIES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+
+/// The directories that show host entries beside their virtual ones.
+const MERGED_DIRECTORIES: [&str; 3] = ["/etc", "/home", "/var"];
+
+const DEVICES: [(&str, Device); 5] = [
+    ("/dev/null", Device::Null),
+    ("/dev/zero", Device::Zero),
+    ("/dev/full", Device::Full),
+    ("/dev/random", Device::Random),
+    ("/dev/urandom", Device::Urandom),
+];
+
+const SYMLINKS: [(&str, &str); 7] = [
+    ("/dev/fd", "/proc/self/fd"),
+    ("/dev/stdin", "/proc/self/fd/0"),
+    ("/dev/stdout", "/proc/self/fd/1"),
+    ("/dev/stderr", "/proc/self/fd/2"),
+    ("/proc/thread-self", "self"),
+    ("/proc/mounts", "self/mounts"),
+    ("/proc/self/root", "/"),
+];
+
+struct Builder<'a> {
+    file_system: FileSystem,
+    /// The host paths that the specification names.
+    declared_paths: Vec<&'a String>,
+    start_time: WallTime,
+}
+
+impl Builder<'_> {
+    fn create_node(&self, kind: NodeKind, permissions: u16) -> Node {
+        Node::new(kind, permissions, convert_wall_time(self.start_time))
+    }
+
+    /// Adds a node at `path`, with its missing ancestors. `/proc/self` stands for its target.
+    fn add_node(&mut self, path: &str, kind: NodeKind, permissions: u16) -> NodeId {
+        let (parent_path, name) = path.rsplit_once('/').expect("layout paths are absolute");
+        let parent =
+            self.add_directory(&parent_path.replace("/proc/self", &format!("/proc/{PROCESS_ID}")));
+        let node = self.create_node(kind, permissions);
+        self.file_system.add_node(parent, name.as_bytes(), node)
+    }
+
+    fn add_symlink(&mut self, path: &str, target: &str) -> NodeId {
+        self.add_node(path, NodeKind::Symlink(ByteBuf::from(target)), 0o777)
+    }
+
+    fn add_directory(&mut self, path: &str) -> NodeId {
+        let mut directory = ROOT_NODE;
+        let mut prefix = Vec::new();
+        for name in path.split('/').skip(1).map(str::as_bytes) {
+            prefix = join_path(&prefix, name);
+            directory = self.file_system.find_cached_entry(directory, name).unwrap_or_else(|| {
+                let kind = NodeKind::new_directory(self.is_merged(&prefix).then(|| prefix.clone()));
+                let node = self.create_node(kind, 0o755);
+                self.file_system.add_node(directory, name, node)
+            });
+        }
+        directory
+    }
+
+    /// Returns whether the host supplies entries of the directory at `path`. A writable directory
+    /// is merged only if it leads to a declared path, so that using it needs no file request.
+    fn is_merged(&self, path: &[u8]) -> bool {
+        let is_among = |paths: &[&str]| paths.iter().any(|other| other.as_bytes() == path);
+        let leads_to_declared_path = self.declared_paths.iter().any(|declared| {
+            declared
+                .as_bytes()
+                .strip_prefix(path)
+                .is_some_and(|rest| matches!(rest.first(), None | Some(b'/')))
+        });
+        is_among(&MERGED_DIRECTORIES)
+            || leads_to_declared_path
+                && (is_among(&TEMPORARY_DIRECTORIES) || is_among(&[HOME_DIRECTORY]))
+    }
+
+    fn add_process_directory(&mut self) {
+        self.add_symlink("/proc/self", &PROCESS_ID.to_string());
+        self.add_node("/proc/self/cwd", NodeKind::DescriptorLink(libc::AT_FDCWD), 0o777);
+        self.file_system.executable_link = self.add_symlink("/proc/self/exe", "");
+        self.file_system.descriptor_directory =
+            self.add_node("/proc/self/fd", NodeKind::new_directory(None), 0o555);
+        self.file_system.task_directory =
+            self.add_node("/proc/self/task", NodeKind::new_directory(None), 0o555);
+    }
+
+    fn add_home_directory(&mut self) {
+        let home = self.add_directory(HOME_DIRECTORY);
+        self.file_system.working_directory = home;
+        let node = &mut self.file_system.nodes[home];
+        node.is_owned = true;
+        node.reference_count += 1;
+    }
+}
+
+impl FileSystem {
+    pub fn new(program: &ProgramSpec, start_time: WallTime) -> Self {
+        let owned_paths = || program.read_paths.iter().chain(&program.working_directory);
+        let mut builder = Builder {
+            file_system: Self {
+                umask: 0o022,
+                host: HostCache::new(owned_paths()),
+                ..Self::default()
+            },
+            declared_paths: owned_paths().chain([&program.program]).collect(),
+            start_time,
+        };
+        for (kind, permissions, is_owned) in [
+            (NodeKind::new_directory(Some(b"/".to_vec())), 0o755, false),
+            (NodeKind::Socket(None), 0o777, true),
+            (NodeKind::Anonymous, 0o600, true),
+        ] {
+            let node = Node { link_count: 1, is_owned, ..builder.create_node(kind, permissions) };
+            builder.file_system.nodes.insert(node);
+        }
+        builder.add_home_directory();
+        builder.add_process_directory();
+        for path in TEMPORARY_DIRECTORIES {
+            let directory = builder.add_directory(path);
+            builder.file_system.nodes[directory].permissions = 0o1777;
+        }
+        for (path, device) in DEVICES {
+            builder.add_node(path, NodeKind::Device(device), 0o666);
+        }
+        for (path, target) in SYMLINKS {
+            builder.add_symlink(path, target);
+        }
+        for (index, (path, _)) in (0..).zip(GENERATED_FILES) {
+            builder.add_node(path, NodeKind::Generated(index), 0o444);
+        }
+        builder.file_system
+    }
+
+    pub fn set_executable_path(&mut self, path: &[u8]) {
+        self.nodes[self.executable_link].kind = NodeKind::Symlink(ByteBuf::from(path));
+    }
+}

@@ -1,0 +1,294 @@
+//! File support for `mmap` and `execve`.
+//!
+//! A shared mapping is a private copy in guest memory. Every write to the file is repeated in it, so
+//! it always holds the newest bytes: reads prefer it, and it is written back when it is unmapped.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::files::ContentReference;
+
+use super::data::{BLOCK_BYTES, clear_memory};
+use super::device::Device;
+use super::node::{NodeId, NodeKind};
+use super::resolve::LastComponent;
+use super::tree::FileSystem;
+use crate::context::Context;
+use crate::failure::*;
+use crate::guest::Guest;
+use crate::kernel::Kernel;
+use crate::outcome::{Errno, FileError};
+
+/// A regular file. The handle is valid until the next syscall.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FileHandle(pub(super) NodeId);
+
+/// A regular file to map or execute.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MappableFile {
+    /// The argument for [`Kernel::read_file`] and [`Kernel::add_shared_mapping`].
+    pub handle: FileHandle,
+    /// The absolute path without symbolic links.
+    pub path: Vec<u8>,
+    /// The length in bytes.
+    pub size: u64,
+    /// The cached host content, which can be mapped directly. If it is `None`, map anonymous
+    /// memory and fill it with [`Kernel::read_file`].
+    pub content: Option<ContentReference>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct SharedMapping {
+    node: NodeId,
+    address: u64,
+    length: u64,
+    offset: u64,
+}
+
+impl SharedMapping {
+    /// Returns the part of the mapping within `addresses`, if any.
+    fn restrict_addresses(self, addresses: Range<u64>) -> Option<Self> {
+        let address = self.address.max(addresses.start);
+        let end = (self.address + self.length).min(addresses.end);
+        (address < end).then(|| Self {
+            address,
+            length: end - address,
+            offset: self.offset + (address - self.address),
+            ..self
+        })
+    }
+}
+
+impl FileSystem {
+    /// Returns the address and relative range of each mapped part of `length` bytes at `offset`.
+    fn find_mapped_parts(
+        &self,
+        node: NodeId,
+        offset: u64,
+        length: usize,
+    ) -> impl Iterator<Item = (u64, Range<usize>)> {
+        self.shared_mappings.iter().filter(move |mapping| mapping.node == node).filter_map(
+            move |mapping| {
+                let start = offset.max(mapping.offset);
+                let end = offset
+                    .saturating_add(length as u64)
+                    .min(mapping.offset.saturating_add(mapping.length));
+                (start < end).then(|| {
+                    (
+                        mapping.address + (start - mapping.offset),
+                        (start - offset) as usize..(end - offset) as usize,
+                    )
+                })
+            },
+        )
+    }
+
+    /// Reads from `offset` of regular file `node`, and returns the count.
+    pub fn read_data(
+        &self,
+        guest: &mut dyn Guest,
+        node: NodeId,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> usize {
+        let data = self.get_data(node);
+        let count = data.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        if count > 0 {
+            data.read_bytes(guest, offset, &mut buffer[..count]);
+        }
+        for (address, part) in self.find_mapped_parts(node, offset, count) {
+            guest.read_mapping(address, &mut buffer[part]);
+        }
+        count
+    }
+
+    pub(super) fn write_data(
+        &mut self,
+        guest: &mut dyn Guest,
+        node: NodeId,
+        offset: u64,
+        bytes: &[u8],
+    ) -> SyscallResult<()> {
+        self.get_data_mut(node).write_bytes(guest, offset, bytes)?;
+        self.nodes[node].mark_modified(guest.get_wall_time());
+        for (address, part) in self.find_mapped_parts(node, offset, bytes.len()) {
+            guest.write_mapping(address, &bytes[part]);
+        }
+        Ok(())
+    }
+
+    pub(super) fn resize_data(&mut self, guest: &mut dyn Guest, node: NodeId, size: u64) {
+        let removed_length = self.get_data(node).size.saturating_sub(size);
+        for (address, part) in self.find_mapped_parts(node, size, removed_length as usize) {
+            clear_memory(guest, address, part.len() as u64);
+        }
+        self.get_data_mut(node).set_size(guest, size);
+        self.nodes[node].mark_modified(guest.get_wall_time());
+    }
+
+    /// Writes the blocks of `mapping` that differ from the file.
+    fn write_back_mapping(
+        &mut self,
+        guest: &mut dyn Guest,
+        mapping: SharedMapping,
+    ) -> SyscallResult<()> {
+        let length =
+            self.get_data(mapping.node).size.saturating_sub(mapping.offset).min(mapping.length);
+        let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
+        for start in (0..length).step_by(BLOCK_BYTES) {
+            let count = (length - start).min(BLOCK_BYTES as u64) as usize;
+            guest.read_mapping(mapping.address + start, &mut mapped[..count]);
+            self.get_data(mapping.node).read_bytes(
+                guest,
+                mapping.offset + start,
+                &mut stored[..count],
+            );
+            if mapped[..count] != stored[..count] {
+                self.write_data(guest, mapping.node, mapping.offset + start, &mapped[..count])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether regular file `node` has a shared mapping.
+    pub(super) fn is_mapped(&self, node: NodeId) -> bool {
+        self.shared_mappings.iter().any(|mapping| mapping.node == node)
+    }
+
+    fn record_mapping(&mut self, mapping: SharedMapping) {
+        self.nodes[mapping.node].reference_count += 1;
+        self.shared_mappings.push(mapping);
+    }
+
+    fn describe_file(&self, node: NodeId, path: Vec<u8>) -> MappableFile {
+        let data = self.get_data(node);
+        let content = data.get_unchanged_content().filter(|_| !self.is_mapped(node)).cloned();
+        MappableFile { handle: FileHandle(node), path, size: data.size, content }
+    }
+}
+
+impl Kernel {
+    /// Checks `mmap` of `descriptor` with `PROT_*` bits `protection`, and returns the file, or `None`
+    /// for `/dev/zero`.
+    pub fn prepare_mapping(
+        &mut self,
+        _guest: &mut dyn Guest,
+        descriptor: i32,
+        protection: i32,
+        is_shared: bool,
+    ) -> Result<Option<MappableFile>, Errno> {
+        let id = self.get_file(descriptor).map_err(|_| Errno(libc::EBADF))?;
+        let file = &mut self.files[id];
+        let can_write_through = is_shared && file.is_writable();
+        if !file.is_readable()
+            || is_shared && protection & libc::PROT_WRITE != 0 && !can_write_through
+        {
+            return Err(Errno(libc::EACCES));
+        }
+        match self.file_system.nodes[file.node].kind {
+            NodeKind::Regular(_) => {
+                let path = file.get_node_file().path.to_vec();
+                let mut mappable = self.file_system.describe_file(file.node, path);
+                mappable.content.take_if(|_| can_write_through);
+                Ok(Some(mappable))
+            }
+            NodeKind::Device(Device::Zero) => Ok(None),
+            _ => Err(Errno(libc::ENODEV)),
+        }
+    }
+
+    /// Records a filled `MAP_SHARED` mapping of a file without cached content. The kernel then keeps
+    /// it coherent with `read` and `write`.
+    pub fn add_shared_mapping(
+        &mut self,
+        guest: &mut dyn Guest,
+        file: FileHandle,
+        address: u64,
+        length: u64,
+        offset: u64,
+    ) {
+        if self.file_system.find_mapped_parts(file.0, offset, length as usize).next().is_some() {
+            Context::new(self, guest)
+                .report_unsupported("two shared mappings of the same part of a file");
+        }
+        self.file_system.record_mapping(SharedMapping { node: file.0, address, length, offset });
+    }
+
+    /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped,
+    /// replaced or moved.
+    pub fn remove_shared_mappings(&mut self, guest: &mut dyn Guest, address: u64, length: u64) {
+        let end = address.saturating_add(length);
+        let mut context = Context::new(self, guest);
+        loop {
+            let file_system = &mut context.kernel.file_system;
+            let mut mappings = file_system.shared_mappings.iter().enumerate();
+            let Some((index, removed)) = mappings.find_map(|(index, mapping)| {
+                Some((index, mapping.restrict_addresses(address..end)?))
+            }) else {
+                return;
+            };
+            let mapping = file_system.shared_mappings.remove(index);
+            for part in [0..address, end..u64::MAX]
+                .into_iter()
+                .filter_map(|range| mapping.restrict_addresses(range))
+            {
+                file_system.record_mapping(part);
+            }
+            let node = &file_system.nodes[mapping.node];
+            let is_reachable = node.link_count > 0 || node.reference_count > 1;
+            if is_reachable && file_system.write_back_mapping(context.guest, removed).is_err() {
+                context
+                    .report_unsupported("write-back of a shared mapping beyond the memory limit");
+            }
+            context.release_node(mapping.node);
+        }
+    }
+
+    /// Resolves a program or interpreter and checks that it is executable. `directory` and `flags`
+    /// are those of `execveat`.
+    pub fn open_executable(
+        &mut self,
+        guest: &mut dyn Guest,
+        directory: i32,
+        path: &[u8],
+        flags: i32,
+    ) -> Result<MappableFile, FileError> {
+        let result = Context::new(self, guest).open_executable(directory, path, flags);
+        result.map_err(|failure| self.convert_failure(failure))
+    }
+
+    /// Reads from `offset` of `file`, and returns the count, which is short only at the end.
+    pub fn read_file(
+        &self,
+        guest: &mut dyn Guest,
+        file: FileHandle,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> usize {
+        self.file_system.read_data(guest, file.0, offset, buffer)
+    }
+}
+
+impl Context<'_> {
+    fn open_executable(
+        &mut self,
+        directory: i32,
+        path: &[u8],
+        flags: i32,
+    ) -> SyscallResult<MappableFile> {
+        let location = if path.is_empty() && flags & libc::AT_EMPTY_PATH != 0 {
+            self.locate_descriptor(directory)?
+        } else {
+            self.resolve_path(directory, path, LastComponent::from_flags(flags))?
+        };
+        let id = location.node.ok_or(ENOENT)?;
+        let file_system = &mut self.kernel.file_system;
+        match file_system.nodes[id].kind {
+            NodeKind::Regular(_) => file_system.nodes[id].check_access(libc::X_OK)?,
+            NodeKind::Symlink(_) => return Err(ELOOP),
+            _ => return Err(EACCES),
+        }
+        file_system.load_content(location.parent, &location.name, id)?;
+        Ok(self.kernel.file_system.describe_file(id, self.kernel.get_location_path(&location)))
+    }
+}

@@ -1,0 +1,22 @@
+//! The file system: logged host files under an in-memory overlay, with a virtual `/proc`, `/sys`,
+//! `/dev` and part of `/etc`.
+
+pub(crate) mod attributes;
+mod data;
+pub(crate) mod device;
+mod directory;
+pub(crate) mod export;
+mod generated;
+mod host;
+pub(crate) mod inotify;
+mod layout;
+pub(crate) mod locks;
+pub(crate) mod mapping;
+mod namespace;
+pub(crate) mod node;
+mod open;
+mod process;
+mod regular;
+pub(crate) mod resolve;
+mod status;
+pub(crate) mod tree;

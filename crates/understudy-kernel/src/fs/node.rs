@@ -1,0 +1,140 @@
+//! Nodes, the equivalent of inodes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use understudy_protocol::time::WallTime;
+
+use super::data::FileData;
+use super::device::Device;
+use crate::failure::*;
+use crate::open_file::FileId;
+use crate::pipe::Pipe;
+
+/// An index into the node table. The inode number is one more.
+pub(crate) type NodeId = u32;
+
+/// The seconds and nanoseconds of a file time, as in `timespec`.
+pub(crate) type Timestamp = [i64; 2];
+
+pub(crate) fn convert_wall_time(time: WallTime) -> Timestamp {
+    [(time.0 / 1_000_000_000) as i64, (time.0 % 1_000_000_000) as i64]
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub kind: NodeKind,
+    pub permissions: u16,
+    /// Whether the user of the match owns the node. Root owns all others.
+    pub is_owned: bool,
+    /// Whether the program created, changed or moved the node.
+    pub is_written: bool,
+    pub link_count: u32,
+    /// The number of open files, shared mappings, bound sockets and working directories.
+    pub reference_count: u32,
+    pub modified: Timestamp,
+    /// The access time, if the program has set one. Reads do not change it.
+    pub accessed: Option<Timestamp>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NodeKind {
+    Directory(Box<Directory>),
+    Regular(FileData),
+    Symlink(ByteBuf),
+    Pipe(Box<Pipe>),
+    Device(Device),
+    /// A read-only file, by its index in the table of generated files.
+    Generated(u8),
+    /// `/proc/self/fd/N`, or `/proc/self/cwd` for `AT_FDCWD`.
+    DescriptorLink(i32),
+    /// The name of a Unix socket, with the socket while it is open.
+    Socket(Option<FileId>),
+    /// The node of every event source.
+    Anonymous,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    /// The directory itself for the root and after removal.
+    pub parent: NodeId,
+    pub entries: BTreeMap<ByteBuf, NodeId>,
+    /// The host directory that supplies further entries.
+    pub host_path: Option<ByteBuf>,
+    /// Whether `entries` has all names. A directory is listed before it is first changed, so removed
+    /// host files need no whiteouts.
+    pub is_complete: bool,
+}
+
+impl NodeKind {
+    pub fn new_directory(host_path: Option<Vec<u8>>) -> Self {
+        Self::Directory(Box::new(Directory {
+            parent: 0,
+            entries: BTreeMap::new(),
+            is_complete: host_path.is_none(),
+            host_path: host_path.map(ByteBuf::from),
+        }))
+    }
+}
+
+impl Node {
+    /// Creates a node of root that is in no directory.
+    pub fn new(kind: NodeKind, permissions: u16, modified: Timestamp) -> Self {
+        Self {
+            kind,
+            permissions,
+            is_owned: false,
+            is_written: false,
+            link_count: 0,
+            reference_count: 0,
+            modified,
+            accessed: None,
+        }
+    }
+
+    /// Creates a node of the program that is in no directory.
+    pub fn new_owned(kind: NodeKind, permissions: u16, now: WallTime) -> Self {
+        Self {
+            is_owned: true,
+            is_written: true,
+            ..Self::new(kind, permissions, convert_wall_time(now))
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.kind, NodeKind::Directory(_))
+    }
+
+    /// Returns the `S_IFMT` bits of the mode.
+    pub fn get_file_type(&self) -> u32 {
+        match self.kind {
+            NodeKind::Directory(_) => libc::S_IFDIR,
+            NodeKind::Regular(_) | NodeKind::Generated(_) => libc::S_IFREG,
+            NodeKind::Symlink(_) | NodeKind::DescriptorLink(_) => libc::S_IFLNK,
+            NodeKind::Pipe(_) => libc::S_IFIFO,
+            NodeKind::Device(device) if device.is_stream() => libc::S_IFIFO,
+            NodeKind::Device(_) => libc::S_IFCHR,
+            NodeKind::Socket(_) => libc::S_IFSOCK,
+            NodeKind::Anonymous => 0,
+        }
+    }
+
+    /// Checks the `R_OK`, `W_OK` and `X_OK` bits of `mode`. The host decides which of its files are
+    /// visible, so a visible node of root is always readable.
+    pub fn check_access(&self, mode: i32) -> SyscallResult<()> {
+        let permissions = i32::from(self.permissions);
+        let granted = if self.is_owned {
+            permissions >> 6
+        } else {
+            let is_executable = self.is_directory() || permissions & 0o111 != 0;
+            libc::R_OK | permissions & libc::W_OK | i32::from(is_executable)
+        };
+        check_condition(mode & !granted == 0, EACCES)
+    }
+
+    pub fn mark_modified(&mut self, now: WallTime) {
+        self.modified = convert_wall_time(now);
+        self.is_written |= self.is_owned;
+    }
+}

@@ -1,0 +1,244 @@
+//! Data transfer on UDP, Unix datagram and sequenced-packet sockets.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde_bytes::ByteBuf;
+use understudy_protocol::output::Output;
+use understudy_protocol::program::Transport;
+
+use super::address::{Address, RawAddress};
+use super::inbox::Envelope;
+use super::interfaces::INTERFACE_BROADCAST;
+use super::message::Received;
+use super::player_address::find_player;
+use super::socket::{Domain, Kind, Peer, Socket};
+use crate::buffers::{Buffers, Source};
+use crate::context::Context;
+use crate::failure::*;
+use crate::kernel::Kernel;
+use crate::open_file::{FileId, Object};
+use crate::readiness::{ERROR, READABLE, WRITABLE};
+use crate::transfer::MAX_CHUNK_BYTES;
+
+fn is_broadcast(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V4(ip) if ip.is_broadcast() || ip == INTERFACE_BROADCAST)
+}
+
+impl Socket {
+    /// Returns whether a local sender may add a datagram.
+    pub(super) fn has_datagram_capacity(&self) -> bool {
+        self.inbox.get_charged_length() < self.options.get_receive_capacity()
+    }
+}
+
+impl Kernel {
+    pub(super) fn deliver_message(&mut self, id: FileId, envelope: Envelope, payload: &[u8]) {
+        self.get_socket_mut(id).inbox.push_message(envelope, payload);
+        self.notify_watchers(id, READABLE);
+    }
+
+    /// Hands on the unread inputs of socket `id`, which is unbound and is being destroyed, and
+    /// disconnects the Unix sockets that send to it.
+    pub(super) fn close_datagram_socket(&mut self, id: FileId) {
+        let datagrams = self.get_socket_mut(id).inbox.take_messages();
+        self.redeliver_inputs(datagrams);
+        if self.get_socket(id).domain != Domain::Unix {
+            return;
+        }
+        for other in 0..self.files.get_end() {
+            if let Some(Object::Socket(socket)) =
+                self.files.get_mut(other).map(|file| &mut file.object)
+                && socket.peer == Peer::Local(id)
+            {
+                socket.peer = Peer::Closed;
+                self.wake_waiters(other, WRITABLE);
+            }
+        }
+    }
+
+    fn remove_datagram(&mut self, id: FileId) {
+        let socket = self.get_socket_mut(id);
+        let (was_full, peer) = (!socket.has_datagram_capacity(), socket.peer);
+        if let Some(player) = socket.inbox.remove_message().and_then(|envelope| envelope.player) {
+            self.network.count_consumed_inputs(player, 1);
+        }
+        if was_full {
+            // A blocked sender waits on the receiver, since it need not be connected.
+            self.wake_waiters(id, WRITABLE);
+            if let Peer::Local(peer) = peer {
+                self.notify_watchers(peer, WRITABLE);
+            }
+        }
+    }
+
+    fn send_local_datagram(&mut self, id: FileId, destination: SocketAddr, payload: &[u8]) {
+        let source = self.get_socket(id).select_source(destination.ip());
+        match self.find_ip_receiver(Transport::Udp, source, destination) {
+            Some(receiver) if self.get_socket(receiver).has_datagram_capacity() => {
+                let envelope = Envelope {
+                    source: Some(Address::Ip(source)),
+                    destination: Some(destination.ip()),
+                    ..Envelope::default()
+                };
+                self.deliver_message(receiver, envelope, payload);
+            }
+            None if self.get_socket(id).get_remote_ip_address() == Some(destination) => {
+                self.get_socket_mut(id).error = Some(libc::ECONNREFUSED);
+                self.notify_watchers(id, ERROR);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Any IP destination is accepted, since programs connect to one to learn their own address.
+    pub(super) fn connect_datagram_socket(
+        &mut self,
+        id: FileId,
+        raw: &RawAddress,
+    ) -> SyscallResult<()> {
+        let socket = self.kernel.get_socket(id);
+        let (remote, peer) = match socket.domain {
+            _ if raw.get_family()? == libc::AF_UNSPEC => (None, Peer::None),
+            Domain::Netlink => (Some(Address::Netlink(0)), Peer::None),
+            Domain::Unix => {
+                let receiver = self.find_unix_receiver(id, raw.decode_unix_name()?)?;
+                (Some(self.kernel.get_socket(receiver).local.clone()), Peer::Local(receiver))
+            }
+            _ => (Some(Address::Ip(socket.decode_destination(raw)?)), Peer::None),
+        };
+        if remote.is_some() {
+            self.kernel.bind_implicitly(id)?;
+        }
+        let socket = self.kernel.get_socket_mut(id);
+        (socket.remote, socket.peer) = (remote, peer);
+        Ok(())
+    }
+
+    pub(super) fn receive_datagram(
+        &mut self,
+        id: FileId,
+        mut buffers: Buffers,
+        flags: i32,
+    ) -> SyscallResult<Received> {
+        let socket = self.kernel.get_socket_mut(id);
+        let is_connection = socket.kind == Kind::SequencedPacket;
+        check_condition(!is_connection || socket.peer != Peer::None, ENOTCONN)?;
+        socket.take_error()?;
+        let Some(envelope) = socket.inbox.envelopes.front().cloned() else {
+            let is_shut = socket.is_read_shut;
+            if is_shut && (is_connection || !self.is_nonblocking_call(id, flags)) {
+                return Ok(Received::default());
+            }
+            return Err(self.block_on_socket(id, READABLE, flags));
+        };
+        let copied_count = envelope.length.min(buffers.get_length());
+        socket.inbox.bytes.copy_prefix(self.guest, &mut buffers, copied_count)?;
+        if flags & libc::MSG_PEEK == 0 {
+            self.kernel.remove_datagram(id);
+        }
+        let count = if flags & libc::MSG_TRUNC == 0 { copied_count } else { envelope.length };
+        Ok(Received { count, is_truncated: copied_count < envelope.length, envelope })
+    }
+
+    /// Reads all of `source` as one datagram, and passes it to `send`.
+    pub(super) fn send_whole_source(
+        &mut self,
+        mut source: Source<'_>,
+        send: impl FnOnce(&mut Self, &[u8]) -> SyscallResult<()>,
+    ) -> SyscallResult {
+        let length = source.get_length();
+        check_condition(length <= MAX_CHUNK_BYTES, EMSGSIZE)?;
+        self.use_scratch(|context, scratch| {
+            source.read_bytes(context.guest, &mut scratch[..length])?;
+            send(context, &scratch[..length]).map(|()| length)
+        })
+    }
+
+    pub(super) fn send_udp_datagram(
+        &mut self,
+        id: FileId,
+        source: Source<'_>,
+        raw: Option<&RawAddress>,
+        flags: i32,
+    ) -> SyscallResult {
+        if flags & libc::MSG_MORE != 0 {
+            return self.reject_feature("MSG_MORE on a UDP socket", EOPNOTSUPP);
+        }
+        self.kernel.bind_implicitly(id)?;
+        let socket = self.kernel.get_socket_mut(id);
+        let destination = match raw {
+            Some(raw) => socket.decode_destination(raw)?,
+            None => socket.get_remote_ip_address().ok_or(EDESTADDRREQ)?,
+        };
+        check_condition(destination.port() != 0, EINVAL)?;
+        let is_broadcast = is_broadcast(destination.ip());
+        check_condition(
+            !is_broadcast || socket.options.is_enabled((libc::SOL_SOCKET, libc::SO_BROADCAST)),
+            EACCES,
+        )?;
+        socket.take_error()?;
+        check_condition(!socket.is_write_shut, EPIPE)?;
+        self.send_whole_source(source, |context, payload| {
+            if let Some(player) = find_player(destination) {
+                if context.kernel.network.accepts_datagrams(player) {
+                    context.guest.emit_output(&Output::Update { player, payload });
+                }
+            } else if is_broadcast || destination.ip().is_multicast() {
+                // The local network has no other host to hear it.
+            } else if context.kernel.is_local_destination(Transport::Udp, destination) {
+                context.kernel.send_local_datagram(id, destination, payload);
+            } else {
+                return context.reject_feature("outbound UDP datagram", ENETUNREACH);
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn send_unix_datagram(
+        &mut self,
+        id: FileId,
+        source: Source<'_>,
+        raw: Option<&RawAddress>,
+        flags: i32,
+    ) -> SyscallResult {
+        let socket = self.kernel.get_socket_mut(id);
+        let is_connection = socket.kind == Kind::SequencedPacket;
+        socket.take_error()?;
+        check_condition(socket.peer != Peer::None || raw.is_some() && !is_connection, ENOTCONN)?;
+        check_condition(!socket.is_write_shut, EPIPE)?;
+        let receiver = match (raw.filter(|_| !is_connection), socket.peer) {
+            (Some(raw), _) => self.find_unix_receiver(id, raw.decode_unix_name()?)?,
+            (None, Peer::Local(peer)) => peer,
+            (None, _) => {
+                // Linux disconnects the socket and discards what it has received.
+                (socket.peer, socket.remote, socket.inbox) = (Peer::None, None, Default::default());
+                return Err(ECONNREFUSED);
+            }
+        };
+        let receiver_socket = self.kernel.get_socket(receiver);
+        check_condition(
+            receiver_socket.peer == Peer::None || receiver_socket.peer == Peer::Local(id),
+            EPERM,
+        )?;
+        check_condition(!receiver_socket.is_read_shut, EPIPE)?;
+        if !receiver_socket.has_datagram_capacity() {
+            let failure = self.block_on_socket(id, WRITABLE, flags);
+            if failure == Failure::Blocked {
+                self.add_waiter(receiver, WRITABLE);
+            }
+            return Err(failure);
+        }
+        let name = Some(self.kernel.get_socket(id).local.clone())
+            .filter(|name| *name != Address::Unix(ByteBuf::new()));
+        self.send_whole_source(source, |context, payload| {
+            context.kernel.deliver_message(
+                receiver,
+                Envelope { source: name, ..Envelope::default() },
+                payload,
+            );
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! The received data of a socket.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::PlayerIndex;
+
+use super::address::Address;
+use crate::byte_queue::ByteQueue;
+
+/// What a datagram counts against a buffer size beyond its payload.
+const DATAGRAM_OVERHEAD_BYTES: usize = 256;
+
+/// The number of envelopes that an empty inbox keeps room for.
+const RETAINED_ENVELOPE_COUNT: usize = 512;
+
+/// The description of one datagram, or of one stream segment of a player.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    /// The number of unread bytes.
+    pub length: usize,
+    pub source: Option<Address>,
+    /// The local address that an IP datagram was sent to.
+    pub destination: Option<IpAddr>,
+    /// The player whose input this is.
+    pub player: Option<PlayerIndex>,
+}
+
+/// Local senders stop at the receive buffer size. The inputs of players are never dropped; the
+/// agent bounds those that are not consumed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Inbox {
+    pub bytes: ByteQueue,
+    /// Partitions `bytes`, except in a stream from a local socket, which has no envelopes.
+    pub envelopes: VecDeque<Envelope>,
+}
+
+impl Inbox {
+    pub fn is_empty(&self) -> bool {
+        self.bytes.get_length() == 0 && self.envelopes.is_empty()
+    }
+
+    /// Returns the amount that counts against the receive buffer size.
+    pub fn get_charged_length(&self) -> usize {
+        self.bytes.get_length() + self.envelopes.len() * DATAGRAM_OVERHEAD_BYTES
+    }
+
+    pub fn push_message(&mut self, envelope: Envelope, payload: &[u8]) {
+        self.bytes.push_bytes(payload);
+        self.envelopes.push_back(Envelope { length: payload.len(), ..envelope });
+    }
+
+    /// Removes the first message.
+    pub fn remove_message(&mut self) -> Option<Envelope> {
+        let envelope = self.envelopes.pop_front()?;
+        self.bytes.remove_prefix(envelope.length);
+        if self.envelopes.is_empty() {
+            self.envelopes.shrink_to(RETAINED_ENVELOPE_COUNT);
+        }
+        Some(envelope)
+    }
+
+    /// Removes all messages, and returns them with their payloads.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = (Envelope, Vec<u8>)> + use<> {
+        let Self { mut bytes, envelopes } = std::mem::take(self);
+        envelopes.into_iter().map(move |envelope| {
+            let payload = bytes.take_prefix(envelope.length);
+            (envelope, payload)
+        })
+    }
+
+    pub fn remove_player_messages(&mut self, player: PlayerIndex) {
+        for (envelope, payload) in
+            self.take_messages().filter(|(envelope, _)| envelope.player != Some(player))
+        {
+            self.push_message(envelope, &payload);
+        }
+    }
+}

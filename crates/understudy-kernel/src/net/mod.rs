@@ -1,0 +1,51 @@
+//! Sockets. The network of a match has its own loopback traffic and its players, and nothing else.
+
+mod address;
+mod binding;
+mod connection;
+mod datagram;
+mod inbox;
+pub(crate) mod interfaces;
+mod message;
+mod netlink;
+mod options;
+pub(crate) mod player_address;
+mod players;
+pub(crate) mod socket;
+mod stream;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::program::Port;
+
+use crate::open_file::FileId;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Network {
+    /// The ports that players can join, each with whether `Listening` has been emitted.
+    declared_ports: BTreeMap<Port, bool>,
+    /// The bound IP sockets of each port. Accepted connections are not among them.
+    bindings: BTreeMap<Port, Vec<FileId>>,
+    /// The Unix sockets with abstract names.
+    abstract_names: BTreeMap<ByteBuf, FileId>,
+    /// Selects the next ephemeral port or automatic Unix name.
+    allocation_count: u32,
+    /// The present players. A departed one is removed.
+    players: BTreeMap<PlayerIndex, players::Player>,
+    /// The players whose inputs were consumed in this step.
+    unreported_players: Vec<PlayerIndex>,
+    /// Datagrams of players whose port has no socket at present. The senders bound it.
+    undelivered_datagrams: inbox::Inbox,
+}
+
+impl Network {
+    pub fn new(ports: &[Port]) -> Self {
+        Self {
+            declared_ports: ports.iter().map(|&port| (port, false)).collect(),
+            ..Self::default()
+        }
+    }
+}

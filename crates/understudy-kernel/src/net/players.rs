@@ -1,0 +1,232 @@
+//! Players: their log events, and the progress that is reported about them.
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::output::Output;
+use understudy_protocol::program::{Port, Transport};
+
+use super::Network;
+use super::address::Address;
+use super::connection::MAX_BACKLOG;
+use super::inbox::Envelope;
+use super::player_address::get_player_address;
+use super::socket::{Domain, Peer, Socket};
+use crate::context::Context;
+use crate::guest::Guest;
+use crate::kernel::Kernel;
+use crate::open_file::FileId;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Player {
+    port: Port,
+    /// The socket of a TCP player.
+    connection: Option<FileId>,
+    consumed_input_count: u64,
+    /// Whether the player is in `Network::unreported_players`.
+    is_unreported: bool,
+    sent_byte_count: u64,
+    acknowledged_byte_count: u64,
+}
+
+impl Socket {
+    /// Returns the address of `player` in the family that this socket prefers, and the local address
+    /// that the player reaches.
+    fn select_player_addresses(&self, player: PlayerIndex) -> [std::net::SocketAddr; 2] {
+        let remote = get_player_address(player, !self.accepts_family(false));
+        [remote, self.select_source(remote.ip())]
+    }
+}
+
+impl Network {
+    pub(super) fn accepts_datagrams(&self, player: PlayerIndex) -> bool {
+        self.players.get(&player).is_some_and(|state| state.port.transport == Transport::Udp)
+    }
+
+    pub(super) fn count_consumed_inputs(&mut self, player: PlayerIndex, input_count: u64) {
+        if let Some(state) = self.players.get_mut(&player) {
+            state.consumed_input_count += input_count;
+            if !std::mem::replace(&mut state.is_unreported, true) {
+                self.unreported_players.push(player);
+            }
+        }
+    }
+
+    pub(super) fn count_sent_bytes(&mut self, player: PlayerIndex, byte_count: usize) {
+        if let Some(state) = self.players.get_mut(&player) {
+            state.sent_byte_count += byte_count as u64;
+        }
+    }
+
+    pub(super) fn count_unacknowledged_bytes(&self, player: PlayerIndex) -> usize {
+        self.players.get(&player).map_or(0, |state| {
+            state.sent_byte_count.saturating_sub(state.acknowledged_byte_count) as usize
+        })
+    }
+}
+
+impl Player {
+    fn report_consumption(&mut self, guest: &mut dyn Guest, player: PlayerIndex) {
+        if std::mem::take(&mut self.is_unreported) {
+            guest.emit_output(&Output::InputsConsumed {
+                player,
+                input_count: self.consumed_input_count,
+            });
+        }
+    }
+}
+
+impl Kernel {
+    /// Emits the `InputsConsumed` outputs of the step. Call it last in every step.
+    pub fn finish_step(&mut self, guest: &mut dyn Guest) {
+        for player in self.network.unreported_players.drain(..) {
+            if let Some(state) = self.network.players.get_mut(&player) {
+                state.report_consumption(guest, player);
+            }
+        }
+    }
+
+    /// Returns the socket that `player` reaches on `port`, whichever local address it is bound to. A
+    /// socket that is connected to the player comes first, then IPv4, then a non-loopback address.
+    fn find_player_socket(&self, player: PlayerIndex, port: Port) -> Option<FileId> {
+        self.select_socket(port, player.0, |socket| {
+            let local_ip = socket.get_local_ip_address().ip();
+            let remote = socket.get_remote_ip_address();
+            let is_eligible = !local_ip.is_multicast()
+                && remote.is_none_or(|remote| remote == socket.select_player_addresses(player)[0]);
+            let preferences = [
+                remote.is_some(),
+                socket.accepts_family(false),
+                !local_ip.is_loopback(),
+                socket.domain == Domain::Ipv4,
+            ];
+            is_eligible.then(|| {
+                preferences.into_iter().fold(0, |rank, is_met| rank << 1 | u8::from(is_met))
+            })
+        })
+    }
+
+    pub(crate) fn apply_input(&mut self, player: PlayerIndex, payload: &[u8]) {
+        let Some(&Player { port, connection, .. }) = self.network.players.get(&player) else {
+            return;
+        };
+        let envelope = Envelope { player: Some(player), ..Envelope::default() };
+        if let Some(id) = connection {
+            self.deliver_message(id, envelope, payload);
+            // An empty segment has nothing to read, so it is consumed with its predecessors.
+            self.consume_stream(id, 0);
+        } else if let Some(id) = self.find_player_socket(player, port) {
+            let [remote, local] = self.get_socket(id).select_player_addresses(player);
+            self.deliver_message(
+                id,
+                Envelope {
+                    source: Some(Address::Ip(remote)),
+                    destination: Some(local.ip()),
+                    ..envelope
+                },
+                payload,
+            );
+        } else {
+            self.network.undelivered_datagrams.push_message(envelope, payload);
+        }
+    }
+
+    /// Routes the inputs among `datagrams` again, after the sockets of a port have changed.
+    pub(super) fn redeliver_inputs(
+        &mut self,
+        datagrams: impl Iterator<Item = (Envelope, Vec<u8>)>,
+    ) {
+        for (envelope, payload) in datagrams {
+            if let Some(player) = envelope.player {
+                self.apply_input(player, &payload);
+            }
+        }
+    }
+
+    fn get_connection(&self, player: PlayerIndex) -> Option<FileId> {
+        self.network.players.get(&player)?.connection
+    }
+
+    pub(crate) fn apply_input_end(&mut self, player: PlayerIndex) {
+        if let Some(id) = self.get_connection(player) {
+            self.apply_input(player, &[]);
+            self.receive_end(id);
+        }
+    }
+
+    pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
+        if let Some(id) = self.get_connection(player) {
+            self.release_send_space(id, |kernel| {
+                kernel
+                    .network
+                    .players
+                    .entry(player)
+                    .and_modify(|state| state.acknowledged_byte_count = byte_count);
+            });
+        }
+    }
+}
+
+impl Context<'_> {
+    pub fn apply_join(&mut self, player: PlayerIndex, port: Port) {
+        if self.kernel.network.players.contains_key(&player) {
+            return;
+        }
+        let Some(id) = self.kernel.find_player_socket(player, port) else {
+            return self.guest.emit_output(&Output::Closed { player });
+        };
+        let connection = (port.transport == Transport::Tcp).then(|| {
+            let [remote, local] = self.kernel.get_socket(id).select_player_addresses(player);
+            let connection = self.kernel.queue_connection(id, Address::Ip(local));
+            let socket = self.kernel.get_socket_mut(connection);
+            (socket.remote, socket.peer) = (Some(Address::Ip(remote)), Peer::Player(player));
+            connection
+        });
+        let state = Player {
+            port,
+            connection,
+            consumed_input_count: 0,
+            is_unreported: false,
+            sent_byte_count: 0,
+            acknowledged_byte_count: 0,
+        };
+        self.kernel.network.players.insert(player, state);
+    }
+
+    /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue
+    /// overflow: nothing else bounds what departed players leave there.
+    pub fn apply_leave(&mut self, player: PlayerIndex) {
+        let Some(state) = self.kernel.network.players.remove(&player) else { return };
+        let receivers = self.kernel.get_bound_sockets(state.port).to_vec();
+        let Some(id) = state.connection else {
+            self.kernel.network.undelivered_datagrams.remove_player_messages(player);
+            for receiver in receivers {
+                let socket = self.kernel.get_socket_mut(receiver);
+                if !socket.has_datagram_capacity() {
+                    socket.inbox.remove_player_messages(player);
+                }
+            }
+            return;
+        };
+        self.kernel.get_socket_mut(id).peer = Peer::Departed;
+        self.kernel.consume_stream(id, 0);
+        // A writer that waits for acknowledgements would otherwise wait for ever.
+        self.kernel.notify_watchers(id, crate::readiness::WRITABLE);
+        for listener in receivers {
+            if let Some(queue) = &mut self.kernel.get_socket_mut(listener).accept_queue
+                && queue.len() > MAX_BACKLOG
+                && let Some(index) = queue.iter().position(|&queued| queued == id)
+            {
+                queue.remove(index);
+                self.release_file(id);
+            }
+        }
+    }
+
+    /// Ends the session of `player`, whose connection the program has closed.
+    pub(super) fn close_player(&mut self, player: PlayerIndex) {
+        if let Some(mut state) = self.kernel.network.players.remove(&player) {
+            state.report_consumption(self.guest, player);
+            self.guest.emit_output(&Output::Closed { player });
+        }
+    }
+}

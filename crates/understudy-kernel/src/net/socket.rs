@@ -1,0 +1,285 @@
+//! The state, creation, readiness and destruction of sockets.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::program::Transport;
+
+use super::address::{Address, RawAddress};
+use super::inbox::Inbox;
+use super::options::Options;
+use crate::context::Context;
+use crate::failure::*;
+use crate::fs::node::NodeId;
+use crate::kernel::Kernel;
+use crate::open_file::{FileId, Object};
+use crate::readiness::{ERROR, HANGUP, READ_HANGUP, READABLE, WRITABLE, select_events};
+
+const SOCKET_FLAGS: i32 = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Domain {
+    Ipv4,
+    Ipv6,
+    Unix,
+    Netlink,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Stream,
+    Datagram,
+    SequencedPacket,
+}
+
+/// The other end of a connection or of a connected Unix datagram socket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Peer {
+    None,
+    Local(FileId),
+    Player(PlayerIndex),
+    /// The player has left. The connection is reset once the inbox is empty.
+    Departed,
+    /// The local peer has been closed.
+    Closed,
+    /// The TCP connection has been reset.
+    Reset,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Socket {
+    pub(super) domain: Domain,
+    pub(super) kind: Kind,
+    pub(super) local: Address,
+    pub(super) remote: Option<Address>,
+    pub(super) peer: Peer,
+    /// The node of the path that a Unix socket is bound to.
+    pub(super) bound_node: Option<NodeId>,
+    /// The connections that wait for `accept`, if the socket listens.
+    pub(super) accept_queue: Option<VecDeque<FileId>>,
+    pub(super) inbox: Inbox,
+    /// The value of `SO_ERROR`.
+    pub(super) error: Option<i32>,
+    pub(super) is_read_shut: bool,
+    pub(super) is_write_shut: bool,
+    /// Whether a TCP peer has shut down its sending direction.
+    pub(super) has_received_end: bool,
+    /// Whether `connect` returned `EINPROGRESS` and has not been called since.
+    pub(super) is_connecting: bool,
+    pub(super) options: Options,
+}
+
+impl Socket {
+    pub(super) fn new(domain: Domain, kind: Kind) -> Self {
+        let local = match domain {
+            Domain::Ipv4 => Address::Ip((Ipv4Addr::UNSPECIFIED, 0).into()),
+            Domain::Ipv6 => Address::Ip((Ipv6Addr::UNSPECIFIED, 0).into()),
+            Domain::Unix => Address::Unix(ByteBuf::new()),
+            Domain::Netlink => Address::Netlink(0),
+        };
+        Self {
+            domain,
+            kind,
+            local,
+            remote: None,
+            peer: Peer::None,
+            bound_node: None,
+            accept_queue: None,
+            inbox: Inbox::default(),
+            error: None,
+            is_read_shut: false,
+            is_write_shut: false,
+            has_received_end: false,
+            is_connecting: false,
+            options: Options::default(),
+        }
+    }
+
+    /// Returns the transport of an IP socket.
+    pub(super) fn get_transport(&self) -> Option<Transport> {
+        let transport = if self.kind == Kind::Stream { Transport::Tcp } else { Transport::Udp };
+        matches!(self.domain, Domain::Ipv4 | Domain::Ipv6).then_some(transport)
+    }
+
+    pub(super) fn is_tcp(&self) -> bool {
+        self.get_transport() == Some(Transport::Tcp)
+    }
+
+    pub fn is_reachable_by_players(&self) -> bool {
+        self.get_transport().is_some() && !matches!(self.peer, Peer::Local(_))
+    }
+
+    /// Returns the local address of an IP socket. Its port is 0 before the socket is bound.
+    pub(super) fn get_local_ip_address(&self) -> SocketAddr {
+        match self.local {
+            Address::Ip(address) => address,
+            _ => unreachable!("the caller has checked that the socket is an IP socket"),
+        }
+    }
+
+    pub(super) fn get_remote_ip_address(&self) -> Option<SocketAddr> {
+        match self.remote {
+            Some(Address::Ip(address)) => Some(address),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a TCP connection has ended in both directions.
+    pub(super) fn is_finished(&self) -> bool {
+        self.peer == Peer::Reset || self.has_received_end && self.is_write_shut
+    }
+
+    /// Fails with the pending error, which it clears.
+    pub(super) fn take_error(&mut self) -> SyscallResult<()> {
+        self.error.take().map_or(Ok(()), |errno| Err(Failure::Errno(errno)))
+    }
+
+    pub fn count_readable_bytes(&self) -> SyscallResult {
+        check_condition(self.accept_queue.is_none(), EINVAL)?;
+        Ok(match self.kind {
+            Kind::Datagram => self.inbox.envelopes.front().map_or(0, |envelope| envelope.length),
+            _ => self.inbox.bytes.get_length(),
+        })
+    }
+}
+
+/// Checks the arguments of `socket` and `socketpair`. `kind` has no flags.
+fn decode_socket_type(family: i32, kind: i32, protocol: i32) -> SyscallResult<(Domain, Kind)> {
+    let domain = match family {
+        libc::AF_INET => Domain::Ipv4,
+        libc::AF_INET6 => Domain::Ipv6,
+        libc::AF_UNIX => Domain::Unix,
+        libc::AF_NETLINK => Domain::Netlink,
+        _ => return Err(EAFNOSUPPORT),
+    };
+    let (kind, expected_protocol) = match (domain, kind) {
+        (Domain::Netlink, libc::SOCK_RAW | libc::SOCK_DGRAM) => {
+            (Kind::Datagram, libc::NETLINK_ROUTE)
+        }
+        (Domain::Unix, libc::SOCK_STREAM) => (Kind::Stream, libc::PF_UNIX),
+        (Domain::Unix, libc::SOCK_DGRAM | libc::SOCK_RAW) => (Kind::Datagram, libc::PF_UNIX),
+        (Domain::Unix, libc::SOCK_SEQPACKET) => (Kind::SequencedPacket, libc::PF_UNIX),
+        (Domain::Ipv4 | Domain::Ipv6, libc::SOCK_STREAM) => (Kind::Stream, libc::IPPROTO_TCP),
+        (Domain::Ipv4 | Domain::Ipv6, libc::SOCK_DGRAM) => (Kind::Datagram, libc::IPPROTO_UDP),
+        (Domain::Ipv4 | Domain::Ipv6, libc::SOCK_RAW) => return Err(EPERM),
+        _ => return Err(ESOCKTNOSUPPORT),
+    };
+    check_condition(protocol == 0 || protocol == expected_protocol, EPROTONOSUPPORT)?;
+    Ok((domain, kind))
+}
+
+impl Kernel {
+    /// Returns the file of `descriptor`, which must be a socket.
+    pub(super) fn get_socket_file(&self, descriptor: i32) -> SyscallResult<FileId> {
+        let id = self.get_file(descriptor)?;
+        check_condition(matches!(self.files[id].object, Object::Socket(_)), ENOTSOCK).map(|()| id)
+    }
+
+    pub(super) fn get_socket(&self, id: FileId) -> &Socket {
+        match &self.files[id].object {
+            Object::Socket(socket) => socket,
+            _ => unreachable!("the caller has checked that the file is a socket"),
+        }
+    }
+
+    pub(super) fn get_socket_mut(&mut self, id: FileId) -> &mut Socket {
+        match &mut self.files[id].object {
+            Object::Socket(socket) => socket,
+            _ => unreachable!("the caller has checked that the file is a socket"),
+        }
+    }
+
+    pub(crate) fn get_socket_readiness(&self, socket: &Socket) -> u32 {
+        if let Some(queue) = &socket.accept_queue {
+            return select_events(!queue.is_empty() || socket.is_read_shut, READABLE);
+        }
+        let is_unconnected = socket.kind != Kind::Datagram && socket.peer == Peer::None;
+        select_events(!socket.inbox.is_empty() || socket.is_read_shut, READABLE)
+            | select_events(socket.is_read_shut, READ_HANGUP)
+            | select_events(socket.is_write_shut || self.is_socket_writable(socket), WRITABLE)
+            | select_events(socket.is_read_shut && socket.is_write_shut || is_unconnected, HANGUP)
+            | select_events(socket.error.is_some(), ERROR)
+    }
+}
+
+impl Context<'_> {
+    pub fn handle_socket(&mut self, family: i32, kind: i32, protocol: i32) -> SyscallResult {
+        let (flags, kind) = (kind & SOCKET_FLAGS, kind & !SOCKET_FLAGS);
+        let (domain, kind) = decode_socket_type(family, kind, protocol).inspect_err(|_| {
+            // Go asks for Multipath TCP for every listener, and falls back to TCP.
+            if protocol != libc::IPPROTO_MPTCP {
+                self.report_unsupported(&format!(
+                    "socket of family {family}, type {kind} and protocol {protocol}"
+                ));
+            }
+        })?;
+        self.kernel.open_anonymous_file(Object::Socket(Box::new(Socket::new(domain, kind))), flags)
+    }
+
+    pub fn handle_socketpair(
+        &mut self,
+        family: i32,
+        kind: i32,
+        protocol: i32,
+        address: u64,
+    ) -> SyscallResult {
+        let flags = kind & SOCKET_FLAGS;
+        let (domain, kind) = decode_socket_type(family, kind & !SOCKET_FLAGS, protocol)?;
+        check_condition(domain == Domain::Unix, EOPNOTSUPP)?;
+        let descriptors = self.reserve_descriptor_pair(address)?;
+        let files = descriptors.map(|descriptor| {
+            let file = self
+                .kernel
+                .create_anonymous_file(Object::Socket(Box::new(Socket::new(domain, kind))), flags);
+            self.kernel.install_descriptor(descriptor, file, flags);
+            file
+        });
+        self.kernel.link_sockets(files[0], files[1]);
+        Ok(0)
+    }
+
+    pub fn handle_getsockname(
+        &mut self,
+        descriptor: i32,
+        address: u64,
+        length_address: u64,
+    ) -> SyscallResult {
+        let socket = self.kernel.get_socket(self.kernel.get_socket_file(descriptor)?);
+        let raw = match socket.get_remote_ip_address() {
+            Some(remote) => RawAddress::encode_address(
+                socket.domain,
+                &Address::Ip(socket.select_source(remote.ip())),
+            ),
+            None => RawAddress::encode_address(socket.domain, &socket.local),
+        };
+        self.write_address(&raw, address, length_address).map(|()| 0)
+    }
+
+    pub fn handle_getpeername(
+        &mut self,
+        descriptor: i32,
+        address: u64,
+        length_address: u64,
+    ) -> SyscallResult {
+        let socket = self.kernel.get_socket(self.kernel.get_socket_file(descriptor)?);
+        let remote = socket.remote.as_ref().filter(|_| !socket.is_finished()).ok_or(ENOTCONN)?;
+        self.write_address(
+            &RawAddress::encode_address(socket.domain, remote),
+            address,
+            length_address,
+        )
+        .map(|()| 0)
+    }
+
+    pub fn close_socket(&mut self, id: FileId) {
+        self.unbind_socket(id);
+        self.stop_listening(id);
+        match self.kernel.get_socket(id).kind {
+            Kind::Datagram => self.kernel.close_datagram_socket(id),
+            _ => self.close_connection(id),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Data transfer on TCP and Unix stream sockets.
+
+use understudy_protocol::output::Output;
+
+use super::socket::{Kind, Peer, Socket};
+use crate::buffers::{Buffers, Source};
+use crate::context::Context;
+use crate::failure::*;
+use crate::kernel::Kernel;
+use crate::open_file::FileId;
+use crate::readiness::{READABLE, WRITABLE};
+
+impl Kernel {
+    /// Returns the bytes of `socket` that its peer has not read or acknowledged.
+    pub(super) fn count_unsent_bytes(&self, socket: &Socket) -> usize {
+        match socket.peer {
+            Peer::Local(peer) => self.get_socket(peer).inbox.get_charged_length(),
+            Peer::Player(player) => self.network.count_unacknowledged_bytes(player),
+            _ => 0,
+        }
+    }
+
+    /// As on Linux, a stream is writable only once a third of its buffer is free, so that a writer
+    /// is not woken for every acknowledgement.
+    pub(super) fn is_socket_writable(&self, socket: &Socket) -> bool {
+        match (socket.kind, socket.peer) {
+            (Kind::Stream, _) => {
+                self.count_unsent_bytes(socket) <= socket.options.get_send_capacity() / 3 * 2
+            }
+            (_, Peer::Local(peer)) => self.get_socket(peer).has_datagram_capacity(),
+            _ => true,
+        }
+    }
+
+    /// Runs `release`, which frees send buffer space of socket `id`, and announces it if the socket
+    /// has become writable.
+    pub(super) fn release_send_space(&mut self, id: FileId, release: impl FnOnce(&mut Self)) {
+        let was_writable = self.is_socket_writable(self.get_socket(id));
+        release(self);
+        if !was_writable && self.is_socket_writable(self.get_socket(id)) {
+            self.notify_watchers(id, WRITABLE);
+        }
+    }
+
+    /// Removes `count` bytes from the inbox of stream socket `id`, and counts the inputs of a player
+    /// that this completes.
+    pub(super) fn consume_stream(&mut self, id: FileId, mut count: usize) {
+        let socket = self.get_socket_mut(id);
+        if let Peer::Local(peer) = socket.peer {
+            return self.release_send_space(peer, |kernel| {
+                kernel.get_socket_mut(id).inbox.bytes.remove_prefix(count)
+            });
+        }
+        let mut input_count = 0;
+        while let Some(length) = socket
+            .inbox
+            .envelopes
+            .front()
+            .map(|segment| segment.length)
+            .filter(|&length| length <= count)
+        {
+            socket.inbox.remove_message();
+            count -= length;
+            input_count += 1;
+        }
+        socket.inbox.bytes.remove_prefix(count);
+        if let Some(segment) = socket.inbox.envelopes.front_mut() {
+            segment.length -= count;
+        }
+        match socket.peer {
+            Peer::Player(player) if input_count > 0 => {
+                self.network.count_consumed_inputs(player, input_count)
+            }
+            Peer::Departed if socket.inbox.is_empty() => self.reset_connection(id),
+            _ => {}
+        }
+    }
+}
+
+impl Context<'_> {
+    pub(super) fn receive_stream(
+        &mut self,
+        id: FileId,
+        mut buffers: Buffers,
+        flags: i32,
+    ) -> SyscallResult {
+        let is_peek = flags & libc::MSG_PEEK != 0;
+        let earlier_count =
+            if flags & libc::MSG_WAITALL == 0 { 0 } else { self.progress.transferred_count };
+        buffers.skip_bytes(self.guest, earlier_count)?;
+        let socket = self.kernel.get_socket_mut(id);
+        check_condition(
+            socket.peer != Peer::None,
+            if socket.is_tcp() { ENOTCONN } else { EINVAL },
+        )?;
+        let missing_count = buffers.get_length();
+        let count = missing_count.min(socket.inbox.bytes.get_length());
+        let has_data = socket.inbox.bytes.get_length() > 0;
+        if flags & libc::MSG_TRUNC == 0 || !socket.is_tcp() {
+            socket.inbox.bytes.copy_prefix(self.guest, &mut buffers, count)?;
+        }
+        if count > 0 && !is_peek {
+            self.kernel.consume_stream(id, count);
+        }
+        let total_count = earlier_count + count;
+        let socket = self.kernel.get_socket_mut(id);
+        let is_complete = has_data && (count == missing_count || flags & libc::MSG_WAITALL == 0);
+        if is_complete || socket.has_received_end || total_count > 0 && socket.is_read_shut {
+            return Ok(total_count);
+        }
+        socket.take_error()?;
+        if socket.is_read_shut {
+            return Ok(0);
+        }
+        match self.block_on_socket(id, READABLE, flags) {
+            Failure::Blocked if is_peek => Err(Failure::Blocked),
+            failure => self.stop_transfer(total_count, failure),
+        }
+    }
+
+    /// Fails with the reason why connection `id` cannot send, if there is one.
+    pub(super) fn check_sendable(&mut self, id: FileId, flags: i32) -> SyscallResult<()> {
+        let socket = self.kernel.get_socket_mut(id);
+        let result = if socket.is_tcp() {
+            socket.take_error().and(check_condition(socket.peer != Peer::None, EPIPE))
+        } else {
+            check_condition(socket.peer != Peer::None, ENOTCONN)
+        };
+        let result = result.and(check_condition(!socket.is_write_shut, EPIPE));
+        if result == Err(EPIPE) && flags & libc::MSG_NOSIGNAL == 0 {
+            self.guest.raise_signal(libc::SIGPIPE);
+        }
+        result
+    }
+
+    pub(super) fn send_stream(
+        &mut self,
+        id: FileId,
+        mut source: Source<'_>,
+        flags: i32,
+    ) -> SyscallResult {
+        let total_length = source.get_length();
+        let mut sent_count = self.progress.transferred_count;
+        if sent_count > 0 && self.kernel.get_socket(id).is_write_shut {
+            return Ok(sent_count);
+        }
+        self.check_sendable(id, flags)?;
+        source.skip_bytes(self.guest, sent_count)?;
+        let socket = self.kernel.get_socket(id);
+        let free_length = socket
+            .options
+            .get_send_capacity()
+            .saturating_sub(self.kernel.count_unsent_bytes(socket));
+        let (peer, count) = (socket.peer, source.get_length().min(free_length));
+        let copied_count = self.drain_source(&mut source, count, |context, payload| {
+            match peer {
+                Peer::Local(peer) => {
+                    context.kernel.get_socket_mut(peer).inbox.bytes.push_bytes(payload);
+                    context.kernel.notify_watchers(peer, READABLE);
+                }
+                Peer::Player(player) => {
+                    context.kernel.network.count_sent_bytes(player, payload.len());
+                    context.guest.emit_output(&Output::Update { player, payload });
+                }
+                Peer::Closed => context.kernel.reset_connection(id),
+                _ => {}
+            }
+            Ok(())
+        })?;
+        sent_count += copied_count;
+        if sent_count == total_length
+            || copied_count < count
+            || !matches!(peer, Peer::Local(_) | Peer::Player(_))
+        {
+            return Ok(sent_count);
+        }
+        let failure = self.block_on_socket(id, WRITABLE, flags);
+        self.stop_transfer(sent_count, failure)
+    }
+}

@@ -1,0 +1,145 @@
+//! `timerfd`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::time::GuestTime;
+
+use crate::buffers::Buffers;
+use crate::context::Context;
+use crate::duration::TimeFormat::Timespec;
+use crate::failure::*;
+use crate::kernel::Kernel;
+use crate::open_file::{FileId, Object};
+use crate::readiness::READABLE;
+
+/// A periodic timer is rearmed when it is read, so an unread one causes no steps.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Timer {
+    uses_wall_clock: bool,
+    /// The first expiry that has not been read.
+    expiry: Option<GuestTime>,
+    interval: Duration,
+}
+
+impl Timer {
+    pub fn is_expired(&self, now: GuestTime) -> bool {
+        self.expiry.is_some_and(|expiry| expiry <= now)
+    }
+
+    /// Returns the number of unread expiries at `now`, and the first expiry after `now`.
+    fn count_expiries(&self, now: GuestTime) -> (u64, Option<GuestTime>) {
+        match self.expiry {
+            Some(expiry) if expiry <= now && self.interval.is_zero() => (1, None),
+            Some(expiry) if expiry <= now => {
+                let (elapsed, interval) = ((now - expiry).as_nanos(), self.interval.as_nanos());
+                let remaining = self.interval - Duration::from_nanos((elapsed % interval) as u64);
+                ((elapsed / interval) as u64 + 1, Some(now + remaining))
+            }
+            expiry => (0, expiry),
+        }
+    }
+
+    /// Returns the `itimerspec` of the timer at `now`.
+    fn encode_setting(&self, now: GuestTime) -> [[i64; 2]; 2] {
+        let remaining = self.count_expiries(now).1.map_or(Duration::ZERO, |expiry| expiry - now);
+        [Timespec.encode_duration(self.interval), Timespec.encode_duration(remaining)]
+    }
+}
+
+impl Kernel {
+    /// Expires the timer descriptors that are due at `now`.
+    pub fn advance_time(&mut self, now: GuestTime) {
+        while let Some(&(expiry, id)) = self.timers.first()
+            && expiry <= now
+        {
+            self.timers.pop_first();
+            self.notify_watchers(id, READABLE);
+        }
+    }
+
+    /// Returns the earliest expiry of a timer descriptor.
+    pub fn get_next_timer(&self) -> Option<GuestTime> {
+        self.timers.first().map(|&(expiry, _)| expiry)
+    }
+
+    fn get_timer(&mut self, id: FileId) -> SyscallResult<&mut Timer> {
+        match &mut self.files[id].object {
+            Object::Timer(timer) => Ok(timer),
+            _ => Err(EINVAL),
+        }
+    }
+
+    pub(crate) fn set_timer_expiry(&mut self, id: FileId, expiry: Option<GuestTime>) {
+        if let Ok(timer) = self.get_timer(id)
+            && let Some(previous) = std::mem::replace(&mut timer.expiry, expiry)
+        {
+            self.timers.remove(&(previous, id));
+        }
+        self.timers.extend(expiry.map(|expiry| (expiry, id)));
+    }
+
+    pub(crate) fn handle_timerfd_create(&mut self, clock: i32, flags: i32) -> SyscallResult {
+        let uses_wall_clock = match clock {
+            libc::CLOCK_REALTIME => true,
+            libc::CLOCK_MONOTONIC | libc::CLOCK_BOOTTIME => false,
+            libc::CLOCK_REALTIME_ALARM | libc::CLOCK_BOOTTIME_ALARM => return Err(EPERM),
+            _ => return Err(EINVAL),
+        };
+        let timer = Timer { uses_wall_clock, expiry: None, interval: Duration::ZERO };
+        self.open_anonymous_file(Object::Timer(timer), flags)
+    }
+}
+
+impl Context<'_> {
+    pub fn handle_timerfd_settime(
+        &mut self,
+        descriptor: i32,
+        flags: i32,
+        address: u64,
+        previous_address: u64,
+    ) -> SyscallResult {
+        let [interval, value]: [[i64; 2]; 2] = self.read_value(address)?;
+        let (interval, value) =
+            (Timespec.decode_duration(interval)?, Timespec.decode_duration(value)?);
+        check_condition(
+            flags & !(libc::TFD_TIMER_ABSTIME | libc::TFD_TIMER_CANCEL_ON_SET) == 0,
+            EINVAL,
+        )?;
+        let id = self.kernel.get_file(descriptor)?;
+        let now = self.guest.get_time();
+        let timer = self.kernel.get_timer(id)?;
+        let previous = timer.encode_setting(now);
+        timer.interval = interval;
+        let expiry = match (flags & libc::TFD_TIMER_ABSTIME != 0, timer.uses_wall_clock) {
+            (false, _) => now + value,
+            (true, false) => GuestTime(0) + value,
+            (true, true) => {
+                now + value.saturating_sub(Duration::from_nanos(self.guest.get_wall_time().0))
+            }
+        };
+        self.kernel.set_timer_expiry(id, (!value.is_zero()).then_some(expiry));
+        self.kernel.advance_time(now);
+        if previous_address != 0 {
+            self.write_value(previous_address, &previous)?;
+        }
+        Ok(0)
+    }
+
+    pub fn handle_timerfd_gettime(&mut self, descriptor: i32, address: u64) -> SyscallResult {
+        let id = self.kernel.get_file(descriptor)?;
+        let setting = self.kernel.get_timer(id)?.encode_setting(self.guest.get_time());
+        self.write_value(address, &setting).map(|()| 0)
+    }
+
+    pub fn read_timer(&mut self, id: FileId, mut buffers: Buffers) -> SyscallResult {
+        check_condition(buffers.get_length() >= 8, EINVAL)?;
+        let (expiry_count, next_expiry) =
+            self.kernel.get_timer(id)?.count_expiries(self.guest.get_time());
+        if expiry_count == 0 {
+            return Err(self.block_on_file(id, READABLE));
+        }
+        self.kernel.set_timer_expiry(id, next_expiry);
+        buffers.write_bytes(self.guest, &expiry_count.to_ne_bytes()).map(|()| 8)
+    }
+}

@@ -1,0 +1,169 @@
+//! `read`, `write` and their relatives, dispatched by the type of the file.
+
+use crate::buffers::{Buffers, Source};
+use crate::context::{Context, SCRATCH_BYTES};
+use crate::failure::*;
+use crate::fs::node::NodeKind;
+use crate::open_file::{FileId, Object};
+
+/// The largest payload of an update, and so the largest chunk that a write is split into.
+pub(crate) const MAX_CHUNK_BYTES: usize = 65_507;
+
+/// Converts the offset argument of `pread` or `pwrite`.
+pub(crate) fn decode_offset(offset: u64) -> SyscallResult<Option<u64>> {
+    check_condition(offset as i64 >= 0, EINVAL)?;
+    Ok(Some(offset))
+}
+
+/// Converts the offset argument of `preadv2` or `pwritev2`, where -1 selects the file offset.
+pub(crate) fn decode_optional_offset(offset: u64, flags: i32) -> SyscallResult<Option<u64>> {
+    check_condition(
+        flags & !(libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC) == 0,
+        EOPNOTSUPP,
+    )?;
+    if offset == u64::MAX { Ok(None) } else { decode_offset(offset) }
+}
+
+impl Context<'_> {
+    /// Passes the next `length` bytes of `source` to `consume` in chunks. Returns the count consumed,
+    /// or the failure if that count is 0.
+    pub fn drain_source(
+        &mut self,
+        source: &mut Source<'_>,
+        length: usize,
+        mut consume: impl FnMut(&mut Self, &[u8]) -> SyscallResult<()>,
+    ) -> SyscallResult {
+        self.use_scratch(|context, scratch| {
+            for offset in (0..length).step_by(MAX_CHUNK_BYTES) {
+                let chunk = &mut scratch[..MAX_CHUNK_BYTES.min(length - offset)];
+                if let Err(failure) =
+                    source.read_bytes(context.guest, chunk).and_then(|()| consume(context, chunk))
+                {
+                    return context.stop_transfer(offset, failure);
+                }
+            }
+            Ok(length)
+        })
+    }
+
+    /// Fills the next `length` bytes of `buffers` with chunks that `produce` makes from their
+    /// relative offsets. Returns the count filled, or the failure if that count is 0.
+    pub fn fill_buffers(
+        &mut self,
+        mut buffers: Buffers,
+        length: usize,
+        mut produce: impl FnMut(&mut Self, usize, &mut [u8]),
+    ) -> SyscallResult {
+        self.use_scratch(|context, scratch| {
+            for offset in (0..length).step_by(SCRATCH_BYTES) {
+                let chunk = &mut scratch[..SCRATCH_BYTES.min(length - offset)];
+                produce(context, offset, chunk);
+                if let Err(failure) = buffers.write_bytes(context.guest, chunk) {
+                    return context.stop_transfer(offset, failure);
+                }
+            }
+            Ok(length)
+        })
+    }
+
+    /// Reads at `offset`, or at the file offset if it is `None`.
+    pub fn handle_read(
+        &mut self,
+        descriptor: i32,
+        buffers: Buffers,
+        offset: Option<u64>,
+    ) -> SyscallResult {
+        let id = self.kernel.get_file(descriptor)?;
+        check_condition(offset.is_none() || self.kernel.is_seekable(id), ESPIPE)?;
+        let file = &self.kernel.files[id];
+        check_condition(file.is_readable(), EBADF)?;
+        match file.object {
+            Object::Socket(_) if buffers.get_length() == 0 => Ok(0),
+            Object::Socket(_) => Ok(self.receive_message(id, buffers, 0)?.count),
+            Object::EventCounter(_) => self.read_event_counter(id, buffers),
+            Object::Timer(_) => self.read_timer(id, buffers),
+            Object::Signals(mask) => self.read_signals(id, mask, buffers),
+            Object::Inotify(_) => self.read_inotify(id, buffers),
+            Object::Epoll(_) => Err(EINVAL),
+            Object::Node(_) => match self.kernel.file_system.nodes[file.node].kind {
+                NodeKind::Regular(_) => self.read_regular_file(id, buffers, offset),
+                NodeKind::Generated(index) => self.read_generated_file(id, index, buffers, offset),
+                NodeKind::Pipe(_) => self.read_pipe(id, buffers),
+                NodeKind::Device(device) => self.read_device(id, device, buffers),
+                NodeKind::Directory(_) => Err(EISDIR),
+                _ => Err(EINVAL),
+            },
+        }
+    }
+
+    /// Writes at `offset`, or at the file offset if it is `None`.
+    pub fn handle_write(
+        &mut self,
+        descriptor: i32,
+        source: Source<'_>,
+        offset: Option<u64>,
+    ) -> SyscallResult {
+        let id = self.kernel.get_file(descriptor)?;
+        check_condition(offset.is_none() || self.kernel.is_seekable(id), ESPIPE)?;
+        let file = &self.kernel.files[id];
+        check_condition(file.is_writable(), EBADF)?;
+        match (&file.object, &self.kernel.file_system.nodes[file.node].kind) {
+            (Object::Socket(_), _) => self.send_message(id, source, None, 0),
+            (Object::EventCounter(_), _) => self.write_event_counter(id, source),
+            (_, NodeKind::Regular(_)) => self.write_regular_file(id, source, offset),
+            (_, NodeKind::Pipe(_)) => self.write_pipe(id, source),
+            (_, &NodeKind::Device(device)) => self.write_device(device, source),
+            _ => Err(EINVAL),
+        }
+    }
+
+    /// Handles `sendfile` and `copy_file_range`. Each side is a descriptor and the address of an
+    /// offset, where a null pointer selects the file offset.
+    pub fn copy_file_data(
+        &mut self,
+        input: (i32, u64),
+        output: (i32, u64),
+        length: u64,
+    ) -> SyscallResult {
+        let id = self.kernel.get_file(input.0)?;
+        check_condition(self.kernel.files[id].is_readable(), EBADF)?;
+        let node = self.kernel.files[id].node;
+        check_condition(
+            matches!(self.kernel.file_system.nodes[node].kind, NodeKind::Regular(_)),
+            EINVAL,
+        )?;
+        let explicit_input_offset = self.read_offset(input.1)?;
+        let output_offset = self.read_offset(output.1)?;
+        let input_offset =
+            explicit_input_offset.unwrap_or(self.kernel.files[id].get_node_file().offset);
+        let mut data = vec![0; length.min(crate::kernel::MAX_WRITE_BYTES as u64) as usize];
+        let data_length =
+            self.kernel.file_system.read_data(self.guest, node, input_offset, &mut data);
+        let count =
+            match self.handle_write(output.0, Source::Bytes(&data[..data_length]), output_offset) {
+                // A short count needs no state between attempts, and callers must expect one anyway.
+                Err(Failure::Blocked) if self.progress.transferred_count > 0 => {
+                    self.kernel.end_wait(self.thread);
+                    self.progress.transferred_count
+                }
+                result => result?,
+            };
+        self.advance_offset(id, input.1, input_offset + count as u64)?;
+        if let Some(offset) = output_offset {
+            self.write_value(output.1, &(offset + count as u64))?;
+        }
+        Ok(count)
+    }
+
+    fn read_offset(&mut self, address: u64) -> SyscallResult<Option<u64>> {
+        if address == 0 { Ok(None) } else { decode_offset(self.read_value(address)?) }
+    }
+
+    fn advance_offset(&mut self, id: FileId, address: u64, offset: u64) -> SyscallResult<()> {
+        if address != 0 {
+            return self.write_value(address, &offset);
+        }
+        self.kernel.files[id].get_node_file().offset = offset;
+        Ok(())
+    }
+}

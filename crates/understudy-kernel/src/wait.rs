@@ -1,0 +1,172 @@
+//! Blocking and waking of threads.
+//!
+//! A blocked syscall has no continuation. The runtime repeats it, and [`Progress`] carries what the
+//! earlier attempts did.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::time::GuestTime;
+
+use crate::context::Context;
+use crate::duration::TimeFormat;
+use crate::failure::*;
+use crate::guest::ThreadId;
+use crate::kernel::Kernel;
+use crate::open_file::{FileId, Object};
+use crate::readiness::{ERROR, HANGUP};
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub deadline: Option<GuestTime>,
+    /// The bytes or messages that earlier attempts transferred.
+    pub transferred_count: usize,
+    /// Where `select` and `ppoll` store the time that is left.
+    pub remaining_time_output: Option<(u64, TimeFormat)>,
+    /// Whether `SA_RESTART` applies.
+    pub is_restartable: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct ThreadWait {
+    progress: Progress,
+    /// The files that list the thread as a waiter. The vector is kept for its capacity.
+    files: Vec<FileId>,
+    is_woken: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Waits {
+    threads: BTreeMap<ThreadId, ThreadWait>,
+    /// Holds each thread at most once.
+    woken_threads: VecDeque<ThreadId>,
+}
+
+impl Kernel {
+    /// Returns the next blocked thread that should repeat its syscall. Every call that changes the
+    /// kernel may wake threads.
+    pub fn pop_woken_thread(&mut self) -> Option<ThreadId> {
+        self.waits.woken_threads.pop_front()
+    }
+
+    /// Discards the state of a thread that has exited.
+    pub fn remove_thread(&mut self, thread: ThreadId) {
+        self.end_wait(thread);
+        self.waits.threads.remove(&thread);
+    }
+
+    /// Returns whether a player event could wake a blocked thread.
+    pub fn wakes_on_input(&self) -> bool {
+        self.waits
+            .threads
+            .values()
+            .flat_map(|wait| &wait.files)
+            .any(|&id| self.is_reachable_by_players(id))
+    }
+
+    pub(crate) fn is_reachable_by_players(&self, id: FileId) -> bool {
+        match self.files.get(id).map(|file| &file.object) {
+            Some(Object::Socket(socket)) => socket.is_reachable_by_players(),
+            Some(Object::Epoll(epoll)) => {
+                epoll.iterate_files().any(|id| self.is_reachable_by_players(id))
+            }
+            _ => false,
+        }
+    }
+
+    pub(crate) fn remove_all_threads(&mut self) {
+        while let Some((&thread, _)) = self.waits.threads.first_key_value() {
+            self.remove_thread(thread);
+        }
+    }
+
+    /// Unregisters `thread` from all files, and takes the progress of its syscall.
+    pub(crate) fn end_wait(&mut self, thread: ThreadId) -> Progress {
+        let Some(wait) = self.waits.threads.get_mut(&thread) else {
+            return Progress::default();
+        };
+        for id in wait.files.drain(..) {
+            if let Some(file) = self.files.get_mut(id) {
+                file.waiters.retain(|&(waiter, _)| waiter != thread);
+            }
+        }
+        if std::mem::take(&mut wait.is_woken) {
+            self.waits.woken_threads.retain(|&woken| woken != thread);
+        }
+        std::mem::take(&mut wait.progress)
+    }
+
+    pub(crate) fn save_progress(&mut self, thread: ThreadId, progress: Progress) {
+        self.waits.threads.entry(thread).or_default().progress = progress;
+    }
+
+    /// Wakes the threads that wait for any of `events` on file `id`.
+    pub(crate) fn wake_waiters(&mut self, id: FileId, events: u32) {
+        for &(thread, interest) in &self.files[id].waiters {
+            if interest & events != 0
+                && let Some(wait) = self.waits.threads.get_mut(&thread)
+                && !std::mem::replace(&mut wait.is_woken, true)
+            {
+                self.waits.woken_threads.push_back(thread);
+            }
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Registers the thread as a waiter. The handler must then return [`Failure::Blocked`].
+    pub fn add_waiter(&mut self, id: FileId, events: u32) {
+        self.kernel.files[id].waiters.push((self.thread, events | ERROR | HANGUP));
+        self.kernel.waits.threads.entry(self.thread).or_default().files.push(id);
+    }
+
+    /// Starts `timeout` on the first attempt, and returns whether it has expired.
+    pub fn check_timeout(&mut self, timeout: Option<Duration>) -> bool {
+        let Some(timeout) = timeout else { return false };
+        let now = self.guest.get_time();
+        *self.progress.deadline.get_or_insert(now + timeout) <= now
+    }
+
+    /// Blocks the thread until file `id` has `events`, or returns `EAGAIN` once `timeout` expires.
+    pub fn block_with_timeout(
+        &mut self,
+        id: FileId,
+        events: u32,
+        timeout: Option<Duration>,
+    ) -> Failure {
+        if self.check_timeout(timeout) {
+            return EAGAIN;
+        }
+        self.progress.is_restartable = timeout.is_none();
+        self.add_waiter(id, events);
+        Failure::Blocked
+    }
+
+    /// Blocks the thread until file `id` has `events`, or returns `EAGAIN` if it is non-blocking.
+    pub fn block_on_file(&mut self, id: FileId, events: u32) -> Failure {
+        let timeout = self.kernel.files[id].is_nonblocking().then_some(Duration::ZERO);
+        self.block_with_timeout(id, events, timeout)
+    }
+
+    /// Ends an attempt at a transfer that `failure` stops after `count` units in all. A partial
+    /// transfer returns its count instead of an error.
+    pub fn stop_transfer(&mut self, count: usize, failure: Failure) -> SyscallResult {
+        if failure == Failure::Blocked {
+            self.progress.transferred_count = count;
+        } else if count > 0 {
+            return Ok(count);
+        }
+        Err(failure)
+    }
+
+    pub fn write_remaining_time(&mut self) {
+        if let (Some((address, format)), Some(deadline)) =
+            (self.progress.remaining_time_output, self.progress.deadline)
+        {
+            let remaining = format.encode_duration(deadline - self.guest.get_time());
+            // Linux also ignores a timeout in read-only memory.
+            let _ = self.write_value(address, &remaining);
+        }
+    }
+}
