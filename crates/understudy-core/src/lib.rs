@@ -14,3 +14,4 @@ pub mod sink;
 pub mod detector;
 
 pub mod placement;
+pub mod replica;

@@ -147,6 +147,8 @@ pub struct MatchDescriptor {
     pub memory_request_bytes: u64,
     /// Whether the members keep a recording of the log.
     pub is_recorded: bool,
+    /// Whether the operator chose a host, which exempts the match from rebalancing.
+    pub is_pinned: bool,
     /// When the match was requested.
     pub created_at: WallTime,
 }

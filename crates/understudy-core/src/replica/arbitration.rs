@@ -1,0 +1,150 @@
+//! Reads and claims on the arbiter, and the reaction to the record that they return.
+
+use std::time::Duration;
+
+use understudy_protocol::ids::{Epoch, Revision};
+use understudy_protocol::records::MatchRecord;
+use understudy_protocol::time::HostTime;
+
+use super::environment::{Action, ArbiterReply, Completion, Environment, StartFailure};
+use super::turn::Turn;
+use super::{Replica, Role};
+
+/// A read that was answered this recently shows that the arbiter is reachable.
+const READ_VALIDITY: Duration = Duration::from_millis(500);
+
+/// The bounds of the delay after a failed request. It doubles each time, and a random half is omitted.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// The requests of one replica. At most one is in flight, so replies cannot overtake each other.
+#[derive(Debug, Default)]
+pub(super) struct ArbiterAccess {
+    /// The record that this replica tries to store. It never changes once it is set.
+    pub claim: Option<Box<MatchRecord>>,
+    /// The record of the current epoch, if it has been read.
+    current: Option<(Box<MatchRecord>, Revision)>,
+    is_read_requested: bool,
+    /// The epoch of this replica when it sent the request in flight.
+    request_epoch: Option<Epoch>,
+    pub reply: Option<ArbiterReply>,
+    /// When the arbiter last confirmed the current epoch.
+    pub confirmed_at: Option<HostTime>,
+    next_request_at: HostTime,
+    retry_delay: Duration,
+}
+
+impl ArbiterAccess {
+    pub fn request_read(&mut self) {
+        self.is_read_requested = true;
+    }
+
+    pub fn get_current_record(&self) -> Option<&MatchRecord> {
+        self.current.as_ref().map(|(record, _)| &**record)
+    }
+
+    /// Drops what is known of epochs other than `epoch`.
+    pub fn forget_other_epochs(&mut self, epoch: Epoch) {
+        self.current.take_if(|(record, _)| record.epoch != epoch);
+        if self.current.is_none() {
+            self.confirmed_at = None;
+        }
+    }
+
+    /// Returns whether the current epoch has just been confirmed, and asks for a read if not.
+    pub fn require_recent_read<E>(&mut self, turn: &mut Turn<'_, E>) -> bool {
+        self.require_read_within(turn, READ_VALIDITY)
+    }
+
+    /// Returns whether the current epoch was confirmed within `interval`, and asks for a read if not.
+    pub fn require_read_within<E>(&mut self, turn: &mut Turn<'_, E>, interval: Duration) -> bool {
+        let is_recent =
+            self.confirmed_at.is_some_and(|confirmed_at| !turn.is_due(confirmed_at + interval));
+        if !is_recent && self.request_epoch.is_none() {
+            self.request_read();
+        }
+        is_recent
+    }
+}
+
+impl Replica {
+    /// Sends the claim, again if need be, or a requested read.
+    pub(super) fn send_arbiter_request<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let arbiter = &mut self.arbiter;
+        let has_request = arbiter.claim.is_some() || arbiter.is_read_requested;
+        if !has_request || arbiter.request_epoch.is_some() || !turn.is_due(arbiter.next_request_at)
+        {
+            return;
+        }
+        arbiter.request_epoch = Some(self.epoch);
+        arbiter.is_read_requested = false;
+        turn.environment.perform_action(match &arbiter.claim {
+            Some(record) => Action::SwapRecord {
+                expected: arbiter.current.as_ref().map_or(Revision(0), |(_, revision)| *revision),
+                record: record.clone(),
+            },
+            None => Action::ReadRecord,
+        });
+    }
+
+    pub(super) fn process_arbiter_reply<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let Some(reply) = self.arbiter.reply.take() else { return };
+        let is_current_request = self.arbiter.request_epoch.take() == Some(self.epoch);
+        match reply {
+            ArbiterReply::Unavailable => {
+                let delay = (2 * self.arbiter.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                self.arbiter.retry_delay = delay;
+                self.arbiter.next_request_at =
+                    turn.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
+                self.arbiter.is_read_requested = true;
+                self.arbiter.confirmed_at = None;
+                return;
+            }
+            ArbiterReply::Found(record, revision) if record.descriptor.id == self.descriptor.id => {
+                self.observe_record(turn, record, revision);
+            }
+            // The request may predate the first record of this match.
+            _ if !is_current_request => {}
+            _ if self.epoch > Epoch(0) => self.completion = Some(Completion::MatchOver),
+            ArbiterReply::Found(record, _) if self.role == Role::Primary => {
+                self.completion = Some(Completion::StartFailed(StartFailure::NameTaken(record)));
+            }
+            ArbiterReply::Found(..) | ArbiterReply::Missing => {
+                self.arbiter.confirmed_at = Some(turn.now)
+            }
+        }
+        self.arbiter.retry_delay = Duration::ZERO;
+    }
+
+    fn observe_record<E: Environment>(
+        &mut self,
+        turn: &mut Turn<'_, E>,
+        record: Box<MatchRecord>,
+        revision: Revision,
+    ) {
+        if record.epoch < self.epoch {
+            return;
+        }
+        let own_id = self.identity.replica;
+        let (epoch, is_over) = (record.epoch, record.end.is_some());
+        let (is_primary, is_backup) =
+            (record.primary.replica == own_id, record.backup.replica == own_id);
+        let is_own_claim = self.arbiter.claim.as_ref() == Some(&record);
+        self.arbiter.current = Some((record, revision));
+        self.arbiter.confirmed_at = Some(turn.now);
+        if epoch == self.epoch {
+            return;
+        }
+        self.arbiter.claim = None;
+        if is_over && (is_primary || is_backup) {
+            self.finish_match(turn.environment);
+        } else if is_own_claim {
+            self.become_primary(turn, epoch);
+        } else if is_backup && self.role == Role::Candidate {
+            self.become_backup(turn.now, epoch);
+        } else {
+            self.dismiss_candidate(turn.environment);
+            self.completion = Some(Completion::Retired);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Console output and recording bytes, which are held until their step commits.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::Step;
+
+use super::environment::{ArtifactKind, Environment};
+
+/// The length of the console text in a start error.
+const CONSOLE_TAIL_BYTES: usize = 2_000;
+
+/// The uncommitted end of one artifact. The bound on held output applies to it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct HeldArtifact {
+    committed_length: u64,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+    /// The step and the length of each part of `bytes`.
+    parts: VecDeque<(Step, usize)>,
+}
+
+/// The uncommitted ends of all artifacts.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct HeldArtifacts([HeldArtifact; 2]);
+
+impl HeldArtifacts {
+    /// Holds the bytes that `write` appends to its buffer until `step` commits.
+    pub fn hold_bytes(&mut self, kind: ArtifactKind, step: Step, write: impl FnOnce(&mut Vec<u8>)) {
+        let artifact = &mut self.0[kind as usize];
+        let previous_length = artifact.bytes.len();
+        write(&mut artifact.bytes);
+        artifact.parts.push_back((step, artifact.bytes.len() - previous_length));
+    }
+
+    /// Writes the bytes of all steps up to `committed_step`.
+    pub fn release_bytes(&mut self, committed_step: Step, environment: &mut impl Environment) {
+        for (kind, artifact) in ArtifactKind::ALL.into_iter().zip(&mut self.0) {
+            let mut byte_count = 0;
+            while let Some((_, length)) =
+                artifact.parts.pop_front_if(|(step, _)| *step <= committed_step)
+            {
+                byte_count = artifact.bytes.len().min(byte_count + length);
+            }
+            if byte_count > 0 {
+                environment.write_artifact(
+                    kind,
+                    artifact.committed_length,
+                    &artifact.bytes[..byte_count],
+                );
+                artifact.committed_length += byte_count as u64;
+                artifact.bytes = artifact.bytes.split_off(byte_count);
+            }
+        }
+    }
+
+    pub fn get_committed_lengths(&self) -> [u64; 2] {
+        self.0.each_ref().map(|artifact| artifact.committed_length)
+    }
+
+    pub fn get_held_byte_count(&self) -> usize {
+        self.0.iter().map(|artifact| artifact.bytes.len()).sum()
+    }
+
+    pub fn get_console_tail(&self) -> String {
+        let bytes = &self.0[ArtifactKind::Console as usize].bytes;
+        String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_TAIL_BYTES)..])
+            .into_owned()
+    }
+}

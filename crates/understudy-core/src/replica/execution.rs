@@ -1,0 +1,291 @@
+//! The progress of the local match process, and all state that derives from its steps. Primaries and
+//! followers run this same code on the same records.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::codec::DecodeError;
+use understudy_protocol::files::{ContentReference, FileResult};
+use understudy_protocol::ids::{OutputDigest, Step};
+use understudy_protocol::log::{Event, Record, RecordHeader};
+use understudy_protocol::output::{Output, StepOutput, StepStatus};
+use understudy_protocol::peer::RECENT_CHECK_COUNT;
+use understudy_protocol::program::{Port, ProgramSpec};
+use understudy_protocol::recording;
+use understudy_protocol::time::HostTime;
+
+use super::artifacts::HeldArtifacts;
+use super::environment::{ArtifactKind, Environment, Prerequisites};
+use super::log_stream::ByteQueue;
+use crate::digest::extend_digest;
+use crate::session::{PlayerSessions, SessionError};
+
+/// The bound on the list of unsupported features. Further ones, and longer names, are not listed.
+const MAX_UNSUPPORTED_FEATURE_COUNT: usize = 32;
+const MAX_FEATURE_NAME_BYTES: usize = 128;
+
+/// The number of memory digests kept for comparison. The oldest is dropped.
+const MEMORY_DIGEST_COUNT: usize = 4;
+
+/// The reason why a record or a step output is unusable.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ExecutionError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Session(#[from] SessionError),
+    #[error("expected step {expected}, got step {actual}")]
+    UnexpectedStep { expected: Step, actual: Step },
+    #[error("the process reported a step that it was not given")]
+    UnsolicitedOutput,
+}
+
+/// The facts after the latest executed step that a seed carries.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct MatchFacts {
+    pub program: Arc<ProgramSpec>,
+    pub header: RecordHeader,
+    pub status: StepStatus,
+    pub digest: OutputDigest,
+    pub recent_checks: [u8; RECENT_CHECK_COUNT],
+    pub committed_step: Step,
+    /// Sorted by hash.
+    contents: Arc<Vec<ContentReference>>,
+    /// The declared ports on which the program does not listen yet.
+    pub unopened_ports: Vec<Port>,
+    pub unsupported_features: BTreeSet<String>,
+    pub artifacts: HeldArtifacts,
+}
+
+impl MatchFacts {
+    pub fn new(program: ProgramSpec, is_recorded: bool) -> Self {
+        let mut artifacts = HeldArtifacts::default();
+        if is_recorded {
+            artifacts.hold_bytes(ArtifactKind::Recording, Step(0), recording::encode_header);
+        }
+        Self {
+            unopened_ports: program.ports.clone(),
+            program: Arc::new(program),
+            header: RecordHeader::default(),
+            status: StepStatus::default(),
+            digest: OutputDigest::default(),
+            recent_checks: [0; RECENT_CHECK_COUNT],
+            committed_step: Step(0),
+            contents: Arc::default(),
+            unsupported_features: BTreeSet::new(),
+            artifacts,
+        }
+    }
+
+    pub fn get_prerequisites(&self) -> Prerequisites {
+        Prerequisites {
+            contents: self.contents.clone(),
+            artifact_lengths: self.artifacts.get_committed_lengths(),
+        }
+    }
+
+    pub fn has_content(&self, content: &ContentReference) -> bool {
+        self.contents.binary_search_by_key(&content.hash, |known| known.hash).is_ok()
+    }
+
+    pub fn insert_content(&mut self, content: ContentReference) {
+        if let Err(index) = self.contents.binary_search_by_key(&content.hash, |known| known.hash) {
+            Arc::make_mut(&mut self.contents).insert(index, content);
+        }
+    }
+}
+
+/// Returns the content that `record` refers to. A file result is always the first event.
+pub(super) fn find_content(record: &Record<'_>) -> Option<ContentReference> {
+    match record.iterate_events().next()? {
+        Ok(Event::FileResult(FileResult::Content(content))) => Some(content),
+        _ => None,
+    }
+}
+
+/// A step that has run locally, kept until every follower has verified it.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ExecutedStep {
+    pub step: Step,
+    pub digest: OutputDigest,
+    pub finished_at: HostTime,
+    /// The time that the process took.
+    pub duration: Duration,
+    /// The update bytes of all local steps up to this one.
+    cumulative_update_bytes: u64,
+}
+
+/// What a step means for replication.
+pub(super) struct StepSummary {
+    pub has_player_output: bool,
+    pub has_new_unsupported_feature: bool,
+    pub has_just_exited: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Execution {
+    pub facts: MatchFacts,
+    is_recorded: bool,
+    /// The records that the process has been given and has not finished.
+    running_records: ByteQueue,
+    pub submitted_step: Step,
+    /// When the process could start the oldest running record.
+    pub started_at: HostTime,
+    /// Consecutive steps up to the latest executed one; never empty. The bounds on held output and on
+    /// the log buffer of a candidate limit its length.
+    history: VecDeque<ExecutedStep>,
+    pub memory_digests: VecDeque<(Step, u64)>,
+}
+
+impl Execution {
+    pub fn new(now: HostTime, facts: MatchFacts, is_recorded: bool) -> Self {
+        let step = facts.status.step;
+        let latest = ExecutedStep {
+            step,
+            digest: facts.digest,
+            finished_at: now,
+            duration: Duration::ZERO,
+            cumulative_update_bytes: 0,
+        };
+        Self {
+            facts,
+            is_recorded,
+            running_records: ByteQueue::default(),
+            submitted_step: step,
+            started_at: now,
+            history: VecDeque::from([latest]),
+            memory_digests: VecDeque::new(),
+        }
+    }
+
+    pub fn get_executed_step(&self) -> Step {
+        self.facts.status.step
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.submitted_step == self.get_executed_step()
+    }
+
+    pub fn get_running_byte_count(&self) -> usize {
+        self.running_records.get_bytes().len()
+    }
+
+    /// Gives the process the record that follows `submitted_step`.
+    pub fn submit_record(
+        &mut self,
+        now: HostTime,
+        record: &[u8],
+        environment: &mut impl Environment,
+    ) {
+        if self.is_idle() {
+            self.started_at = now;
+        }
+        self.submitted_step = self.submitted_step.get_next();
+        self.running_records.push_record(record);
+        environment.submit_record(record);
+    }
+
+    /// Applies the output of the oldest running record.
+    pub fn apply_output(
+        &mut self,
+        now: HostTime,
+        encoded_output: &[u8],
+        sessions: &mut PlayerSessions,
+    ) -> Result<StepSummary, ExecutionError> {
+        let encoded_record =
+            self.running_records.peek_record().ok_or(ExecutionError::UnsolicitedOutput)?;
+        let record = Record::decode(encoded_record)?;
+        let output = StepOutput::decode(encoded_output)?;
+        let step = record.header.step;
+        if output.status.step != step {
+            return Err(ExecutionError::UnexpectedStep {
+                expected: step,
+                actual: output.status.step,
+            });
+        }
+
+        let facts = &mut self.facts;
+        let feature_count = facts.unsupported_features.len();
+        for item in output.iterate_outputs() {
+            match item? {
+                Output::Console { bytes, .. } => {
+                    facts.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
+                        buffer.extend_from_slice(bytes)
+                    });
+                }
+                Output::Listening(port) => {
+                    facts.unopened_ports.retain(|unopened| *unopened != port)
+                }
+                Output::Unsupported(name)
+                    if facts.unsupported_features.len() < MAX_UNSUPPORTED_FEATURE_COUNT
+                        && name.len() <= MAX_FEATURE_NAME_BYTES =>
+                {
+                    facts.unsupported_features.insert(name.to_owned());
+                }
+                _ => {}
+            }
+        }
+        let effects = sessions.apply_step(&record, &output)?;
+        let digest = extend_digest(facts.digest, &output);
+        if self.is_recorded {
+            facts.artifacts.hold_bytes(ArtifactKind::Recording, step, |buffer| {
+                recording::encode_entry(encoded_record, digest, buffer);
+            });
+        }
+        let summary = StepSummary {
+            has_player_output: effects.has_player_output,
+            has_new_unsupported_feature: facts.unsupported_features.len() > feature_count,
+            has_just_exited: output.status.exit_status.is_some()
+                && facts.status.exit_status.is_none(),
+        };
+        if let Some(memory_digest) = output.status.memory_digest {
+            if self.memory_digests.len() == MEMORY_DIGEST_COUNT {
+                self.memory_digests.pop_front();
+            }
+            self.memory_digests.push_back((step, memory_digest));
+        }
+        facts.header = record.header;
+        facts.status = output.status;
+        facts.digest = digest;
+        facts.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
+        self.history.push_back(ExecutedStep {
+            step,
+            digest,
+            finished_at: now,
+            duration: now - self.started_at,
+            cumulative_update_bytes: self.get_cumulative_update_bytes()
+                + effects.update_bytes as u64,
+        });
+        self.started_at = now;
+        self.running_records.discard_record();
+        Ok(summary)
+    }
+
+    fn get_cumulative_update_bytes(&self) -> u64 {
+        self.history.back().map_or(0, |latest| latest.cumulative_update_bytes)
+    }
+
+    pub fn find_step(&self, step: Step) -> Option<&ExecutedStep> {
+        self.history.get(step.0.checked_sub(self.history.front()?.step.0)? as usize)
+    }
+
+    /// Returns the oldest step that has run locally and is not committed.
+    pub fn find_oldest_held_step(&self) -> Option<&ExecutedStep> {
+        self.find_step(self.facts.committed_step.get_next())
+    }
+
+    pub fn get_held_byte_count(&self) -> u64 {
+        let committed = self.find_step(self.facts.committed_step).or(self.history.front());
+        self.get_cumulative_update_bytes()
+            - committed.map_or(0, |step| step.cumulative_update_bytes)
+            + self.facts.artifacts.get_held_byte_count() as u64
+    }
+
+    /// Forgets the steps before `step`.
+    pub fn trim_history(&mut self, step: Step) {
+        let step = step.min(self.get_executed_step());
+        while self.history.pop_front_if(|executed| executed.step < step).is_some() {}
+    }
+}

@@ -1,0 +1,218 @@
+//! The reliable byte stream that carries records from a leader to a follower, with go-back-N
+//! retransmission.
+
+use std::time::Duration;
+
+use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::peer::MAX_LOG_FRAGMENT_BYTES;
+use understudy_protocol::time::HostTime;
+
+/// The bound on either buffer: several minutes of a match with 2,000 inputs/s, and more than the
+/// largest record. A leader abandons a candidate that passes it, and pauses for a backup long before;
+/// a follower drops further fragments.
+pub(super) const MAX_BUFFERED_BYTES: usize = 4 * MAX_RECORD_BYTES;
+
+/// The bound on unacknowledged bytes in flight, well below the receive buffer of a socket.
+const WINDOW_BYTES: u64 = 96 << 10;
+
+/// A drained buffer with more capacity than this returns the excess to the allocator.
+const RETAINED_CAPACITY_BYTES: usize = 32 << 10;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// A contiguous queue of bytes.
+#[derive(Debug, Default)]
+pub(super) struct ByteQueue {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl ByteQueue {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn discard_bytes(&mut self, byte_count: usize) {
+        self.start += byte_count;
+        if self.start * 2 >= self.bytes.len() {
+            self.bytes.drain(..self.start);
+            self.start = 0;
+            self.bytes.shrink_to(RETAINED_CAPACITY_BYTES.max(2 * self.bytes.len()));
+        }
+    }
+
+    /// Appends `record` after its length.
+    pub fn push_record(&mut self, record: &[u8]) {
+        self.push_bytes(&(record.len() as u32).to_le_bytes());
+        self.push_bytes(record);
+    }
+
+    /// Returns the first record, if all of it is present.
+    pub fn peek_record(&self) -> Option<&[u8]> {
+        let (length, remainder) = self.get_bytes().split_first_chunk::<LENGTH_BYTES>()?;
+        remainder.get(..u32::from_le_bytes(*length) as usize)
+    }
+
+    /// Removes the record that `peek_record` returns.
+    pub fn discard_record(&mut self) {
+        if let Some(record) = self.peek_record() {
+            self.discard_bytes(LENGTH_BYTES + record.len());
+        }
+    }
+}
+
+/// The sending end. Offsets satisfy `acknowledged <= sent <= flushed <= end`.
+#[derive(Debug, Default)]
+pub(super) struct LogSender {
+    /// The bytes from `acknowledged_offset` on.
+    queue: ByteQueue,
+    acknowledged_offset: u64,
+    sent_offset: u64,
+    flushed_offset: u64,
+    /// The offset and the time of the latest rewind, which suppresses repeats for the same gap.
+    latest_rewind: Option<(u64, HostTime)>,
+}
+
+impl LogSender {
+    pub fn push_record(&mut self, record: &[u8]) {
+        self.queue.push_record(record);
+    }
+
+    pub fn get_buffered_byte_count(&self) -> usize {
+        self.queue.get_bytes().len()
+    }
+
+    /// Makes all pushed records eligible for sending.
+    pub fn flush_records(&mut self) {
+        self.flushed_offset = self.acknowledged_offset + self.get_buffered_byte_count() as u64;
+    }
+
+    pub fn get_sent_offset(&self) -> u64 {
+        self.sent_offset
+    }
+
+    pub fn has_unacknowledged_bytes(&self) -> bool {
+        self.acknowledged_offset < self.flushed_offset
+    }
+
+    /// Returns whether flushed bytes wait for room in the window.
+    pub fn is_window_limited(&self) -> bool {
+        self.flushed_offset > self.acknowledged_offset + WINDOW_BYTES
+    }
+
+    /// Returns the next fragment to send, with its offset.
+    pub fn take_fragment(&mut self) -> Option<(u64, &[u8])> {
+        let limit = self.flushed_offset.min(self.acknowledged_offset + WINDOW_BYTES);
+        let offset = self.sent_offset;
+        let length = (limit.saturating_sub(offset) as usize).min(MAX_LOG_FRAGMENT_BYTES);
+        self.sent_offset += length as u64;
+        let start = (offset - self.acknowledged_offset) as usize;
+        (length > 0).then(|| (offset, &self.queue.get_bytes()[start..start + length]))
+    }
+
+    /// Frees the bytes before `received_offset`. Returns whether that is progress.
+    pub fn acknowledge_bytes(&mut self, received_offset: u64) -> bool {
+        let is_progress =
+            self.acknowledged_offset < received_offset && received_offset <= self.flushed_offset;
+        if is_progress {
+            self.queue.discard_bytes((received_offset - self.acknowledged_offset) as usize);
+            self.acknowledged_offset = received_offset;
+            self.sent_offset = self.sent_offset.max(received_offset);
+        }
+        is_progress
+    }
+
+    /// Sends the unacknowledged bytes again, unless that was done less than `interval` ago.
+    pub fn rewind_stream(&mut self, now: HostTime, interval: Duration) {
+        let is_repeat = self.latest_rewind.is_some_and(|(offset, rewound_at)| {
+            offset == self.acknowledged_offset && now - rewound_at < interval
+        });
+        if !is_repeat {
+            self.latest_rewind = Some((self.acknowledged_offset, now));
+            self.sent_offset = self.acknowledged_offset;
+        }
+    }
+}
+
+/// The receiving end.
+#[derive(Debug, Default)]
+pub(super) struct LogReceiver {
+    /// The received bytes that the process has not been given.
+    pub queue: ByteQueue,
+    pub received_offset: u64,
+    /// The largest offset that the leader is known to have sent.
+    announced_offset: u64,
+}
+
+impl LogReceiver {
+    pub fn receive_fragment(&mut self, offset: u64, fragment: &[u8]) {
+        self.announced_offset =
+            self.announced_offset.max(offset.saturating_add(fragment.len() as u64));
+        let new_bytes =
+            self.received_offset.checked_sub(offset).and_then(|skip| fragment.get(skip as usize..));
+        if let Some(new_bytes) = new_bytes
+            && self.queue.get_bytes().len() < MAX_BUFFERED_BYTES
+        {
+            self.queue.push_bytes(new_bytes);
+            self.received_offset += new_bytes.len() as u64;
+        }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.announced_offset > self.received_offset
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delivers_every_record_once_despite_loss_duplication_and_reordering() {
+        for seed in 0..50 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let records: Vec<Vec<u8>> = (0..40)
+                .map(|_| (0..random.usize(..9_000)).map(|_| random.u8(..)).collect())
+                .collect();
+            let (mut sender, mut receiver) = (LogSender::default(), LogReceiver::default());
+            records.iter().for_each(|record| sender.push_record(record));
+            sender.flush_records();
+            let (mut network, mut delivered) = (Vec::new(), Vec::new());
+            for round in 0.. {
+                assert!(round < 10_000, "no progress with seed {seed}");
+                while let Some((offset, fragment)) = sender.take_fragment() {
+                    network.extend(std::iter::repeat_n(
+                        (offset, fragment.to_vec()),
+                        random.usize(..3),
+                    ));
+                }
+                random.shuffle(&mut network);
+                for (offset, fragment) in network.drain(network.len() / 4..) {
+                    receiver.receive_fragment(offset, &fragment);
+                }
+                while let Some(record) = receiver.queue.peek_record() {
+                    delivered.push(record.to_vec());
+                    receiver.queue.discard_record();
+                }
+                sender.acknowledge_bytes(receiver.received_offset);
+                sender.rewind_stream(HostTime(round), Duration::ZERO);
+                if !sender.has_unacknowledged_bytes() {
+                    break;
+                }
+            }
+            assert_eq!(delivered, records, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn ignores_an_acknowledgement_of_bytes_that_were_not_sent() {
+        let mut sender = LogSender::default();
+        sender.push_record(b"record");
+        assert!(!sender.acknowledge_bytes(3));
+        assert_eq!(sender.take_fragment(), None);
+    }
+}

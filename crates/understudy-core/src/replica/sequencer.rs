@@ -1,0 +1,219 @@
+//! The primary side: decides when to append a record, and what it holds.
+
+use std::time::Duration;
+
+use understudy_protocol::files::FileResult;
+use understudy_protocol::ids::Step;
+use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::time::HostTime;
+
+use super::environment::{Action, Environment};
+use super::turn::Turn;
+use super::{Replica, Role};
+use crate::session::Urgency;
+
+/// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
+/// ordinary reconfiguration, and limits the burst of updates that follows one.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+
+/// The match also pauses once it holds this much output, or its backup lacks this much log.
+pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
+
+/// The least time between steps for inputs, while the program rarely answers them at once.
+const INPUT_BATCH_WINDOW: Duration = Duration::from_millis(3);
+
+/// The least time between steps for inputs, while the program answers most of them at once. A client
+/// that waits for each answer is limited to one request per window.
+const REQUEST_BATCH_WINDOW: Duration = Duration::from_micros(500);
+
+/// The longest time for which events that nothing waits for stay out of the log.
+const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
+
+const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The reason for a step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Trigger {
+    Timer,
+    Input,
+    Other,
+}
+
+#[derive(Debug, Default)]
+enum FileLookup {
+    #[default]
+    Idle,
+    Running,
+    Resolved(FileResult),
+}
+
+#[derive(Debug)]
+pub(super) struct Sequencer {
+    /// The seed, until step 1 is appended.
+    pub start_seed: Option<[u8; 32]>,
+    file_lookup: FileLookup,
+    /// One bit per signal number. Repeats of a pending signal merge, as in Linux.
+    pending_signals: u128,
+    /// The latest step that delivers a signal.
+    signalled_step: Step,
+    appended_at: HostTime,
+    memory_digested_at: HostTime,
+    running_trigger: Trigger,
+    /// For each trigger, one bit for each of its latest 8 steps: whether it had output for players.
+    output_history: [u8; 3],
+    buffer: Vec<u8>,
+}
+
+impl Sequencer {
+    pub fn new(now: HostTime) -> Self {
+        Self {
+            start_seed: None,
+            file_lookup: FileLookup::Idle,
+            pending_signals: 0,
+            signalled_step: Step(0),
+            appended_at: now,
+            memory_digested_at: now,
+            running_trigger: Trigger::Other,
+            output_history: [u8::MAX, 0, 0],
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn queue_signal(&mut self, signal: u8) {
+        self.pending_signals |= 1u128.checked_shl(signal.into()).unwrap_or(0);
+    }
+
+    pub fn handle_file_result(&mut self, result: FileResult) {
+        self.file_lookup = FileLookup::Resolved(result);
+    }
+
+    pub fn record_step_result(&mut self, has_player_output: bool) {
+        let history = &mut self.output_history[self.running_trigger as usize];
+        *history = *history << 1 | u8::from(has_player_output);
+    }
+
+    /// Returns whether at least 3 of the latest 8 steps with this trigger had output for players.
+    fn is_output_likely(&self, trigger: Trigger) -> bool {
+        self.output_history[trigger as usize].count_ones() >= 3
+    }
+}
+
+impl Replica {
+    /// Appends the next record if one is due. Only one step runs at a time, because the clock sample
+    /// depends on the timers that the preceding step has set.
+    pub(super) fn append_record<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if self.role != Role::Primary
+            || !self.execution.is_idle()
+            || self.execution.facts.status.exit_status.is_some()
+            || self.is_paused(turn.now)
+        {
+            return;
+        }
+        let Some(trigger) = self.find_trigger(turn) else { return };
+
+        let (sequencer, facts) = (&mut self.sequencer, &mut self.execution.facts);
+        let header = self.clock.sample_header(
+            turn.now,
+            turn.environment.get_wall_time(),
+            facts.status.next_timer,
+        );
+        sequencer.buffer.clear();
+        let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
+        if let Some(seed) = sequencer.start_seed.take() {
+            writer.write_event(&Event::Start { program: Box::new((*facts.program).clone()), seed });
+        } else {
+            if let FileLookup::Resolved(result) = std::mem::take(&mut sequencer.file_lookup) {
+                if let FileResult::Content(content) = &result {
+                    facts.insert_content(content.clone());
+                }
+                writer.write_event(&Event::FileResult(result));
+            }
+            while sequencer.pending_signals != 0 {
+                writer
+                    .write_event(&Event::Signal(sequencer.pending_signals.trailing_zeros() as u8));
+                sequencer.pending_signals &= sequencer.pending_signals - 1;
+                sequencer.signalled_step = header.step;
+            }
+            self.sessions.write_pending_events(&mut writer);
+            if turn.now - sequencer.memory_digested_at >= MEMORY_DIGEST_INTERVAL {
+                sequencer.memory_digested_at = turn.now;
+                writer.write_event(&Event::DigestMemory);
+            }
+        }
+        sequencer.appended_at = turn.now;
+        sequencer.running_trigger = trigger;
+
+        // Log ahead: if the step is likely to have output, the followers run it at the same time.
+        let should_flush = sequencer.is_output_likely(trigger);
+        for follower in self.backup.iter_mut().chain(self.reconfiguration.get_follower_mut()) {
+            follower.push_record(turn.now, &sequencer.buffer);
+            if should_flush {
+                follower.request_flush();
+            }
+        }
+        self.execution.submit_record(turn.now, &sequencer.buffer, turn.environment);
+        sequencer.buffer.clear();
+        sequencer.buffer.shrink_to(16 << 10);
+    }
+
+    /// Returns whether a `ReplicaEvent::Signal` could still be lost in a failover.
+    pub fn has_uncommitted_signal(&self) -> bool {
+        let facts = &self.execution.facts;
+        (self.sequencer.pending_signals != 0 && facts.status.exit_status.is_none())
+            || self.sequencer.signalled_step > facts.committed_step
+    }
+
+    fn is_paused(&self, now: HostTime) -> bool {
+        if self.execution.get_held_byte_count() >= MAX_HELD_BYTES {
+            return true;
+        }
+        if self.backup.is_none() && !self.execution.facts.unopened_ports.is_empty() {
+            return false;
+        }
+        self.is_suspended_for_snapshot()
+            || self.reconfiguration.is_holding_steps()
+            || self.is_fenced()
+            || self
+                .backup
+                .as_ref()
+                .is_some_and(|backup| backup.get_buffered_byte_count() as u64 >= MAX_HELD_BYTES)
+            || self
+                .execution
+                .find_oldest_held_step()
+                .is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
+    }
+
+    fn find_trigger<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> Option<Trigger> {
+        let (sequencer, facts) = (&mut self.sequencer, &self.execution.facts);
+        if let Some(request) = &facts.status.file_request {
+            if let FileLookup::Idle = sequencer.file_lookup {
+                sequencer.file_lookup = FileLookup::Running;
+                let action = Action::ResolveFile {
+                    program: facts.program.clone(),
+                    request: request.clone(),
+                };
+                turn.environment.perform_action(action);
+            }
+            return matches!(sequencer.file_lookup, FileLookup::Resolved(_))
+                .then_some(Trigger::Other);
+        }
+        let timer_due_at = facts.status.next_timer.map(|timer| self.clock.get_due_time(timer));
+        if timer_due_at.is_some_and(|due_at| turn.is_due(due_at)) {
+            return Some(Trigger::Timer);
+        }
+        if sequencer.start_seed.is_some() || sequencer.pending_signals != 0 {
+            return Some(Trigger::Other);
+        }
+        let window = if sequencer.is_output_likely(Trigger::Input) {
+            REQUEST_BATCH_WINDOW
+        } else {
+            INPUT_BATCH_WINDOW
+        };
+        let (trigger, delay) = match self.sessions.get_pending_urgency()? {
+            Urgency::Input if facts.status.wakes_on_input => (Trigger::Input, window),
+            Urgency::Immediate => (Trigger::Input, REQUEST_BATCH_WINDOW),
+            Urgency::Input | Urgency::Lazy => (Trigger::Other, LAZY_EVENT_DELAY),
+        };
+        turn.is_due(sequencer.appended_at + delay).then_some(trigger)
+    }
+}

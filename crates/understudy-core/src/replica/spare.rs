@@ -1,0 +1,220 @@
+//! The policy for the spare: a copy of the pages of a match on a third rack, which never runs.
+
+use std::time::Duration;
+
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::peer::SpareLocation;
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::HostTime;
+
+use super::environment::{Action, Environment};
+use super::seeding::exclude_agent;
+use super::turn::Turn;
+use super::{Replica, Role};
+use crate::detector::PeerHealth;
+use crate::placement::{PlacementRequest, Purpose};
+use crate::session::Route;
+
+/// The shortest interval between staging passes.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
+
+/// The longest interval between staging passes. A host drops a spare after several times this.
+pub const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
+
+/// The staging traffic that one match may cause, within those bounds.
+const REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
+
+/// The delay between a failover and restaging, which leaves the links to the matches that still seed.
+const RESTAGING_DELAY: Duration = Duration::from_millis(300);
+
+/// The delay before placement is asked again after it found no host.
+const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct SpareState {
+    pub location: Option<SpareLocation>,
+    is_staging: bool,
+    next_pass_at: HostTime,
+    /// The host of the retired member, whose process holds most of the pages already.
+    preferred_host: Option<HostIdentity>,
+    excluded_agents: Vec<AgentId>,
+    /// Whether the latest placement found no host.
+    pub is_unplaceable: bool,
+    next_announcement_at: HostTime,
+}
+
+impl SpareState {
+    pub fn get_summary(&self) -> Option<(AgentId, bool)> {
+        self.location.as_ref().map(|spare| (spare.host.agent, spare.is_staged))
+    }
+
+    /// Returns whether the backup may be told of the spare again, and if so restarts the interval.
+    pub fn is_announcement_due<E>(&mut self, turn: &mut Turn<'_, E>) -> bool {
+        let is_due = turn.is_due(self.next_announcement_at);
+        if is_due {
+            self.next_announcement_at = turn.now + ANNOUNCEMENT_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn cancel_staging(&mut self, environment: &mut impl Environment) {
+        if std::mem::take(&mut self.is_staging) {
+            environment.perform_action(Action::CancelStaging);
+        }
+    }
+
+    pub fn drop_spare(&mut self, environment: &mut impl Environment) {
+        self.cancel_staging(environment);
+        if let Some(spare) = self.location.take() {
+            environment.perform_action(Action::DropSpare(spare.host));
+        }
+    }
+}
+
+impl Replica {
+    /// Starts the spare policy of a new epoch.
+    pub(super) fn reset_spare<E: Environment>(
+        &mut self,
+        turn: &mut Turn<'_, E>,
+        retired_host: Option<HostIdentity>,
+    ) {
+        let backup_host = self.peer.as_ref().map(|peer| &peer.member.host);
+        self.spare
+            .location
+            .take_if(|spare| backup_host.is_some_and(|host| host.agent == spare.host.agent));
+        let racks = [Some(&self.identity.host.rack), backup_host.map(|host| &host.rack)];
+        if self.spare.location.as_ref().is_some_and(|spare| racks.contains(&Some(&spare.host.rack)))
+        {
+            self.spare.drop_spare(turn.environment);
+        }
+        self.spare.preferred_host = retired_host.filter(|host| !racks.contains(&Some(&host.rack)));
+        self.spare.next_pass_at =
+            if self.epoch.0 > 1 { turn.now + RESTAGING_DELAY } else { turn.now };
+        self.spare.is_unplaceable = false;
+        self.update_route();
+    }
+
+    pub(super) fn handle_spare_staged(
+        &mut self,
+        now: HostTime,
+        agent: AgentId,
+        byte_count: Option<u64>,
+    ) {
+        let state = &mut self.spare;
+        let Some(spare) =
+            state.location.as_mut().filter(|spare| state.is_staging && spare.host.agent == agent)
+        else {
+            return;
+        };
+        state.is_staging = false;
+        let Some(byte_count) = byte_count else {
+            return exclude_agent(&mut state.excluded_agents, agent);
+        };
+        // The first pass is the whole match, which says nothing about how fast it changes.
+        let changed_bytes = if spare.is_staged { byte_count } else { 0 };
+        let interval = Duration::from_secs_f64(changed_bytes as f64 / REFRESH_BYTES_PER_SECOND)
+            .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
+        state.next_pass_at = now + interval.mul_f32(0.75 + self.random.f32() / 4.0);
+        state.excluded_agents.clear();
+        if !std::mem::replace(&mut spare.is_staged, true) {
+            state.next_announcement_at = now;
+            self.is_status_stale = true;
+        }
+    }
+
+    /// Replaces an unusable spare, and starts the staging pass that is due.
+    pub(super) fn maintain_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if self.role != Role::Primary
+            || self.backup.is_none()
+            || self.reconfiguration.is_in_progress()
+            || self.is_fenced()
+            || self.execution.facts.status.exit_status.is_some()
+        {
+            return;
+        }
+        if self
+            .spare
+            .location
+            .as_ref()
+            .is_some_and(|spare| !self.is_usable_spare_host(turn.environment, &spare.host))
+        {
+            self.spare.drop_spare(turn.environment);
+            self.spare.next_pass_at = turn.now + RESTAGING_DELAY;
+            self.is_status_stale = true;
+            self.update_route();
+        }
+        if self.spare.is_staging || !turn.is_due(self.spare.next_pass_at) {
+            return;
+        }
+        if self.spare.location.is_none() {
+            self.spare.location = self
+                .choose_spare_host(turn.environment)
+                .map(|host| SpareLocation { host, is_staged: false });
+            self.spare.is_unplaceable = self.spare.location.is_none();
+            self.update_route();
+        }
+        let Some(spare) = &self.spare.location else {
+            self.spare.excluded_agents.clear();
+            self.spare.next_pass_at = turn.now + PLACEMENT_RETRY_DELAY;
+            return turn.wake_at(self.spare.next_pass_at);
+        };
+        self.spare.is_staging = true;
+        turn.environment.perform_action(Action::StageSpare {
+            target: spare.host.clone(),
+            prerequisites: self.execution.facts.get_prerequisites(),
+            is_first_pass: !spare.is_staged,
+        });
+    }
+
+    fn is_usable_spare_host(&self, environment: &impl Environment, host: &HostIdentity) -> bool {
+        environment.get_health(host.agent) != PeerHealth::Failed
+            && !environment.is_cordoned(host.agent)
+            && !self.spare.excluded_agents.contains(&host.agent)
+    }
+
+    fn choose_spare_host(&mut self, environment: &mut impl Environment) -> Option<HostIdentity> {
+        if let Some(host) = self
+            .spare
+            .preferred_host
+            .take()
+            .filter(|host| self.is_usable_spare_host(environment, host))
+        {
+            return Some(host);
+        }
+        let member_hosts = [&self.identity.host, &self.peer.as_ref()?.member.host];
+        environment.choose_host(&PlacementRequest {
+            purpose: Purpose::Spare,
+            memory_bytes: self.descriptor.memory_request_bytes,
+            avoid_racks: member_hosts.map(|host| host.rack.clone()).into(),
+            exclude_agents: member_hosts
+                .iter()
+                .map(|host| host.agent)
+                .chain(self.spare.excluded_agents.clone())
+                .collect(),
+        })
+    }
+
+    /// Tells the players where the replicas are.
+    fn update_route(&mut self) {
+        if let Some(peer) = &self.peer {
+            self.sessions.set_route(Route {
+                epoch: self.epoch,
+                primary: self.identity.host.player_address,
+                backup: peer.member.host.player_address,
+                spare: self.spare.location.as_ref().map(|spare| spare.host.player_address),
+            });
+        }
+    }
+
+    /// Returns the hosts whose health this replica asks for.
+    pub fn list_watched_hosts(&self) -> [Option<&HostIdentity>; 3] {
+        let spare_host = self.spare.location.as_ref().map(|spare| &spare.host);
+        [
+            self.peer.as_ref().map(|peer| &peer.member.host),
+            self.reconfiguration.candidate.as_ref().map(|candidate| &candidate.member.host),
+            spare_host.or(self.spare.preferred_host.as_ref()),
+        ]
+    }
+}
