@@ -1,10 +1,19 @@
-//! The clock that the agent passes to its state machines.
+//! The clocks that the agent passes to its state machines.
 
 use rustix::time::{ClockId, clock_gettime};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{HostTime, WallTime};
 
-/// Returns `CLOCK_MONOTONIC`, which all threads of the agent share.
+fn read_clock(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+/// Returns `CLOCK_BOOTTIME`. It also runs while the machine is suspended, so leases expire then.
 pub fn read_host_time() -> HostTime {
-    let time = clock_gettime(ClockId::Monotonic);
-    HostTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    HostTime(read_clock(ClockId::Boottime))
+}
+
+/// Returns `CLOCK_REALTIME`.
+pub fn read_wall_time() -> WallTime {
+    WallTime(read_clock(ClockId::Realtime))
 }

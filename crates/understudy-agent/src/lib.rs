@@ -1,6 +1,18 @@
 //! The per-host agent of Understudy.
 
-pub mod metrics;
 pub mod clock;
+pub mod metrics;
 
 pub mod membership;
+
+pub mod node;
+
+mod host;
+mod load;
+mod locator;
+mod match_store;
+mod retention;
+mod shard;
+mod spare_pool;
+mod status_publisher;
+mod transfer;

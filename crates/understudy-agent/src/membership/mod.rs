@@ -198,6 +198,18 @@ impl Membership {
         self.work.shared.record_changed.notify_one();
     }
 
+    /// Returns whether `agent` is this host or a monitored one, and is cordoned.
+    pub fn is_cordoned(&self, agent: AgentId) -> bool {
+        let detector = self.work.shared.lock_detector();
+        let local = detector.get_local_record();
+        if local.identity.agent == agent {
+            return local.is_cordoned;
+        }
+        detector.list_reports().any(|(peer, report)| {
+            peer == agent && report.status.is_some_and(|status| status.is_cordoned)
+        })
+    }
+
     /// Returns the registration of this host, with its current cordon state.
     pub fn get_local_record(&self) -> HostRecord {
         self.work.shared.lock_detector().get_local_record().clone()

@@ -1,0 +1,70 @@
+//! The services that all parts of one agent share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use understudy_arbiter::Arbiter;
+use understudy_core::replica::ReplicaContext;
+use understudy_network::link::LinkPool;
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::token::{ClusterKey, generate_random_bytes};
+use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
+
+use crate::load::LoadTracker;
+use crate::match_store::MatchStore;
+use crate::membership::Membership;
+use crate::metrics::Metrics;
+use crate::shard::Mailbox;
+use crate::spare_pool::SparePool;
+use crate::transfer::TransferScheduler;
+
+pub(crate) struct Host {
+    pub identity: HostIdentity,
+    pub cluster_key: ClusterKey,
+    /// The paths that no match may read.
+    pub hidden_paths: Vec<PathBuf>,
+    pub runtime: tokio::runtime::Handle,
+    pub arbiter: Arbiter,
+    pub membership: Membership,
+    pub metrics: Arc<Metrics>,
+    pub links: LinkPool,
+    pub launcher: Launcher,
+    pub content_cache: Arc<ContentCache>,
+    pub store: MatchStore,
+    pub load: Arc<LoadTracker>,
+    pub spares: SparePool,
+    pub scheduler: TransferScheduler,
+    pub mailboxes: Arc<[Mailbox]>,
+}
+
+impl Host {
+    /// Returns the mailbox of the shard to which the kernel steers the packets of `match_id`.
+    pub fn get_mailbox(&self, match_id: MatchId) -> &Mailbox {
+        &self.mailboxes[match_id.0 as u32 as usize % self.mailboxes.len()]
+    }
+
+    pub fn is_cordoned(&self) -> bool {
+        self.membership.is_cordoned(self.identity.agent)
+    }
+
+    pub fn create_replica_context(&self) -> ReplicaContext<'_> {
+        ReplicaContext {
+            host: &self.identity,
+            cluster_key: &self.cluster_key,
+            random_seed: u64::from_le_bytes(generate_random_bytes()),
+        }
+    }
+
+    pub async fn spawn_process(self: &Arc<Self>) -> anyhow::Result<MatchProcess> {
+        let host = self.clone();
+        run_blocking(move || host.launcher.spawn_process()).await
+    }
+}
+
+/// Runs `operation` on a thread that may block.
+pub(crate) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
+    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(operation).await?.map_err(Into::into)
+}

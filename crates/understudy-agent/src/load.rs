@@ -1,0 +1,112 @@
+//! Counts the replicas and spares of this host against its capacity.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use understudy_protocol::records::HostLoad;
+
+use crate::membership::Membership;
+use crate::metrics::Metrics;
+
+/// What a match process is used for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Usage {
+    Primary,
+    Backup,
+    Spare,
+}
+
+pub(crate) struct LoadTracker {
+    load: Mutex<HostLoad>,
+    replica_capacity: u32,
+    memory_capacity_bytes: u64,
+    membership: Membership,
+    metrics: Arc<Metrics>,
+}
+
+/// The share of one match process in the load. Dropping it frees the share.
+pub(crate) struct Reservation {
+    tracker: Arc<LoadTracker>,
+    usage: Usage,
+    memory_bytes: u64,
+}
+
+fn get_count(load: &mut HostLoad, usage: Usage) -> &mut u32 {
+    match usage {
+        Usage::Primary => &mut load.primary_count,
+        Usage::Backup => &mut load.backup_count,
+        Usage::Spare => &mut load.spare_count,
+    }
+}
+
+impl LoadTracker {
+    pub fn new(
+        replica_capacity: u32,
+        memory_capacity_bytes: u64,
+        membership: Membership,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self {
+            load: Mutex::default(),
+            replica_capacity,
+            memory_capacity_bytes,
+            membership,
+            metrics,
+        }
+    }
+
+    /// Returns `None` if the host has no room.
+    pub fn reserve_process(
+        self: &Arc<Self>,
+        usage: Usage,
+        memory_bytes: u64,
+    ) -> Option<Reservation> {
+        let has_room = self.update_load(|load| {
+            let has_room = (usage == Usage::Spare || self.has_replica_room(load))
+                && load.memory_bytes.saturating_add(memory_bytes) <= self.memory_capacity_bytes;
+            if has_room {
+                *get_count(load, usage) += 1;
+                load.memory_bytes += memory_bytes;
+            }
+            has_room
+        });
+        has_room.then(|| Reservation { tracker: self.clone(), usage, memory_bytes })
+    }
+
+    fn has_replica_room(&self, load: &HostLoad) -> bool {
+        load.primary_count + load.backup_count < self.replica_capacity
+    }
+
+    fn update_load<T>(&self, update: impl FnOnce(&mut HostLoad) -> T) -> T {
+        let mut load = self.load.lock();
+        let result = update(&mut load);
+        self.membership.set_load(*load);
+        self.metrics.set_load(&load);
+        result
+    }
+}
+
+impl Reservation {
+    /// Returns false, and changes nothing, if a spare would become a replica on a full host.
+    pub fn set_usage(&mut self, usage: Usage) -> bool {
+        usage == self.usage
+            || self.tracker.update_load(|load| {
+                let has_room = self.usage != Usage::Spare || self.tracker.has_replica_room(load);
+                if has_room {
+                    *get_count(load, self.usage) -= 1;
+                    *get_count(load, usage) += 1;
+                    self.usage = usage;
+                }
+                has_room
+            })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.tracker.update_load(|load| {
+            *get_count(load, self.usage) -= 1;
+            load.memory_bytes -= self.memory_bytes;
+        });
+    }
+}

@@ -1,0 +1,168 @@
+//! The directory of each match on the disk of this host. No shard ever waits for the disk.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use understudy_core::replica::ArtifactKind;
+use understudy_protocol::ids::MatchId;
+use understudy_supervisor::SnapshotPort;
+
+use crate::host::run_blocking;
+
+/// The bound on queued writes: several seconds of 150 recorded matches. A shard drops a write beyond
+/// it, which leaves a hole in this member's copy of the file; a transfer waits.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+/// The share of the bound that a write uses besides its bytes.
+const WRITE_OVERHEAD_BYTES: usize = 128;
+
+/// The file that holds the name of a match once it is over.
+const END_MARKER_NAME: &str = "ended";
+
+enum Job {
+    Write { path: PathBuf, offset: u64, bytes: Vec<u8>, _permit: OwnedSemaphorePermit },
+    Barrier(oneshot::Sender<()>),
+}
+
+pub(crate) struct MatchStore {
+    root: PathBuf,
+    /// Bounded by `queue_space`, and by one barrier per transfer.
+    jobs: mpsc::UnboundedSender<Job>,
+    queue_space: Arc<Semaphore>,
+    export_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+fn write_file(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    path.parent().map_or(Ok(()), create_private_directory)?;
+    File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(bytes, offset)
+}
+
+fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>) {
+    let mut has_failed = false;
+    while let Some(job) = jobs.blocking_recv() {
+        match job {
+            Job::Write { path, offset, bytes, .. } => {
+                let result = write_file(&path, offset, &bytes);
+                if let (Err(error), false) = (&result, has_failed) {
+                    tracing::error!(path = %path.display(), offset, %error, "cannot write; this copy of the file has a hole");
+                }
+                has_failed = result.is_err();
+            }
+            Job::Barrier(done) => drop(done),
+        }
+    }
+}
+
+impl MatchStore {
+    pub fn open(root: PathBuf) -> io::Result<Self> {
+        create_private_directory(&root)?;
+        let (jobs, receiver) = mpsc::unbounded_channel();
+        std::thread::Builder::new().name("match-store".into()).spawn(|| run_writer(receiver))?;
+        Ok(Self {
+            root,
+            jobs,
+            queue_space: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            export_lock: Arc::default(),
+        })
+    }
+
+    pub fn get_directory(&self, match_id: MatchId) -> PathBuf {
+        self.root.join(match_id.to_string())
+    }
+
+    pub fn get_artifact_path(&self, match_id: MatchId, kind: ArtifactKind) -> PathBuf {
+        self.get_directory(match_id).join(match kind {
+            ArtifactKind::Console => "console",
+            ArtifactKind::Recording => "recording",
+        })
+    }
+
+    pub fn get_end_marker_path(&self, match_id: MatchId) -> PathBuf {
+        self.get_directory(match_id).join(END_MARKER_NAME)
+    }
+
+    /// Returns the matches that have a directory.
+    pub fn list_matches(&self) -> io::Result<Vec<MatchId>> {
+        let names = fs::read_dir(&self.root)?
+            .filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+        Ok(names.filter_map(|name| u64::from_str_radix(&name, 16).ok()).map(MatchId).collect())
+    }
+
+    /// Queues a write, or drops it if the queue is full.
+    pub fn try_write(&self, path: PathBuf, offset: u64, bytes: &[u8]) {
+        match self
+            .queue_space
+            .clone()
+            .try_acquire_many_owned((bytes.len() + WRITE_OVERHEAD_BYTES) as u32)
+        {
+            Ok(permit) => {
+                self.queue_job(Job::Write { path, offset, bytes: bytes.to_vec(), _permit: permit })
+            }
+            Err(_) => {
+                tracing::error!(path = %path.display(), offset, "the disk is too slow; this copy of the file has a hole")
+            }
+        }
+    }
+
+    /// Queues a write, once the queue has room.
+    pub async fn write_bytes(&self, path: PathBuf, offset: u64, bytes: Vec<u8>) {
+        let share = (bytes.len() + WRITE_OVERHEAD_BYTES).min(MAX_QUEUED_BYTES);
+        if let Ok(permit) = self.queue_space.clone().acquire_many_owned(share as u32).await {
+            self.queue_job(Job::Write { path, offset, bytes, _permit: permit });
+        }
+    }
+
+    /// Returns once all writes queued so far have been attempted.
+    pub async fn wait_for_writes(&self) {
+        let (done, barrier) = oneshot::channel();
+        self.queue_job(Job::Barrier(done));
+        let _ = barrier.await;
+    }
+
+    /// Returns once all writes and exports started so far have been attempted.
+    pub async fn wait_for_disk(&self) {
+        self.wait_for_writes().await;
+        drop(self.export_lock.lock().await);
+    }
+
+    fn queue_job(&self, job: Job) {
+        // The writer ends only when `self.jobs` is dropped.
+        let _ = self.jobs.send(job);
+    }
+
+    /// Replaces `files/` with the files that the program has written, and returns its path.
+    pub async fn export_files(
+        &self,
+        match_id: MatchId,
+        snapshots: SnapshotPort,
+    ) -> anyhow::Result<PathBuf> {
+        let directory = self.get_directory(match_id);
+        let guard = self.export_lock.clone().lock_owned().await;
+        run_blocking(move || {
+            let _guard = guard;
+            create_private_directory(&directory)?;
+            let path = directory.join("files");
+            create_private_directory(&path)?;
+            let replacement = tempfile::tempdir_in(&directory)?;
+            snapshots.export_files(replacement.path())?;
+            let cwd = rustix::fs::CWD;
+            rustix::fs::renameat_with(
+                cwd,
+                replacement.path(),
+                cwd,
+                &path,
+                rustix::fs::RenameFlags::EXCHANGE,
+            )?;
+            anyhow::Ok(path)
+        })
+        .await
+    }
+}

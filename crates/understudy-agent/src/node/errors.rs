@@ -1,0 +1,75 @@
+//! The errors of operator requests on one host.
+
+use understudy_core::replica::{LISTEN_TIMEOUT, StartFailure};
+use understudy_protocol::program::{ExitStatus, Port};
+use understudy_protocol::records::MatchRecord;
+
+/// The reason why a match did not start. Nothing of it remains.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The record of another match has the name.
+    #[error("a match named {:?} exists already", .0.descriptor.name)]
+    NameTaken(Box<MatchRecord>),
+    /// No host has room for the primary or for the backup.
+    #[error("no capacity: {0}")]
+    NoCapacity(String),
+    /// The arbiter did not answer.
+    #[error("the arbiter is unavailable")]
+    ArbiterUnavailable,
+    /// The program ended before the match was protected.
+    #[error("the program {status} before the match was protected")]
+    ProgramEnded {
+        /// How it ended.
+        status: ExitStatus,
+        /// The end of its console output.
+        console_tail: String,
+    },
+    /// The program did not listen in time.
+    #[error("the program did not listen on {} within {LISTEN_TIMEOUT:?}", format_ports(ports))]
+    NotListening {
+        /// The ports on which it does not listen.
+        ports: Vec<Port>,
+        /// The end of its console output.
+        console_tail: String,
+    },
+    /// The match process could not be run, for this reason.
+    #[error("the match process failed: {0}")]
+    ProcessFailed(String),
+}
+
+fn format_ports(ports: &[Port]) -> String {
+    ports.iter().map(Port::to_string).collect::<Vec<_>>().join(", ")
+}
+
+impl From<StartFailure> for StartError {
+    fn from(failure: StartFailure) -> Self {
+        match failure {
+            StartFailure::NameTaken(record) => Self::NameTaken(record),
+            StartFailure::ProgramEnded { status, console_tail } => {
+                Self::ProgramEnded { status, console_tail }
+            }
+            StartFailure::NotListening { ports, console_tail } => {
+                Self::NotListening { ports, console_tail }
+            }
+            StartFailure::NoBackupHost => {
+                Self::NoCapacity("no other host accepted the backup".into())
+            }
+            StartFailure::ArbiterUnavailable => Self::ArbiterUnavailable,
+            StartFailure::ProcessFailed(reason) => Self::ProcessFailed(reason),
+        }
+    }
+}
+
+/// The reason why a command on a running match failed.
+#[derive(Debug, thiserror::Error)]
+pub enum CommandError {
+    /// The host has no replica of the match in the required role. The match may just have moved.
+    #[error("this host has no such replica of the match")]
+    NotHosted,
+    /// The other member did not replace this one in time. The match continues unchanged.
+    #[error("the replica was not replaced in time; check that another host has room")]
+    MigrationTimeout,
+    /// The written files could not be saved, for this reason.
+    #[error("cannot save the written files: {0}")]
+    ExportFailed(String),
+}

@@ -1,0 +1,127 @@
+//! Planned moves: one replica, all replicas of the host, and slow rebalancing.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use understudy_core::placement::RebalanceAdvice;
+use understudy_core::replica::{ReplicaEvent, Role};
+use understudy_protocol::ids::MatchId;
+
+use super::{CommandError, Node};
+use crate::clock::read_host_time;
+use crate::shard::{Command, Slot, collect_from_replicas};
+
+/// The time after which a request to be replaced is withdrawn.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
+/// and few enough of those share a link that none delays another.
+const DRAIN_CONCURRENCY: usize = 6;
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+const REBALANCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns whether moving the member in `slot` follows `advice`.
+fn is_movable(slot: &Slot, advice: &RebalanceAdvice) -> bool {
+    let replica = &slot.replica;
+    let Some(peer) = replica
+        .get_peer()
+        .filter(|_| replica.is_protected() && !replica.get_descriptor().is_pinned)
+    else {
+        return false;
+    };
+    match advice {
+        RebalanceAdvice::ShedPrimary { successors, target } => {
+            replica.get_role() == Role::Primary
+                && successors.contains(&peer.host.agent)
+                && peer.host.rack != target.rack
+        }
+        RebalanceAdvice::ShedBackup { target } => {
+            replica.get_role() == Role::Backup && peer.host.rack != target.rack
+        }
+    }
+}
+
+impl Node {
+    /// Makes the moves that placement advises, one at a time.
+    pub(super) async fn run_rebalancer(self) {
+        loop {
+            tokio::time::sleep(REBALANCE_POLL_INTERVAL).await;
+            let Some(advice) = self.host.membership.advise_rebalance() else { continue };
+            let (RebalanceAdvice::ShedPrimary { target, .. }
+            | RebalanceAdvice::ShedBackup { target }) = advice.clone();
+            let find_movable = move |slot: &Slot| {
+                is_movable(slot, &advice).then(|| slot.replica.get_descriptor().id)
+            };
+            let movable: Vec<_> = collect_from_replicas(&self.host, find_movable)
+                .await
+                .into_iter()
+                .flatten()
+                .collect();
+            if let Some(id) = fastrand::choice(movable)
+                && let Err(error) = self.migrate_replica(id, Some(target.name)).await
+            {
+                tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
+            }
+        }
+    }
+
+    /// Moves the member of the match away from this host, and returns when it has left. A primary hands
+    /// over to its backup. The new backup goes to `target_host`, if that is given.
+    pub async fn migrate_replica(
+        &self,
+        id: MatchId,
+        target_host: Option<String>,
+    ) -> Result<(), CommandError> {
+        let mailbox = self.host.get_mailbox(id);
+        let (replica, removal) = mailbox
+            .visit_replicas(Some(id), |slots| {
+                // A candidate may be a member that has not heard of its epoch yet.
+                let slot = slots.min_by_key(|slot| slot.replica.get_role() == Role::Candidate)?;
+                slot.replica
+                    .handle_event(read_host_time(), ReplicaEvent::RequestMigration(target_host));
+                Some((slot.replica.get_id(), slot.watch_removal()))
+            })
+            .await
+            .ok_or(CommandError::NotHosted)?;
+        // The task withdraws the request even if the caller has stopped waiting.
+        let host = self.host.clone();
+        let has_left = tokio::spawn(async move {
+            let has_left = tokio::time::timeout(MIGRATION_TIMEOUT, removal).await.is_ok();
+            host.get_mailbox(id)
+                .send_command(Command::Event(replica, ReplicaEvent::CancelMigration))
+                .await;
+            has_left
+        });
+        if has_left.await.unwrap_or(false) { Ok(()) } else { Err(CommandError::MigrationTimeout) }
+    }
+
+    /// Cordons the host, moves every replica away, and returns when it is empty. It waits for as long
+    /// as no other host has room, unless the host is uncordoned.
+    pub async fn drain(&self) {
+        let host = &self.host;
+        host.membership.set_cordoned(true);
+        let is_cordoned = || host.is_cordoned();
+        while is_cordoned() {
+            let match_ids =
+                collect_from_replicas(host, |slot| slot.replica.get_descriptor().id).await;
+            futures_util::stream::iter(match_ids.clone())
+                .take_while(|_| std::future::ready(is_cordoned()))
+                .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
+                    if let Err(error @ CommandError::MigrationTimeout) =
+                        self.migrate_replica(id, None).await
+                    {
+                        tracing::warn!(match_id = %id, %error, "cannot drain a replica");
+                    }
+                })
+                .await;
+            // The primaries have seen the cordon in the heartbeats, and stage other spares.
+            host.spares.clear_spares();
+            if match_ids.is_empty() && host.spares.list_spares().is_empty() {
+                return;
+            }
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The data plane of one host, and the operations that the operator API performs on it.
+
+mod errors;
+mod migration;
+mod startup;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
+use understudy_protocol::ids::{Epoch, MatchId, Step};
+use understudy_protocol::program::ProgramSpec;
+use understudy_protocol::records::{MatchDescriptor, MatchRecord};
+use understudy_protocol::token::generate_random_bytes;
+
+pub use self::errors::{CommandError, StartError};
+pub use self::startup::NodeConfig;
+use crate::clock::{read_host_time, read_wall_time};
+use crate::host::Host;
+use crate::load::Usage;
+use crate::membership::Membership;
+use crate::shard::{Command, Slot, collect_from_replicas};
+use crate::spare_pool::HostedProcess;
+use crate::status_publisher::write_status;
+
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The use of a match process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReplicaRole {
+    /// The member that sends to the players.
+    Primary,
+    /// The other member.
+    Backup,
+    /// A seeded replica that is not a member yet.
+    Candidate,
+    /// A process that only holds pages.
+    Spare,
+}
+
+/// One match process on this host.
+#[derive(Debug, Clone)]
+pub struct ReplicaSummary {
+    /// The match.
+    pub id: MatchId,
+    /// The name of the match.
+    pub name: String,
+    /// The use of the process.
+    pub role: ReplicaRole,
+    /// The latest epoch that it knows.
+    pub epoch: Epoch,
+    /// Whether it is a member with no doubt about the other member.
+    pub is_protected: bool,
+    /// The latest step that it has run.
+    pub step: Step,
+    /// The number of player sessions.
+    pub player_count: usize,
+    /// The process, unless it has failed.
+    pub process_id: Option<u32>,
+}
+
+/// A handle on the running data plane.
+#[derive(Clone)]
+pub struct Node {
+    host: Arc<Host>,
+}
+
+fn summarize_slot(slot: &Slot) -> ReplicaSummary {
+    let replica = &slot.replica;
+    ReplicaSummary {
+        id: replica.get_descriptor().id,
+        name: replica.get_descriptor().name.clone(),
+        role: match replica.get_role() {
+            Role::Primary => ReplicaRole::Primary,
+            Role::Backup => ReplicaRole::Backup,
+            Role::Candidate => ReplicaRole::Candidate,
+        },
+        epoch: replica.get_epoch(),
+        is_protected: replica.is_protected(),
+        step: replica.get_executed_step(),
+        player_count: replica.get_player_count(),
+        process_id: slot.get_process_id(),
+    }
+}
+
+impl Node {
+    /// Returns this host's view of the others.
+    pub fn get_membership(&self) -> &Membership {
+        &self.host.membership
+    }
+
+    /// Starts a match with this host as its primary. Returns once the program listens and the match is
+    /// protected, and staged if a host has room for a spare. The start continues if the caller stops waiting.
+    pub async fn start_match(
+        &self,
+        descriptor: MatchDescriptor,
+        program: ProgramSpec,
+        backup_host: Option<String>,
+    ) -> Result<MatchRecord, StartError> {
+        let host = &self.host;
+        let refuse =
+            |reason| StartError::NoCapacity(format!("host {:?} is {reason}", host.identity.name));
+        if host.is_cordoned() {
+            return Err(refuse("cordoned"));
+        }
+        let reservation = host
+            .load
+            .reserve_process(Usage::Primary, descriptor.memory_request_bytes)
+            .ok_or_else(|| refuse("full"))?;
+        let process = host
+            .spawn_process()
+            .await
+            .map_err(|error| StartError::ProcessFailed(format!("{error:#}")))?;
+        let mailbox = host.get_mailbox(descriptor.id);
+        let request =
+            StartRequest { descriptor, program, seed: generate_random_bytes(), backup_host };
+        let replica = Box::new(Replica::start_match(
+            read_host_time(),
+            read_wall_time(),
+            &host.create_replica_context(),
+            request,
+        ));
+        let (start_reply, result) = oneshot::channel();
+        let hosted = HostedProcess { process, reservation };
+        mailbox
+            .send_command(Command::AddReplica { replica, hosted, start_reply: Some(start_reply) })
+            .await;
+
+        let (record, status) = result
+            .await
+            .map_err(|_| StartError::ProcessFailed("the replica was removed".into()))??;
+        // The publisher repeats this write, so its failure only delays the spare in listings.
+        if record.end.is_none() {
+            let _ = write_status(&host.arbiter, &record.descriptor.name, &status).await;
+        }
+        Ok(record)
+    }
+
+    /// Logs `signal` for the match, whose primary is on this host, and returns once that is committed.
+    /// [`CommandError::NotHosted`] may also mean that the primary was replaced meanwhile.
+    pub async fn signal_match(&self, id: MatchId, signal: u8) -> Result<(), CommandError> {
+        let mut signal = Some(signal);
+        loop {
+            let unsent_signal = signal.take();
+            let is_pending = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                let primaries = slots
+                    .map(|slot| &mut slot.replica)
+                    .filter(|replica| replica.get_role() == Role::Primary);
+                let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
+                if let Some(signal) = unsent_signal {
+                    primary.handle_event(read_host_time(), ReplicaEvent::Signal(signal));
+                }
+                Some(primary.has_uncommitted_signal())
+            });
+            match is_pending.await {
+                Some(true) => tokio::time::sleep(SIGNAL_POLL_INTERVAL).await,
+                Some(false) => return Ok(()),
+                // The signal may have ended the match, whose directory then has the marker.
+                None => {
+                    self.host.store.wait_for_writes().await;
+                    let has_ended =
+                        unsent_signal.is_none() && self.host.store.get_end_marker_path(id).exists();
+                    return if has_ended { Ok(()) } else { Err(CommandError::NotHosted) };
+                }
+            }
+        }
+    }
+
+    /// Returns all replicas and spares on this host.
+    pub async fn list_replicas(&self) -> Vec<ReplicaSummary> {
+        let mut summaries = collect_from_replicas(&self.host, summarize_slot).await;
+        summaries.extend(self.host.spares.list_spares().into_iter().map(|spare| ReplicaSummary {
+            id: spare.match_id,
+            name: spare.name,
+            role: ReplicaRole::Spare,
+            epoch: spare.epoch,
+            is_protected: false,
+            step: Step(0),
+            player_count: 0,
+            process_id: Some(spare.process_id),
+        }));
+        summaries
+    }
+
+    /// Returns the directory with the `console`, the `recording` and the `files` of the match.
+    pub fn get_match_directory(&self, id: MatchId) -> PathBuf {
+        self.host.store.get_directory(id)
+    }
+
+    /// Saves the files that a live match has written, and returns their directory.
+    pub async fn export_files(&self, id: MatchId) -> Result<PathBuf, CommandError> {
+        let snapshots = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+            slots.max_by_key(|slot| slot.replica.get_executed_step())?.get_snapshot_port()
+        });
+        let snapshots = snapshots.await.ok_or(CommandError::NotHosted)?;
+        self.host
+            .store
+            .export_files(id, snapshots)
+            .await
+            .map_err(|error| CommandError::ExportFailed(format!("{error:#}")))
+    }
+}

@@ -1,0 +1,247 @@
+//! Carries out the actions of a replica, as tasks that report back through the mailbox.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
+use understudy_arbiter::{ArbiterError, Versioned};
+use understudy_core::replica::{
+    Action, ArbiterReply, Prerequisites, ReplicaEvent, SeedingProgress,
+};
+use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::records::{
+    HostIdentity, MatchRecord, ReconfigurationCause, ReconfigurationReport,
+};
+use understudy_supervisor::HostFiles;
+
+use super::mailbox::Command;
+use super::slot::{SeedingTask, Slot};
+use crate::host::Host;
+use crate::metrics::DriftKind;
+use crate::status_publisher::StatusPublisher;
+use crate::transfer::{self, SnapshotOrder, Source};
+
+const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The way back to one replica.
+#[derive(Clone)]
+struct ReturnPath {
+    host: Arc<Host>,
+    match_id: MatchId,
+    replica: ReplicaId,
+}
+
+impl ReturnPath {
+    async fn send_event(&self, event: ReplicaEvent) {
+        self.host
+            .get_mailbox(self.match_id)
+            .send_command(Command::Event(self.replica, event))
+            .await;
+    }
+
+    /// Runs `operation` as a task, and gives its result to the replica.
+    fn spawn_operation(
+        self,
+        operation: impl Future<Output = ReplicaEvent> + Send + 'static,
+    ) -> JoinHandle<()> {
+        self.host.runtime.clone().spawn(async move { self.send_event(operation.await).await })
+    }
+}
+
+fn convert_arbiter_result(
+    name: &str,
+    result: Result<Option<Versioned<MatchRecord>>, ArbiterError>,
+) -> ReplicaEvent {
+    ReplicaEvent::ArbiterReply(match result {
+        Ok(Some(stored)) => ArbiterReply::Found(Box::new(stored.value), stored.revision),
+        Ok(None) => ArbiterReply::Missing,
+        Err(error) => {
+            tracing::warn!(name, %error, "arbiter request failed");
+            ArbiterReply::Unavailable
+        }
+    })
+}
+
+impl Slot {
+    pub(super) fn perform_action(&mut self, host: &Arc<Host>, action: Action) {
+        let descriptor = self.replica.get_descriptor();
+        let (match_id, name, epoch) =
+            (descriptor.id, descriptor.name.clone(), self.replica.get_epoch());
+        let host = host.clone();
+        let return_path =
+            ReturnPath { host: host.clone(), match_id, replica: self.replica.get_id() };
+        match action {
+            Action::ReadRecord => {
+                return_path.spawn_operation(async move {
+                    convert_arbiter_result(&name, host.arbiter.get_record(&name).await)
+                });
+            }
+            Action::SwapRecord { expected, record } => {
+                return_path.spawn_operation(async move {
+                    if record.end.is_some() {
+                        // Whoever reads the end finds all output on this disk, unless the disk is stuck.
+                        let _ =
+                            tokio::time::timeout(FINAL_WRITE_TIMEOUT, host.store.wait_for_disk())
+                                .await;
+                    }
+
+                    convert_arbiter_result(
+                        &name,
+                        host.arbiter.compare_and_swap(&name, expected, &*record).await,
+                    )
+                });
+            }
+            Action::ResolveFile { program, request } => {
+                let host_files = self.host_files.get_or_insert_with(Arc::default).clone();
+                return_path.host.runtime.clone().spawn_blocking(move || {
+                    let host_files = host_files.get_or_init(|| {
+                        HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths)
+                    });
+                    let event = ReplicaEvent::FileResolved(host_files.resolve_request(&request));
+                    host.runtime.block_on(return_path.send_event(event));
+                });
+            }
+            Action::FetchContent { source, content } => {
+                return_path.spawn_operation(async move {
+                    let result = transfer::fetch_content(&host, &source, content).await;
+                    if let Err(error) = &result {
+                        tracing::warn!(
+                            name,
+                            source = source.name,
+                            "cannot fetch content: {error:#}"
+                        );
+                    }
+                    ReplicaEvent::ContentFetched { is_present: result.is_ok() }
+                });
+            }
+            Action::StartSeeding { candidate, target, prerequisites, should_precopy } => {
+                self.seeding = self.start_seeding(
+                    return_path,
+                    candidate,
+                    target,
+                    prerequisites,
+                    should_precopy,
+                );
+            }
+            Action::SendSnapshot { candidate, step, state, prerequisites } => {
+                let seeding =
+                    self.seeding.as_mut().filter(|seeding| seeding.candidate == candidate);
+                if let Some(order) = seeding.and_then(|seeding| seeding.order.take()) {
+                    // A task that has ended has reported its failure.
+                    let _ = order.send(SnapshotOrder { step, state, prerequisites });
+                }
+            }
+            Action::CancelSeeding => self.seeding = None,
+            Action::StageSpare { target, prerequisites, is_first_pass } => {
+                let Some(source) = self.create_source(&host) else { return };
+                self.staging =
+                    Some(AbortOnDropHandle::new(return_path.spawn_operation(async move {
+                        let result =
+                            transfer::stage_spare(&source, &target, &prerequisites, is_first_pass)
+                                .await;
+                        if let Err(error) = &result {
+                            tracing::warn!(
+                                name,
+                                target = target.name,
+                                "cannot stage the spare: {error:#}"
+                            );
+                        }
+                        ReplicaEvent::SpareStaged { agent: target.agent, byte_count: result.ok() }
+                    })));
+            }
+            Action::CancelStaging => self.staging = None,
+            Action::DropSpare(target) => {
+                // A spare that is not told expires.
+                return_path.host.runtime.spawn(async move {
+                    transfer::drop_spare(&host, &target, match_id, epoch).await
+                });
+            }
+            Action::ExportFiles => {
+                let Some(snapshots) = self.get_snapshot_port() else { return };
+                self.export = Some(return_path.host.runtime.spawn(async move {
+                    if let Err(error) = host.store.export_files(match_id, snapshots).await {
+                        tracing::error!(name, "cannot save the written files: {error:#}");
+                    }
+                }));
+            }
+            Action::ReportReconfiguration(report) => {
+                tracing::info!(name, ?report, "output resumed");
+                host.metrics.record_reconfiguration(&report);
+                if report.cause == ReconfigurationCause::Drift {
+                    tracing::error!(
+                        name,
+                        first_differing_step = report.drift_step,
+                        "the outputs of the members differed"
+                    );
+                    host.metrics.record_drift(DriftKind::Output);
+                }
+                self.publish_status(&host, Some(report));
+            }
+            Action::PublishStatus => self.publish_status(&host, None),
+        }
+    }
+
+    fn create_source(&self, host: &Arc<Host>) -> Option<Source> {
+        Some(Source {
+            host: host.clone(),
+            descriptor: self.replica.get_descriptor().clone(),
+            epoch: self.replica.get_epoch(),
+            snapshots: self.get_snapshot_port()?,
+            process_id: self.get_process_id()?,
+        })
+    }
+
+    fn start_seeding(
+        &self,
+        return_path: ReturnPath,
+        candidate: ReplicaId,
+        target: HostIdentity,
+        prerequisites: Prerequisites,
+        should_precopy: bool,
+    ) -> Option<SeedingTask> {
+        let source = self.create_source(&return_path.host)?;
+        let (order, order_receiver) = oneshot::channel();
+        let progress_path = return_path.clone();
+        let task = return_path.spawn_operation(async move {
+            let report_progress = async move |progress| {
+                progress_path.send_event(ReplicaEvent::Seeding(candidate, progress)).await
+            };
+            let result = transfer::seed_candidate(
+                &source,
+                &target,
+                &prerequisites,
+                should_precopy,
+                order_receiver,
+                report_progress,
+            )
+            .await;
+            if let Err(error) = &result {
+                tracing::warn!(
+                    name = source.descriptor.name,
+                    target = target.name,
+                    "cannot seed: {error:#}"
+                );
+            }
+            let progress = result.map_or(SeedingProgress::Failed, |byte_count| {
+                SeedingProgress::Delivered { byte_count }
+            });
+            ReplicaEvent::Seeding(candidate, progress)
+        });
+        Some(SeedingTask { candidate, order: Some(order), _task: AbortOnDropHandle::new(task) })
+    }
+
+    fn publish_status(&mut self, host: &Arc<Host>, report: Option<ReconfigurationReport>) {
+        let status = self.replica.get_status();
+        let publisher = self.status_publisher.get_or_insert_with(|| {
+            StatusPublisher::start(host, self.replica.get_descriptor().name.clone(), status.clone())
+        });
+        if status.memory_drift_step.is_some()
+            && status.memory_drift_step != publisher.get_status().memory_drift_step
+        {
+            host.metrics.record_drift(DriftKind::Memory);
+        }
+        publisher.update_status(status, report);
+    }
+}

@@ -1,0 +1,145 @@
+//! The sockets and services that a replica sees while it advances.
+
+use std::cell::RefCell;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use foldhash::HashMap;
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::PlacementRequest;
+use understudy_core::replica::{Action, ArtifactKind, Environment};
+use understudy_core::sink::PacketSink;
+use understudy_network::datagram::DatagramSealer;
+use understudy_network::udp::SendBatch;
+use understudy_protocol::codec::encode_into;
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::peer::PeerMessage;
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::WallTime;
+use understudy_supervisor::StepChannel;
+
+use crate::clock::read_wall_time;
+use crate::host::Host;
+use crate::membership::Membership;
+
+/// The sending side of the sockets of a shard.
+pub(super) struct Outbox {
+    pub players: SendBatch,
+    pub peers: SendBatch,
+    sealer: DatagramSealer,
+    payload: Vec<u8>,
+    datagram: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn new(
+        host: &Host,
+        shard_index: usize,
+        player_socket: &UdpSocket,
+        peer_socket: &UdpSocket,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            players: SendBatch::new(player_socket)?,
+            peers: SendBatch::new(peer_socket)?,
+            sealer: DatagramSealer::new(&host.cluster_key, host.identity.agent, shard_index as u16),
+            payload: Vec::new(),
+            datagram: Vec::new(),
+        })
+    }
+
+    pub fn queue_message(
+        &mut self,
+        destination: SocketAddr,
+        match_id: MatchId,
+        message: &PeerMessage<'_>,
+    ) {
+        self.payload.clear();
+        encode_into(message, &mut self.payload);
+        self.sealer.seal_datagram(Some(match_id), &self.payload, &mut self.datagram);
+        self.peers.send_packet(destination, &self.datagram);
+    }
+}
+
+/// The verdicts of the detector and the cordon states that this shard has asked for lately. It keeps
+/// the per-packet path away from the lock that the heartbeat thread needs.
+#[derive(Default)]
+pub(super) struct HostStateCache(RefCell<HashMap<AgentId, (PeerHealth, bool)>>);
+
+impl HostStateCache {
+    pub fn clear_states(&mut self) {
+        self.0.get_mut().clear();
+    }
+
+    fn get_state(&self, membership: &Membership, agent: AgentId) -> (PeerHealth, bool) {
+        *self
+            .0
+            .borrow_mut()
+            .entry(agent)
+            .or_insert_with(|| (membership.get_health(agent), membership.is_cordoned(agent)))
+    }
+}
+
+pub(super) struct ShardEnvironment<'a> {
+    pub host: &'a Host,
+    pub host_states: &'a HostStateCache,
+    pub match_id: MatchId,
+    pub outbox: &'a mut Outbox,
+    /// Absent once the process has failed.
+    pub steps: Option<&'a mut StepChannel>,
+    pub actions: &'a mut Vec<Action>,
+}
+
+impl PacketSink for ShardEnvironment<'_> {
+    fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
+        self.outbox.players.send_packet(destination, packet);
+    }
+}
+
+impl Environment for ShardEnvironment<'_> {
+    fn get_wall_time(&self) -> WallTime {
+        read_wall_time()
+    }
+
+    fn get_health(&self, agent: AgentId) -> PeerHealth {
+        self.host_states.get_state(&self.host.membership, agent).0
+    }
+
+    fn is_cordoned(&self, agent: AgentId) -> bool {
+        self.host_states.get_state(&self.host.membership, agent).1
+    }
+
+    fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
+        self.host.membership.choose_host(request)
+    }
+
+    fn find_host(&self, name: &str) -> Option<HostIdentity> {
+        let hosts = self.host.membership.list_hosts();
+        hosts
+            .iter()
+            .map(|host| &host.record.identity)
+            .find(|identity| identity.name == name)
+            .cloned()
+    }
+
+    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
+        self.outbox.queue_message(host.peer_address, self.match_id, message);
+    }
+
+    fn submit_record(&mut self, record: &[u8]) {
+        if let Some(steps) = &mut self.steps {
+            steps.submit_record(record);
+        }
+    }
+
+    fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
+        self.host.store.try_write(
+            self.host.store.get_artifact_path(self.match_id, kind),
+            offset,
+            bytes,
+        );
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+}

@@ -1,0 +1,109 @@
+//! The commands that other threads send to a shard.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::event::{EventfdFlags, eventfd};
+use tokio::sync::{mpsc, oneshot};
+use understudy_core::replica::{Replica, ReplicaEvent};
+use understudy_protocol::ids::{MatchId, ReplicaId};
+
+use super::slot::{Slot, StartReply};
+use crate::host::Host;
+use crate::spare_pool::HostedProcess;
+
+/// The bound on queued commands: several for each replica of a full host. A sender waits for room.
+const MAX_QUEUED_COMMAND_COUNT: usize = 4_096;
+
+/// A function that runs on the shard, on some of its replicas.
+pub(crate) type Visitor = Box<dyn FnOnce(&mut dyn Iterator<Item = &mut Slot>) + Send>;
+
+pub(crate) enum Command {
+    AddReplica {
+        replica: Box<Replica>,
+        hosted: HostedProcess,
+        start_reply: Option<StartReply>,
+    },
+    /// Ignored if the replica no longer exists.
+    Event(ReplicaId, ReplicaEvent),
+    /// Visits the replicas of one match, which then advance, or only inspects all replicas.
+    Visit(Option<MatchId>, Visitor),
+}
+
+pub(crate) struct Mailbox {
+    commands: mpsc::Sender<Command>,
+    has_health_changed: AtomicBool,
+    wake_descriptor: OwnedFd,
+}
+
+impl Mailbox {
+    pub fn new() -> io::Result<(Self, mpsc::Receiver<Command>)> {
+        let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMAND_COUNT);
+        let wake_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok((
+            Self { commands, has_health_changed: AtomicBool::new(false), wake_descriptor },
+            receiver,
+        ))
+    }
+
+    pub async fn send_command(&self, command: Command) {
+        // A shard runs as long as the process.
+        let _ = self.commands.send(command).await;
+        self.wake_shard();
+    }
+
+    /// Runs `visit` on the shard, and returns its result.
+    pub async fn visit_replicas<T: Send + 'static>(
+        &self,
+        match_id: Option<MatchId>,
+        visit: impl FnOnce(&mut dyn Iterator<Item = &mut Slot>) -> T + Send + 'static,
+    ) -> T {
+        let (reply, result) = oneshot::channel();
+        self.send_command(Command::Visit(
+            match_id,
+            Box::new(|slots| drop(reply.send(visit(slots)))),
+        ))
+        .await;
+        result.await.expect("a shard runs as long as the process")
+    }
+
+    /// Makes every replica of the shard advance. It never blocks.
+    pub fn notify_health_change(&self) {
+        self.has_health_changed.store(true, Ordering::Release);
+        self.wake_shard();
+    }
+
+    pub(super) fn take_health_change(&self) -> bool {
+        self.has_health_changed.swap(false, Ordering::Acquire)
+    }
+
+    /// Returns a descriptor for edge-triggered epoll, which need not be read.
+    pub(super) fn get_wake_descriptor(&self) -> BorrowedFd<'_> {
+        self.wake_descriptor.as_fd()
+    }
+
+    fn wake_shard(&self) {
+        // The write fails only after 2^64 earlier ones.
+        let _ = rustix::io::write(&self.wake_descriptor, &1u64.to_ne_bytes());
+    }
+}
+
+/// Returns `summarize` of every replica on the host.
+pub(crate) async fn collect_from_replicas<T: Send + 'static>(
+    host: &Host,
+    summarize: impl Fn(&Slot) -> T + Clone + Send + 'static,
+) -> Vec<T> {
+    let mut summaries = Vec::new();
+    for mailbox in host.mailboxes.iter() {
+        let summarize = summarize.clone();
+        summaries.extend(
+            mailbox
+                .visit_replicas(None, move |slots| {
+                    slots.map(|slot| summarize(slot)).collect::<Vec<T>>()
+                })
+                .await,
+        );
+    }
+    summaries
+}

@@ -1,0 +1,120 @@
+//! The replicas of a shard, with their timers and the queue of those that must advance.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use foldhash::HashMap;
+use slab::Slab;
+use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::time::HostTime;
+
+use super::slot::Slot;
+
+/// Every collection is bounded by the replica capacity of the host.
+#[derive(Default)]
+pub(super) struct ReplicaTable {
+    slots: Slab<Slot>,
+    indexes_by_replica: HashMap<ReplicaId, usize>,
+    /// A match has several replicas here only while one replaces another.
+    indexes_by_match: HashMap<MatchId, Vec<usize>>,
+    timers: BTreeSet<(HostTime, usize)>,
+    scheduled_indexes: VecDeque<usize>,
+}
+
+fn schedule<'a>(
+    slot: &'a mut Slot,
+    index: usize,
+    scheduled_indexes: &mut VecDeque<usize>,
+) -> &'a mut Slot {
+    if !std::mem::replace(&mut slot.is_scheduled, true) {
+        scheduled_indexes.push_back(index);
+    }
+    slot
+}
+
+impl ReplicaTable {
+    /// Inserts and schedules `slot`, and returns its index.
+    pub fn insert_slot(&mut self, slot: Slot) -> usize {
+        let (replica_id, match_id) = (slot.replica.get_id(), slot.replica.get_descriptor().id);
+        let index = self.slots.insert(slot);
+        self.indexes_by_replica.insert(replica_id, index);
+        self.indexes_by_match.entry(match_id).or_default().push(index);
+        self.schedule_index(index);
+        index
+    }
+
+    /// Removes a slot that is not scheduled.
+    pub fn remove_slot(&mut self, index: usize) -> Slot {
+        self.set_deadline(index, None);
+        let slot = self.slots.remove(index);
+        let match_id = slot.replica.get_descriptor().id;
+        self.indexes_by_replica.remove(&slot.replica.get_id());
+        let siblings = self.indexes_by_match.entry(match_id).or_default();
+        siblings.retain(|sibling| *sibling != index);
+        if siblings.is_empty() {
+            self.indexes_by_match.remove(&match_id);
+        }
+        slot
+    }
+
+    /// Returns the slot at `index`, which will advance.
+    pub fn schedule_index(&mut self, index: usize) -> Option<&mut Slot> {
+        Some(schedule(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))
+    }
+
+    /// Returns the slot of `replica`, which will advance.
+    pub fn schedule_replica(&mut self, replica: ReplicaId) -> Option<&mut Slot> {
+        self.schedule_index(*self.indexes_by_replica.get(&replica)?)
+    }
+
+    /// Calls `visit` with each slot of the match, and with whether it is the last. They will advance.
+    pub fn schedule_match(&mut self, match_id: MatchId, mut visit: impl FnMut(&mut Slot, bool)) {
+        let indexes = self.indexes_by_match.get(&match_id).map_or(&[][..], Vec::as_slice);
+        for index in indexes {
+            visit(
+                schedule(&mut self.slots[*index], *index, &mut self.scheduled_indexes),
+                indexes.last() == Some(index),
+            );
+        }
+    }
+
+    pub fn schedule_all(&mut self) {
+        for (index, slot) in &mut self.slots {
+            schedule(slot, index, &mut self.scheduled_indexes);
+        }
+    }
+
+    /// Schedules the slots whose deadline has passed. Returns whether there was one.
+    pub fn schedule_due(&mut self, now: HostTime) -> bool {
+        let mut has_due_slot = false;
+        for (_, index) in self.timers.range(..=(now, usize::MAX)) {
+            schedule(&mut self.slots[*index], *index, &mut self.scheduled_indexes);
+            has_due_slot = true;
+        }
+        has_due_slot
+    }
+
+    pub fn take_scheduled(&mut self) -> Option<(usize, &mut Slot)> {
+        let index = self.scheduled_indexes.pop_front()?;
+        let slot = &mut self.slots[index];
+        slot.is_scheduled = false;
+        Some((index, slot))
+    }
+
+    pub fn iterate_slots(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.slots.iter_mut().map(|(_, slot)| slot)
+    }
+
+    pub fn set_deadline(&mut self, index: usize, deadline: Option<HostTime>) {
+        let previous = std::mem::replace(&mut self.slots[index].deadline, deadline);
+        if previous != deadline {
+            if let Some(previous) = previous {
+                self.timers.remove(&(previous, index));
+            }
+            self.timers.extend(deadline.map(|deadline| (deadline, index)));
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<HostTime> {
+        self.timers.first().map(|(deadline, _)| *deadline)
+    }
+}

@@ -1,0 +1,253 @@
+//! The match processes of this host that hold pages and run nothing, at most one per match.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use parking_lot::Mutex;
+use understudy_core::replica::MAX_REFRESH_INTERVAL;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::records::MatchDescriptor;
+use understudy_supervisor::{MatchProcess, SnapshotPort};
+
+use crate::host::{Host, run_blocking};
+use crate::load::{Reservation, Usage};
+use crate::transfer::TransferKind;
+
+/// A spare that no member has refreshed for this long is dropped. Its primary has chosen another.
+const SPARE_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
+
+/// The time in which the new primary may adopt a retired replica as its spare.
+const RETIRED_LIFETIME: Duration = Duration::from_secs(5);
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A match process with its share of the load.
+pub(crate) struct HostedProcess {
+    pub process: MatchProcess,
+    pub reservation: Reservation,
+}
+
+/// One transfer into a spare.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Writer {
+    id: u64,
+    kind: TransferKind,
+}
+
+struct Spare {
+    hosted: HostedProcess,
+    name: String,
+    /// The latest epoch of a member that has written to the spare.
+    epoch: Epoch,
+    contents: Arc<Vec<ContentReference>>,
+    writer: Option<Writer>,
+    /// Held during each call on the process, so that a displaced writer cannot follow its successor.
+    call_lock: Arc<Mutex<()>>,
+    expires_at: Instant,
+}
+
+/// A spare as the operator sees it.
+pub(crate) struct SpareSummary {
+    pub match_id: MatchId,
+    pub name: String,
+    pub epoch: Epoch,
+    pub process_id: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct SparePool {
+    /// Bounded by the memory capacity of the host.
+    spares: Mutex<HashMap<MatchId, Spare>>,
+}
+
+impl SparePool {
+    /// Keeps the process of a retired replica for a short time, unless the match has a spare here.
+    pub fn insert_retired(
+        &self,
+        descriptor: &MatchDescriptor,
+        epoch: Epoch,
+        mut hosted: HostedProcess,
+    ) {
+        hosted.reservation.set_usage(Usage::Spare);
+        self.insert_spare(descriptor, epoch, hosted);
+    }
+
+    fn insert_spare(&self, descriptor: &MatchDescriptor, epoch: Epoch, hosted: HostedProcess) {
+        self.spares.lock().entry(descriptor.id).or_insert_with(|| Spare {
+            hosted,
+            name: descriptor.name.clone(),
+            epoch,
+            contents: Arc::default(),
+            writer: None,
+            call_lock: Arc::default(),
+            expires_at: Instant::now() + RETIRED_LIFETIME,
+        });
+    }
+
+    /// Drops the spare at the request of the primary of `epoch`, unless another member now relies on it.
+    pub fn remove_spare(&self, match_id: MatchId, epoch: Epoch) {
+        let mut spares = self.spares.lock();
+        if spares
+            .get(&match_id)
+            .is_some_and(|spare| spare.epoch <= epoch && !spare.is_being_seeded())
+        {
+            spares.remove(&match_id);
+        }
+    }
+
+    /// Drops all spares that are not being seeded.
+    pub fn clear_spares(&self) {
+        self.spares.lock().retain(|_, spare| spare.is_being_seeded());
+    }
+
+    pub fn list_spares(&self) -> Vec<SpareSummary> {
+        let summarize = |(match_id, spare): (&MatchId, &Spare)| SpareSummary {
+            match_id: *match_id,
+            name: spare.name.clone(),
+            epoch: spare.epoch,
+            process_id: spare.hosted.process.steps.get_process_id(),
+        };
+        self.spares.lock().iter().map(summarize).collect()
+    }
+
+    pub fn list_contents(&self) -> Vec<(MatchId, Arc<Vec<ContentReference>>)> {
+        self.spares
+            .lock()
+            .iter()
+            .map(|(match_id, spare)| (*match_id, spare.contents.clone()))
+            .collect()
+    }
+}
+
+pub(crate) async fn run_spare_expiry(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(EXPIRY_INTERVAL).await;
+        let now = Instant::now();
+        host.spares
+            .spares
+            .lock()
+            .retain(|_, spare| spare.writer.is_some() || now < spare.expires_at);
+    }
+}
+
+impl Spare {
+    fn is_being_seeded(&self) -> bool {
+        self.writer.is_some_and(|writer| writer.kind == TransferKind::Seeding)
+    }
+}
+
+/// The right of one transfer to write to a spare, until another transfer displaces it.
+pub(crate) struct SpareWriter {
+    host: Arc<Host>,
+    match_id: MatchId,
+    writer: Writer,
+}
+
+impl SpareWriter {
+    /// Takes over the spare of the match, or starts one. The earlier writer may be on a silent host,
+    /// so it is displaced at once. The exception is staging during a seeding of the same epoch, which
+    /// gets `None`.
+    pub async fn acquire_spare(
+        host: &Arc<Host>,
+        descriptor: &MatchDescriptor,
+        epoch: Epoch,
+        kind: TransferKind,
+    ) -> anyhow::Result<Option<Self>> {
+        ensure!(!host.is_cordoned(), "the host is cordoned");
+        if !host.spares.spares.lock().contains_key(&descriptor.id) {
+            let reservation = host
+                .load
+                .reserve_process(Usage::Spare, descriptor.memory_request_bytes)
+                .context("the host has no memory left")?;
+            let process = host.spawn_process().await?;
+            host.spares.insert_spare(descriptor, epoch, HostedProcess { process, reservation });
+        }
+        let mut spares = host.spares.spares.lock();
+        let spare = spares.get_mut(&descriptor.id).context("the spare was removed")?;
+        ensure!(
+            epoch >= spare.epoch,
+            "epoch {epoch} is stale: the match has reached epoch {}",
+            spare.epoch
+        );
+        if kind == TransferKind::Staging && epoch == spare.epoch && spare.is_being_seeded() {
+            return Ok(None);
+        }
+        let usage = if kind == TransferKind::Seeding { Usage::Backup } else { Usage::Spare };
+        ensure!(
+            spare.hosted.reservation.set_usage(usage),
+            "the host has no room for another replica"
+        );
+        let writer = Writer { id: fastrand::u64(..), kind };
+        spare.writer = Some(writer);
+        spare.epoch = epoch;
+        Ok(Some(Self { host: host.clone(), match_id: descriptor.id, writer }))
+    }
+
+    /// Protects `contents` from removal for as long as the spare exists.
+    pub fn retain_contents(&self, contents: Arc<Vec<ContentReference>>) {
+        if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id) {
+            spare.contents = contents;
+        }
+    }
+
+    /// Runs a blocking call on the process. If it fails, the spare is dropped, so that the next
+    /// attempt starts with a sound one.
+    pub async fn call_process<T: Send + 'static, E: Into<anyhow::Error>>(
+        &self,
+        call: impl FnOnce(&SnapshotPort) -> Result<T, E> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (host, match_id, writer) = (self.host.clone(), self.match_id, self.writer);
+        run_blocking(move || {
+            let find_process = || {
+                let spares = host.spares.spares.lock();
+                let spare = spares.get(&match_id).filter(|spare| spare.writer == Some(writer));
+                let spare = spare.context("another transfer has taken the spare")?;
+                anyhow::Ok((spare.hosted.process.snapshots.clone(), spare.call_lock.clone()))
+            };
+            let (snapshots, call_lock) = find_process()?;
+            let _guard = call_lock.lock();
+            find_process()?;
+            call(&snapshots).map_err(|error| {
+                drop(take_spare(&host, match_id, writer));
+                error.into()
+            })
+        })
+        .await
+    }
+
+    /// Removes the process from the pool, so that it can run.
+    pub fn take_process(&self) -> anyhow::Result<HostedProcess> {
+        take_spare(&self.host, self.match_id, self.writer)
+    }
+
+    /// Ends the process, which does not answer.
+    pub fn discard_process(&self) {
+        drop(self.take_process());
+    }
+}
+
+fn take_spare(host: &Host, match_id: MatchId, writer: Writer) -> anyhow::Result<HostedProcess> {
+    match host.spares.spares.lock().entry(match_id) {
+        std::collections::hash_map::Entry::Occupied(entry)
+            if entry.get().writer == Some(writer) =>
+        {
+            Ok(entry.remove().hosted)
+        }
+        _ => bail!("another transfer has taken the spare"),
+    }
+}
+
+impl Drop for SpareWriter {
+    fn drop(&mut self) {
+        if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id)
+            && spare.writer == Some(self.writer)
+        {
+            spare.writer = None;
+            spare.hosted.reservation.set_usage(Usage::Spare);
+            spare.expires_at = Instant::now() + SPARE_LIFETIME;
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The messages on a link. `PEER_PROTOCOL_VERSION` covers them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::records::MatchDescriptor;
+
+/// The largest frame of file content or of an artifact.
+pub(super) const FILE_FRAME_BYTES: usize = 1 << 20;
+
+/// The purpose of a transfer of pages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TransferKind {
+    /// Creates a candidate.
+    Seeding,
+    /// Refreshes a spare.
+    Staging,
+}
+
+/// The first message of an exchange.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Starts a sequence of [`Item`]s for the spare of a match.
+    Transfer { descriptor: MatchDescriptor, epoch: Epoch, kind: TransferKind },
+    /// Asks for the frames of this content.
+    FetchContent(ContentReference),
+    /// Frees the spare of a match. It has no reply.
+    DropSpare { match_id: MatchId, epoch: Epoch },
+}
+
+/// One part of a transfer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Item {
+    /// Asks for an [`Inventory`] with respect to this content.
+    QueryInventory(Arc<Vec<ContentReference>>),
+    /// The frames of this content follow.
+    Content(ContentReference),
+    /// One frame follows, with bytes for this offset of the artifact with this index.
+    Artifact { index: usize, offset: u64 },
+    /// Starts a load. The reply is followed by one frame with the manifest.
+    QueryManifest,
+    /// One frame with pages follows.
+    Chunk,
+    /// Ends a staging pass.
+    EndPass,
+    /// Ends a seeding. One frame with the state of the new replica follows.
+    StartReplica,
+}
+
+/// What the target lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Inventory {
+    pub missing_contents: Vec<ContentReference>,
+    pub artifact_lengths: [u64; 2],
+}
+
+/// The reply to a query or to the end of a transfer: its value, or the reason for the refusal.
+pub(super) type Reply<T> = Result<T, String>;

@@ -1,0 +1,14 @@
+//! Bulk transfers between hosts: seeds, staging passes and file content. They run as tasks on links
+//! of their own, so no shard copies pages.
+
+mod content;
+mod messages;
+mod receiver;
+mod scheduler;
+mod sender;
+
+pub(crate) use self::content::fetch_content;
+pub(crate) use self::messages::TransferKind;
+pub(crate) use self::receiver::accept_links;
+pub(crate) use self::scheduler::TransferScheduler;
+pub(crate) use self::sender::{SnapshotOrder, Source, drop_spare, seed_candidate, stage_spare};

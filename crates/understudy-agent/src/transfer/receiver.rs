@@ -1,0 +1,186 @@
+//! The receiving end of all exchanges on a link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use understudy_core::replica::{ArtifactKind, Replica};
+use understudy_network::link::{Link, LinkListener};
+use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::records::MatchDescriptor;
+use understudy_supervisor::SnapshotPort;
+
+use super::content::{find_missing_contents, receive_content, send_content};
+use super::messages::{Inventory, Item, Reply, Request, TransferKind};
+use crate::clock::read_host_time;
+use crate::host::Host;
+use crate::metrics::Traffic;
+use crate::shard::Command;
+use crate::spare_pool::SpareWriter;
+
+/// The interval at which a staging pass checks whether a seeding has released the spare.
+const SPARE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The longest wait of a staging pass for that.
+const SPARE_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The time after which a spare that does not answer is dropped. It is the limit for a call that
+/// handles one chunk; a stopped process would otherwise block the repair forever.
+const PROCESS_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// The limit for a call whose work is proportional to the size of the match.
+const LONG_PROCESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
+    loop {
+        tokio::spawn(serve_link(host.clone(), listener.accept_link().await));
+    }
+}
+
+async fn serve_link(host: Arc<Host>, mut link: Link) {
+    while let Ok(request) = link.receive_message().await {
+        let result = match request {
+            Request::Transfer { descriptor, epoch, kind } => {
+                receive_transfer(&host, &mut link, &descriptor, epoch, kind).await
+            }
+            Request::FetchContent(content) => {
+                match send_content(&host, &mut link, &content).await {
+                    Ok(()) => Ok(()),
+                    Err(error) => {
+                        return tracing::warn!(hash = %content.hash, "cannot send content: {error:#}");
+                    }
+                }
+            }
+            Request::DropSpare { match_id, epoch } => {
+                host.spares.remove_spare(match_id, epoch);
+                Ok(())
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(peer = %link.get_peer_agent(), "incoming transfer failed: {error:#}");
+            let _ = link.send_message(&Reply::<()>::Err(format!("{error:#}"))).await;
+            return;
+        }
+    }
+}
+
+async fn acquire_spare(
+    host: &Arc<Host>,
+    descriptor: &MatchDescriptor,
+    epoch: Epoch,
+    kind: TransferKind,
+) -> anyhow::Result<SpareWriter> {
+    let deadline = tokio::time::Instant::now() + SPARE_WAIT_TIMEOUT;
+    loop {
+        if let Some(spare) = SpareWriter::acquire_spare(host, descriptor, epoch, kind).await? {
+            return Ok(spare);
+        }
+        ensure!(tokio::time::Instant::now() < deadline, "another member is seeding the spare");
+        tokio::time::sleep(SPARE_POLL_INTERVAL).await;
+    }
+}
+
+async fn call_with_timeout<T: Send + 'static, E: Into<anyhow::Error>>(
+    spare: &SpareWriter,
+    timeout: Duration,
+    call: impl FnOnce(&SnapshotPort) -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T> {
+    tokio::time::timeout(timeout, spare.call_process(call)).await.unwrap_or_else(|_| {
+        spare.discard_process();
+        bail!("the spare process did not answer within {timeout:?}")
+    })
+}
+
+async fn receive_transfer(
+    host: &Arc<Host>,
+    link: &mut Link,
+    descriptor: &MatchDescriptor,
+    epoch: Epoch,
+    kind: TransferKind,
+) -> anyhow::Result<()> {
+    let spare = acquire_spare(host, descriptor, epoch, kind).await?;
+    let _seeding = (kind == TransferKind::Seeding).then(|| host.scheduler.begin_seeding());
+    let receive_frame = async |link: &mut Link| {
+        let frame = link.receive_frame().await?;
+        let traffic = Traffic {
+            received_packets: 1,
+            received_bytes: frame.len() as u64,
+            ..Traffic::default()
+        };
+        host.metrics.add_traffic(kind.get_traffic_class(), &traffic);
+        anyhow::Ok(frame)
+    };
+    loop {
+        match link.receive_message().await? {
+            Item::QueryInventory(contents) => {
+                spare.retain_contents(contents.clone());
+                let missing_contents = find_missing_contents(host, contents).await?;
+                let artifact_lengths = read_artifact_lengths(host, descriptor.id);
+                link.send_message(&Reply::Ok(Inventory { missing_contents, artifact_lengths }))
+                    .await?;
+            }
+            Item::Content(content) => receive_content(host, link, content).await?,
+            Item::Artifact { index, offset } => {
+                let artifact = *ArtifactKind::ALL
+                    .get(index)
+                    .with_context(|| format!("unknown artifact {index}"))?;
+                let bytes = receive_frame(link).await?;
+                host.store
+                    .write_bytes(
+                        host.store.get_artifact_path(descriptor.id, artifact),
+                        offset,
+                        bytes,
+                    )
+                    .await;
+            }
+            Item::QueryManifest => {
+                let manifest =
+                    call_with_timeout(&spare, PROCESS_TIMEOUT, SnapshotPort::begin_load).await?;
+                link.send_message(&Reply::Ok(())).await?;
+                link.send_frame(&manifest).await?;
+            }
+            Item::Chunk => {
+                let chunk = receive_frame(link).await?;
+                call_with_timeout(&spare, PROCESS_TIMEOUT, move |snapshots| {
+                    snapshots.load_chunk(&chunk)
+                })
+                .await?;
+                if kind == TransferKind::Staging {
+                    host.scheduler.yield_to_seeding().await;
+                }
+            }
+            Item::EndPass => break,
+            Item::StartReplica => {
+                let state = receive_frame(link).await?;
+                let step =
+                    call_with_timeout(&spare, LONG_PROCESS_TIMEOUT, SnapshotPort::finish_load)
+                        .await?;
+                let replica =
+                    Replica::from_seed(read_host_time(), &host.create_replica_context(), &state)?;
+                let seed_step = replica.get_executed_step();
+                ensure!(
+                    step == seed_step,
+                    "the snapshot is of step {step}, and the seed of step {seed_step}"
+                );
+                ensure!(
+                    replica.get_descriptor() == descriptor,
+                    "the seed belongs to another match"
+                );
+                let command = Command::AddReplica {
+                    replica: Box::new(replica),
+                    hosted: spare.take_process()?,
+                    start_reply: None,
+                };
+                host.get_mailbox(descriptor.id).send_command(command).await;
+                break;
+            }
+        }
+    }
+    Ok(link.send_message(&Reply::Ok(())).await?)
+}
+
+fn read_artifact_lengths(host: &Host, match_id: MatchId) -> [u64; 2] {
+    ArtifactKind::ALL.map(|kind| {
+        std::fs::metadata(host.store.get_artifact_path(match_id, kind)).map_or(0, |file| file.len())
+    })
+}

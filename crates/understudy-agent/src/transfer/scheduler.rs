@@ -1,0 +1,89 @@
+//! Orders the transfers of one host: seeding, then first staging passes by size, then refreshes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+/// The number of concurrent outgoing staging passes. More would only share the same link, and delay
+/// the largest matches.
+const STAGING_CONCURRENCY: usize = 3;
+
+/// The longest wait of a staging chunk for seeding to end, so that staging cannot starve.
+const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+struct StagingQueue {
+    running_count: usize,
+    arrival_count: u64,
+    /// By priority, then by reversed arrival. There is one entry per primary and cancelled pass.
+    waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+pub(crate) struct TransferScheduler {
+    seeding_count: watch::Sender<usize>,
+    staging: Mutex<StagingQueue>,
+}
+
+/// Marks an incoming or outgoing seeding while it lives.
+pub(super) struct SeedingGuard<'a>(&'a TransferScheduler);
+
+/// A turn of a staging pass, which is either awaited or held.
+pub(super) struct StagingPermit<'a> {
+    scheduler: &'a TransferScheduler,
+    key: (u64, u64),
+}
+
+impl TransferScheduler {
+    pub(super) fn begin_seeding(&self) -> SeedingGuard<'_> {
+        self.seeding_count.send_modify(|count| *count += 1);
+        SeedingGuard(self)
+    }
+
+    pub(super) async fn yield_to_seeding(&self) {
+        let mut seeding_count = self.seeding_count.subscribe();
+        let _ =
+            tokio::time::timeout(MAX_YIELD_TIME, seeding_count.wait_for(|count| *count == 0)).await;
+    }
+
+    /// Waits for a turn. A larger `priority` goes first.
+    pub(super) async fn begin_staging(&self, priority: u64) -> StagingPermit<'_> {
+        let (grant, granted) = oneshot::channel();
+        let permit = {
+            let mut queue = self.staging.lock();
+            queue.arrival_count += 1;
+            let key = (priority, u64::MAX - queue.arrival_count);
+            queue.waiters.insert(key, grant);
+            queue.grant_turns();
+            StagingPermit { scheduler: self, key }
+        };
+        let _ = granted.await;
+        permit
+    }
+}
+
+impl StagingQueue {
+    fn grant_turns(&mut self) {
+        while self.running_count < STAGING_CONCURRENCY && self.waiters.pop_last().is_some() {
+            self.running_count += 1;
+        }
+    }
+}
+
+impl Drop for SeedingGuard<'_> {
+    fn drop(&mut self) {
+        self.0.seeding_count.send_modify(|count| *count -= 1);
+    }
+}
+
+impl Drop for StagingPermit<'_> {
+    fn drop(&mut self) {
+        let mut queue = self.scheduler.staging.lock();
+        if queue.waiters.remove(&self.key).is_none() {
+            queue.running_count -= 1;
+            queue.grant_turns();
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! The sending end of seeding and staging.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncSeekExt};
+use tokio::sync::oneshot;
+use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress};
+use understudy_network::link::{Link, Priority};
+use understudy_protocol::ids::{Epoch, MatchId, Step};
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
+use understudy_supervisor::SnapshotPort;
+
+use super::content::send_content;
+use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, TransferKind};
+use crate::host::{Host, run_blocking};
+use crate::metrics::{Traffic, TrafficClass};
+
+/// The longest wait for the local disk before an artifact is sent as it is.
+const DISK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The replica whose pages are sent.
+pub(crate) struct Source {
+    pub host: Arc<Host>,
+    pub descriptor: MatchDescriptor,
+    pub epoch: Epoch,
+    pub snapshots: SnapshotPort,
+    pub process_id: u32,
+}
+
+/// The content of `Action::SendSnapshot`.
+pub(crate) struct SnapshotOrder {
+    pub step: Step,
+    pub state: Vec<u8>,
+    pub prerequisites: Prerequisites,
+}
+
+struct Transfer<'a> {
+    source: &'a Source,
+    kind: TransferKind,
+    link: Link,
+    /// The number of contents and the lengths of the artifacts that the target is known to hold.
+    content_count: usize,
+    artifact_lengths: [u64; 2],
+    byte_count: u64,
+}
+
+/// Creates a candidate on `target`, and returns the bytes of its snapshot.
+pub(crate) async fn seed_candidate(
+    source: &Source,
+    target: &HostIdentity,
+    prerequisites: &Prerequisites,
+    should_precopy: bool,
+    order: oneshot::Receiver<SnapshotOrder>,
+    report_progress: impl AsyncFn(SeedingProgress),
+) -> anyhow::Result<u64> {
+    let _seeding = source.host.scheduler.begin_seeding();
+    let (mut transfer, mut manifest) =
+        Transfer::open(source, target, TransferKind::Seeding, prerequisites).await?;
+    if should_precopy {
+        transfer.send_staging_pass(manifest).await?;
+        transfer.link.send_message(&Item::QueryManifest).await?;
+        manifest = transfer.receive_manifest().await?;
+    }
+    report_progress(SeedingProgress::TargetReady).await;
+
+    let order = order.await?;
+    let snapshots = source.snapshots.clone();
+    let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
+    ensure!(
+        snapshot.get_step() == order.step,
+        "snapshot is of step {}, expected {}",
+        snapshot.get_step(),
+        order.step
+    );
+    report_progress(SeedingProgress::SnapshotTaken).await;
+
+    if order.prerequisites.contents.len() > transfer.content_count {
+        transfer.query_inventory(&order.prerequisites).await?;
+        let inventory = transfer.receive_reply().await?;
+        transfer.send_missing_contents(inventory).await?;
+    }
+    transfer.send_artifacts(&order.prerequisites).await?;
+    transfer.byte_count = 0;
+    transfer.send_chunks(snapshot, |snapshot| snapshot.read_chunk()).await?;
+    transfer.send_item(Item::StartReplica, &order.state).await?;
+    transfer.finish_transfer().await
+}
+
+/// Copies changed pages to the spare on `target`, and returns their bytes.
+pub(crate) async fn stage_spare(
+    source: &Source,
+    target: &HostIdentity,
+    prerequisites: &Prerequisites,
+    is_first_pass: bool,
+) -> anyhow::Result<u64> {
+    // The largest matches need a spare most, since a whole snapshot of them takes longest.
+    let priority = if is_first_pass {
+        1 + read_resident_page_count(source.process_id).unwrap_or(0)
+    } else {
+        0
+    };
+    let _permit = source.host.scheduler.begin_staging(priority).await;
+    source.host.scheduler.yield_to_seeding().await;
+    let (mut transfer, manifest) =
+        Transfer::open(source, target, TransferKind::Staging, prerequisites).await?;
+    transfer.send_staging_pass(manifest).await?;
+    transfer.link.send_message(&Item::EndPass).await?;
+    transfer.finish_transfer().await
+}
+
+pub(crate) async fn drop_spare(
+    host: &Host,
+    target: &HostIdentity,
+    match_id: MatchId,
+    epoch: Epoch,
+) -> anyhow::Result<()> {
+    let mut link = host.links.open_link(target, Priority::Staging).await?;
+    link.send_message(&Request::DropSpare { match_id, epoch }).await?;
+    host.links.release_link(link);
+    Ok(())
+}
+
+fn read_resident_page_count(process_id: u32) -> Option<u64> {
+    std::fs::read_to_string(format!("/proc/{process_id}/statm"))
+        .ok()?
+        .split(' ')
+        .nth(1)?
+        .parse()
+        .ok()
+}
+
+impl<'a> Transfer<'a> {
+    /// Gives the target the prerequisites, and returns its manifest. It takes one round trip if the
+    /// target holds them already.
+    async fn open(
+        source: &'a Source,
+        target: &HostIdentity,
+        kind: TransferKind,
+        prerequisites: &Prerequisites,
+    ) -> anyhow::Result<(Self, Vec<u8>)> {
+        let priority =
+            if kind == TransferKind::Seeding { Priority::Seeding } else { Priority::Staging };
+        let mut link = source.host.links.open_link(target, priority).await?;
+        link.send_message(&Request::Transfer {
+            descriptor: source.descriptor.clone(),
+            epoch: source.epoch,
+            kind,
+        })
+        .await?;
+        let mut transfer =
+            Self { source, kind, link, content_count: 0, artifact_lengths: [0; 2], byte_count: 0 };
+        transfer.query_inventory(prerequisites).await?;
+        transfer.link.send_message(&Item::QueryManifest).await?;
+        let inventory = transfer.receive_reply().await?;
+        let manifest = transfer.receive_manifest().await?;
+        transfer.send_missing_contents(inventory).await?;
+        transfer.send_artifacts(prerequisites).await?;
+        Ok((transfer, manifest))
+    }
+
+    async fn receive_reply<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+        self.link
+            .receive_message::<Reply<T>>()
+            .await?
+            .map_err(|reason| anyhow!("the target refused: {reason}"))
+    }
+
+    async fn receive_manifest(&mut self) -> anyhow::Result<Vec<u8>> {
+        self.receive_reply::<()>().await?;
+        Ok(self.link.receive_frame().await?)
+    }
+
+    async fn query_inventory(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
+        self.content_count = prerequisites.contents.len();
+        Ok(self.link.send_message(&Item::QueryInventory(prerequisites.contents.clone())).await?)
+    }
+
+    async fn send_missing_contents(&mut self, inventory: Inventory) -> anyhow::Result<()> {
+        self.artifact_lengths = inventory.artifact_lengths;
+        for content in inventory.missing_contents {
+            self.link.send_message(&Item::Content(content.clone())).await?;
+            send_content(&self.source.host, &mut self.link, &content).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends what the local disk has of the committed bytes that the target lacks. A failing disk must
+    /// not prevent a repair.
+    async fn send_artifacts(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
+        let store = &self.source.host.store;
+        for (index, kind) in ArtifactKind::ALL.into_iter().enumerate() {
+            let (mut offset, length) =
+                (self.artifact_lengths[index], prerequisites.artifact_lengths[index]);
+            if offset >= length {
+                continue;
+            }
+            self.artifact_lengths[index] = length;
+            let _ = tokio::time::timeout(DISK_TIMEOUT, store.wait_for_writes()).await;
+            let Ok(mut file) =
+                tokio::fs::File::open(store.get_artifact_path(self.source.descriptor.id, kind))
+                    .await
+            else {
+                continue;
+            };
+            file.seek(std::io::SeekFrom::Start(offset)).await?;
+            let mut file = file.take(length - offset);
+            let mut frame = vec![0; FILE_FRAME_BYTES.min((length - offset) as usize)];
+            while let Ok(byte_count @ 1..) = file.read(&mut frame).await {
+                self.send_item(Item::Artifact { index, offset }, &frame[..byte_count]).await?;
+                offset += byte_count as u64;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_staging_pass(&mut self, manifest: Vec<u8>) -> anyhow::Result<()> {
+        let snapshots = self.source.snapshots.clone();
+        let pass = run_blocking(move || snapshots.begin_staging(&manifest)).await?;
+        self.send_chunks(pass, |pass| pass.read_chunk()).await
+    }
+
+    async fn send_chunks<R: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
+        &mut self,
+        mut reader: R,
+        read_chunk: fn(&mut R) -> Result<Option<Vec<u8>>, E>,
+    ) -> anyhow::Result<()> {
+        loop {
+            let chunk;
+            (chunk, reader) =
+                run_blocking(move || read_chunk(&mut reader).map(|chunk| (chunk, reader))).await?;
+            let Some(chunk) = chunk else { return Ok(()) };
+            self.send_item(Item::Chunk, &chunk).await?;
+            if self.kind == TransferKind::Staging {
+                self.source.host.scheduler.yield_to_seeding().await;
+            }
+        }
+    }
+
+    async fn send_item(&mut self, item: Item, frame: &[u8]) -> anyhow::Result<()> {
+        self.link.send_message(&item).await?;
+        self.link.send_frame(frame).await?;
+        self.byte_count += frame.len() as u64;
+        let traffic =
+            Traffic { sent_packets: 1, sent_bytes: frame.len() as u64, ..Traffic::default() };
+        self.source.host.metrics.add_traffic(self.kind.get_traffic_class(), &traffic);
+        Ok(())
+    }
+
+    async fn finish_transfer(mut self) -> anyhow::Result<u64> {
+        self.receive_reply::<()>().await?;
+        self.source.host.links.release_link(self.link);
+        Ok(self.byte_count)
+    }
+}
+
+impl TransferKind {
+    pub(super) fn get_traffic_class(self) -> TrafficClass {
+        match self {
+            Self::Seeding => TrafficClass::Seeding,
+            Self::Staging => TrafficClass::Staging,
+        }
+    }
+}
