@@ -12,6 +12,8 @@ mod reachability;
 mod receive;
 mod replicated;
 mod schedule;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};

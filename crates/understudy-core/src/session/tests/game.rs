@@ -1,0 +1,160 @@
+//! A deterministic stand-in for a match process.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use understudy_protocol::codec::{encode_into, encode_value};
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::{Event, Record};
+use understudy_protocol::output::{Output, StepStatus};
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::program::Transport;
+
+const TICK_NANOSECONDS: u64 = 33_000_000;
+pub const TCP_SEND_BUFFER_BYTES: u64 = 128 << 10;
+
+/// The input that makes the game close the connection.
+pub const CLOSE_COMMAND: &[u8] = b"close";
+
+/// What the game does.
+#[derive(Debug, Clone, Copy)]
+pub struct Behavior {
+    /// The length of the update that each UDP player gets per tick.
+    pub tick_update_bytes: Option<usize>,
+    pub echoes_inputs: bool,
+    pub reads_inputs: bool,
+}
+
+impl Behavior {
+    pub const TICKING: Self =
+        Self { tick_update_bytes: Some(400), echoes_inputs: false, reads_inputs: true };
+    pub const ECHOING: Self =
+        Self { tick_update_bytes: None, echoes_inputs: true, reads_inputs: true };
+}
+
+/// A datagram, a segment, or `None` for the end of a stream.
+pub type Message = Option<Vec<u8>>;
+
+/// What a step did to the session with some salt.
+#[derive(Debug, Clone)]
+pub enum Fact {
+    Joined,
+    Consumed(Message),
+    Sent(Message),
+}
+
+#[derive(Debug, Clone)]
+struct Player {
+    salt: [u8; 16],
+    transport: Transport,
+    unread_inputs: VecDeque<Message>,
+    consumed_count: u64,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Game {
+    pub behavior: Behavior,
+    players: BTreeMap<PlayerIndex, Player>,
+    tick: u64,
+    /// Covers every record, so that replicas with different logs send different updates.
+    state_hash: u64,
+}
+
+impl Game {
+    pub fn new(behavior: Behavior) -> Self {
+        Self { behavior, players: BTreeMap::new(), tick: 0, state_hash: 0 }
+    }
+
+    pub fn is_tick_due(&self, time_nanoseconds: u64) -> bool {
+        time_nanoseconds / TICK_NANOSECONDS > self.tick
+    }
+
+    pub fn count_unread_inputs(&self) -> usize {
+        self.players.values().map(|player| player.unread_inputs.len()).sum()
+    }
+
+    /// Returns the encoded step output and its facts.
+    pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, Vec<([u8; 16], Fact)>) {
+        let record = Record::decode(record_bytes).unwrap();
+        self.state_hash = twox_hash::XxHash3_64::oneshot_with_seed(self.state_hash, record_bytes);
+        let mut output =
+            encode_value(&StepStatus { step: record.header.step, ..Default::default() });
+        let mut facts = Vec::new();
+        for event in record.iterate_events() {
+            facts.extend(self.apply_event(event.unwrap()).map(|salt| (salt, Fact::Joined)));
+        }
+        let is_tick = self.is_tick_due(record.header.time.0);
+        self.tick = record.header.time.0 / TICK_NANOSECONDS;
+        let behavior = self.behavior;
+        self.players.retain(|&player, state| {
+            let mut updates = Vec::new();
+            if let Some(length) = behavior.tick_update_bytes.filter(|_| is_tick)
+                && state.transport == Transport::Udp
+            {
+                updates.push(Some(self.state_hash.to_le_bytes().repeat(length / 8)));
+            }
+            let mut is_closed = false;
+            while behavior.reads_inputs
+                && !is_closed
+                && (state.transport == Transport::Udp
+                    || state.sent_bytes - state.acknowledged_bytes < TCP_SEND_BUFFER_BYTES)
+                && let Some(input) = state.unread_inputs.pop_front()
+            {
+                state.consumed_count += 1;
+                let input_count = state.consumed_count;
+                encode_into(&Output::InputsConsumed { player, input_count }, &mut output);
+                facts.push((state.salt, Fact::Consumed(input.clone())));
+                is_closed = input.as_deref() == Some(CLOSE_COMMAND);
+                if behavior.echoes_inputs && !is_closed {
+                    state.sent_bytes += input.as_ref().map_or(0, Vec::len) as u64;
+                    updates.push(input);
+                }
+            }
+            for update in updates {
+                match &update {
+                    Some(payload) => encode_into(&Output::Update { player, payload }, &mut output),
+                    None => encode_into(&Output::UpdateEnd { player }, &mut output),
+                }
+                facts.push((state.salt, Fact::Sent(update)));
+            }
+            if is_closed {
+                encode_into(&Output::Closed { player }, &mut output);
+                facts.push((state.salt, Fact::Sent(None)));
+            }
+            !is_closed
+        });
+        (output, facts)
+    }
+
+    /// Returns the salt of a player that joins.
+    fn apply_event(&mut self, event: Event<'_>) -> Option<[u8; 16]> {
+        match event {
+            Event::Join { player, port, identity } => {
+                let salt = SessionIdentity::decode(identity).unwrap().salt;
+                let state = Player {
+                    salt,
+                    transport: port.transport,
+                    unread_inputs: VecDeque::new(),
+                    consumed_count: 0,
+                    sent_bytes: 0,
+                    acknowledged_bytes: 0,
+                };
+                self.players.insert(player, state);
+                return Some(salt);
+            }
+            Event::Input { player, payload } => {
+                self.players.get_mut(&player)?.unread_inputs.push_back(Some(payload.to_vec()));
+            }
+            Event::InputEnd { player } => {
+                self.players.get_mut(&player)?.unread_inputs.push_back(None)
+            }
+            Event::UpdatesAcknowledged { player, byte_count, .. } => {
+                self.players.get_mut(&player)?.acknowledged_bytes = byte_count;
+            }
+            Event::Leave { player } => drop(self.players.remove(&player)),
+            _ => panic!("sessions logged the unexpected event {event:?}"),
+        }
+        None
+    }
+}

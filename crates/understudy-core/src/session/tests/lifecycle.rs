@@ -1,0 +1,120 @@
+//! The ways in which a session ends.
+
+use std::time::Duration;
+
+use understudy_client::{CloseReason, DisconnectReason, ExitStatus};
+use understudy_protocol::player::LocateAnswer;
+
+use super::game::{Behavior, CLOSE_COMMAND};
+use super::network::Conditions;
+use super::world::{Player, TCP_PORT, UDP_PORT, World};
+
+#[track_caller]
+pub fn expect_close(world: &mut World, index: usize, reason: CloseReason) {
+    let timeout = Duration::from_secs(20);
+    world.run_until(timeout, |world| world.players[index].disconnect_reason.is_some());
+    assert_eq!(world.players[index].disconnect_reason, Some(DisconnectReason::Closed(reason)));
+}
+
+#[test]
+fn a_leaving_player_has_its_inputs_applied_first() {
+    let mut world = World::new(1, Conditions::HOSTILE, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    world.play_for(Duration::from_secs(1));
+    world.players[0].close(world.now);
+    expect_close(&mut world, 0, CloseReason::Left);
+    assert!(world.players[0].are_inputs_acknowledged());
+    assert_eq!(world.backup.sessions.get_player_count(), 0);
+}
+
+#[test]
+fn a_close_by_the_program_follows_all_updates() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Conditions::HOSTILE, Behavior::ECHOING);
+        world.add_player(TCP_PORT);
+        world.players[0].send_input(Some(vec![1; 50_000])).unwrap();
+        world.players[0].send_input(Some(CLOSE_COMMAND.to_vec())).unwrap();
+        expect_close(&mut world, 0, CloseReason::ClosedByProgram);
+        assert_eq!(world.players[0].update_times.len(), 2);
+        assert!(world.players[0].are_inputs_acknowledged());
+    }
+}
+
+#[test]
+fn a_player_that_stops_reading_is_disconnected_without_a_gap() {
+    let mut world = World::new(2, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 2);
+    world.players[0].reads_updates = false;
+    world.play_for(Duration::from_secs(20));
+    assert_eq!(world.backup.sessions.get_player_count(), 1);
+    world.players[0].reads_updates = true;
+    expect_close(&mut world, 0, CloseReason::TooSlow);
+    assert!(world.players[0].update_times.len() > 400);
+    assert!(world.players[1].connection.is_connected());
+}
+
+#[test]
+fn a_player_that_cannot_take_the_rate_of_updates_is_disconnected() {
+    let behavior = Behavior { tick_update_bytes: Some(60_000), ..Behavior::TICKING };
+    let conditions =
+        Conditions { one_way_delay: Duration::from_millis(300), ..Conditions::PERFECT };
+    let mut world = World::new(3, conditions, behavior);
+    world.connect_players(UDP_PORT, 1);
+    expect_close(&mut world, 0, CloseReason::TooSlow);
+}
+
+#[test]
+fn an_idle_session_expires_and_its_player_learns_why() {
+    let mut world = World::new(4, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(UDP_PORT, 2);
+    world.players[0].is_running = false;
+    world.run_for(Duration::from_secs(28));
+    assert_eq!(world.backup.sessions.get_player_count(), 2);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.backup.sessions.get_player_count(), 1);
+    world.players[0].is_running = true;
+    expect_close(&mut world, 0, CloseReason::IdleTimeout);
+    assert!(world.players[1].connection.is_connected());
+}
+
+#[test]
+fn the_end_of_the_match_follows_the_last_updates_also_after_a_takeover() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, Conditions::HOSTILE, Behavior::TICKING);
+        world.connect_players(UDP_PORT, 4);
+        world.play_for(Duration::from_secs(1));
+        world.crash_primary();
+        world.backup.game.behavior.tick_update_bytes = None;
+        world.take_over();
+        let status = ExitStatus::Exited(3);
+        world.get_primary().sessions.end_match(&status);
+        assert!(!world.get_primary().sessions.is_flushed());
+        let late_index = world.add_player(UDP_PORT);
+        for index in 0..=late_index {
+            expect_close(&mut world, index, CloseReason::MatchEnded(status.clone()));
+        }
+        assert!(world.players.iter().all(Player::has_all_updates));
+        assert!(world.get_primary().sessions.is_flushed());
+    }
+}
+
+#[test]
+fn any_agent_reports_a_lost_match() {
+    let mut world = World::new(5, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    world.crash_primary();
+    world.locate_answer = Some(LocateAnswer::Lost);
+    expect_close(&mut world, 0, CloseReason::MatchLost);
+}
+
+#[test]
+fn a_client_times_out_if_no_agent_answers() {
+    let mut world = World::new(6, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    world.crash_primary();
+    world.locate_answer = None;
+    world.add_player(UDP_PORT);
+    world.run_for(Duration::from_secs(16 * 60));
+    assert_eq!(world.players[0].disconnect_reason, Some(DisconnectReason::SilenceTimeout));
+    assert_eq!(world.players[1].disconnect_reason, Some(DisconnectReason::JoinTimeout));
+}

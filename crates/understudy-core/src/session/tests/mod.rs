@@ -1,0 +1,10 @@
+//! Real clients against replicas of [`super::PlayerSessions`], in virtual time. Every test also
+//! checks the invariants of [`world::World`] on each packet and event.
+
+mod delivery;
+mod failover;
+mod game;
+mod lifecycle;
+mod network;
+mod security;
+mod world;
