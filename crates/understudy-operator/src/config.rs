@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::ArbiterConfig;
+use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 
 use crate::SetupError;
 use crate::api::validate_name;
@@ -24,7 +25,6 @@ pub const DEFAULT_PEER_PORT: u16 = 7401;
 pub const DEFAULT_PLAYER_PORT: u16 = 7402;
 
 const MAX_SHARD_COUNT: usize = 256;
-const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// How an operator tool reaches a cluster. The file is self-contained and secret.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,7 +124,7 @@ impl HostLimits {
 
     /// Returns `failure_timeout` or its default.
     pub fn get_failure_timeout(&self) -> Duration {
-        self.failure_timeout.unwrap_or(Duration::from_millis(100))
+        self.failure_timeout.unwrap_or(DEFAULT_FAILURE_TIMEOUT)
     }
 
     /// Returns `retention` or its default.
@@ -140,12 +140,6 @@ impl HostLimits {
     pub(crate) fn validate_values(&self) -> Result<(), String> {
         if let Some(count) = self.shard_count.filter(|count| count.get() > MAX_SHARD_COUNT) {
             return Err(format!("shard_count is {count}; the maximum is {MAX_SHARD_COUNT}"));
-        }
-        let timeout = self.get_failure_timeout();
-        if timeout < MIN_FAILURE_TIMEOUT {
-            return Err(format!(
-                "failure_timeout is {timeout:?}; the minimum is {MIN_FAILURE_TIMEOUT:?}"
-            ));
         }
         Ok(())
     }

@@ -74,8 +74,8 @@ pub struct ReplicaInfo {
     pub step: u64,
     /// The number of connected players.
     pub player_count: u64,
-    /// The process that runs the replica.
-    pub process_id: u32,
+    /// The process that runs the replica, unless it has failed.
+    pub process_id: Option<u32>,
 }
 
 /// A failover and the match that it happened to.

@@ -223,7 +223,7 @@ pub struct LogsQuery {
     /// The number of bytes to skip. Offsets are the same on every member.
     #[param(required = false)]
     pub offset: u64,
-    /// Whether to wait up to 5 s for output if there is none at `offset`.
+    /// Whether to wait about 1 s for output if there is none at `offset`.
     #[param(required = false)]
     pub wait: bool,
     /// If present, the request fails unless the match has this identifier.

@@ -82,9 +82,10 @@ impl Manifest {
         let mut ports = self.find_free_ports()?;
         let mut new_hosts = Vec::new();
         for index in new_indexes {
+            let ip = options.namespaces.get(index).map_or(Ipv4Addr::LOCALHOST.into(), |it| it.ip);
             let mut take_address = || {
                 let port = ports.next().ok_or("no port below the ephemeral range is free")?;
-                Ok::<_, String>(SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
+                Ok::<_, String>(SocketAddr::new(ip, port))
             };
             // The API uses TCP and players use UDP, so they share a port number.
             let (api_address, peer_address) = (take_address()?, take_address()?);
@@ -142,6 +143,10 @@ pub(super) fn validate_options(options: &LocalClusterOptions) -> Result<(), Stri
         return Err(format!(
             "the rack count is {count}; expected 1 to the host count, {host_count}"
         ));
+    }
+    let namespace_count = options.namespaces.len();
+    if ![0, host_count].contains(&namespace_count) {
+        return Err(format!("{namespace_count} namespaces are given for {host_count} hosts"));
     }
     for endpoint in &options.etcd_endpoints {
         if parse_etcd_endpoint(endpoint)?.scheme_str() != Some("http") {

@@ -13,7 +13,7 @@ mod process;
 mod startup;
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,20 @@ pub struct LocalClusterOptions {
     pub etcd_endpoints: Vec<String>,
     /// The limits of each host. They apply to agents that start from now on.
     pub limits: HostLimits,
+    /// Whether the processes that start from now on are killed when the calling process exits.
+    pub is_attached: bool,
+    /// The network namespace of each host, or empty for that of the caller. Every start of a
+    /// cluster must give the same ones.
+    pub namespaces: Vec<HostNamespace>,
+}
+
+/// The network namespace in which the agent of one host runs.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HostNamespace {
+    /// A file that refers to the namespace.
+    pub path: PathBuf,
+    /// The address of the host, which the caller and the other hosts can reach.
+    pub ip: IpAddr,
 }
 
 impl LocalClusterOptions {
@@ -203,7 +217,7 @@ impl LocalCluster {
                 }
                 std::thread::sleep(POLL_INTERVAL);
             }
-            // The directory may have been deleted, and a stale pid file does no harm to us.
+            // The directory may have been deleted.
             fs::remove_file(self.get_process_directory(name).join("pid")).ok();
         }
         Ok(())

@@ -1,13 +1,16 @@
-//! Detached processes that later invocations can identify and signal.
+//! Background processes that later invocations can identify and signal.
 
 use std::fs::{self, File};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::{io, thread};
 
 use procfs::process::{Process, Stat};
 use rustix::process::{Pid, Signal};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};
 
 use crate::SetupError;
@@ -39,17 +42,29 @@ fn read_stat(pid: i32) -> procfs::ProcResult<Stat> {
 impl ProcessIdentity {
     /// Starts `command` as the leader of a new session and process group. Its standard output and
     /// standard error are appended to `log_path`, and it inherits no other descriptor.
-    pub(super) fn spawn_detached(
+    ///
+    /// With `is_attached`, it is killed when this process exits.
+    pub(super) fn spawn_process(
         mut command: Command,
         log_path: &Path,
+        network_namespace: Option<&Path>,
+        is_attached: bool,
     ) -> Result<Self, SetupError> {
+        let open_namespace = |path| File::open(path).map_err(SetupError::describe_io("open", path));
+        let namespace = network_namespace.map(open_namespace).transpose()?;
         let open_log = || {
             let result = File::options().create(true).append(true).open(log_path);
             result.map_err(SetupError::describe_io("open", log_path))
         };
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
-        let detach_process = || {
+        let prepare_process = move || {
             rustix::process::setsid()?;
+            if let Some(namespace) = &namespace {
+                move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?;
+            }
+            if is_attached {
+                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            }
             let flags = libc::CLOSE_RANGE_CLOEXEC;
             // SAFETY: `close_range` takes no pointer, and with this flag it closes nothing now.
             match unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, flags) } {
@@ -57,18 +72,30 @@ impl ProcessIdentity {
                 _ => Err(io::Error::last_os_error()),
             }
         };
-        // SAFETY: the closure makes two syscalls, which are async-signal-safe, and allocates nothing.
-        unsafe { command.pre_exec(detach_process) };
+        // SAFETY: the closure only makes syscalls, which are async-signal-safe, and allocates nothing.
+        unsafe { command.pre_exec(prepare_process) };
         let program = PathBuf::from(command.get_program());
-        let mut child = command.spawn().map_err(SetupError::describe_io("execute", &program))?;
 
-        let pid = child.id().cast_signed();
+        // The parent-death signal follows the spawning thread, so that thread outlives the child.
+        // It also reaps the child, so that a long-running caller accumulates no zombies.
+        let (sender, receiver) = mpsc::sync_channel(1);
+        thread::spawn(move || match command.spawn() {
+            Ok(mut child) => {
+                sender.send(Self::identify_process(child.id().cast_signed())).ok();
+                child.wait().ok();
+            }
+            Err(error) => {
+                drop(sender.send(Err(SetupError::describe_io("execute", &program)(error))))
+            }
+        });
+        receiver.recv().expect("the thread always sends a result")
+    }
+
+    fn identify_process(pid: i32) -> Result<Self, SetupError> {
         let identity = read_stat(pid).and_then(|stat| {
             let boot_id = procfs::sys::kernel::random::boot_id()?;
             Ok(Self { pid, start_ticks: stat.starttime, boot_id })
         });
-        // A caller that outlives the process must not accumulate zombies.
-        thread::spawn(move || child.wait());
         identity.map_err(|error| SetupError::Process(format!("cannot inspect pid {pid}: {error}")))
     }
 

@@ -28,7 +28,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Startup<'a> {
     cluster: &'a LocalCluster,
     manifest: Manifest,
-    host_count: usize,
+    options: &'a LocalClusterOptions,
     is_new_cluster: bool,
     started_names: Vec<String>,
 }
@@ -36,7 +36,7 @@ pub(super) struct Startup<'a> {
 impl<'a> Startup<'a> {
     pub(super) fn prepare(
         cluster: &'a LocalCluster,
-        options: &LocalClusterOptions,
+        options: &'a LocalClusterOptions,
     ) -> Result<Self, SetupError> {
         let is_new_cluster = !cluster.get_manifest_path().exists();
         let mut manifest = if is_new_cluster {
@@ -53,8 +53,7 @@ impl<'a> Startup<'a> {
         };
         manifest.apply_options(options).map_err(SetupError::InvalidOption)?;
         manifest.save(&cluster.get_manifest_path())?;
-        let host_count = options.host_count;
-        Ok(Self { cluster, manifest, host_count, is_new_cluster, started_names: Vec::new() })
+        Ok(Self { cluster, manifest, options, is_new_cluster, started_names: Vec::new() })
     }
 
     pub(super) async fn run_to_completion(mut self) -> Result<Vec<String>, SetupError> {
@@ -78,10 +77,24 @@ impl<'a> Startup<'a> {
         let transport = Transport::new(&admin_config.ca_certificate, &admin_config.token)
             .map_err(|error| SetupError::reject_file(&admin_config_path, error))?;
 
+        // Only once all have registered can each be asked whether it knows all others.
+        for path in ["/readyz", "/readyz?converged=true"] {
+            let probe = ApiRequest::new(Method::GET, path);
+            self.start_until_answered(&credentials, &transport, &probe).await?;
+        }
+        Ok(())
+    }
+
+    async fn start_until_answered(
+        &mut self,
+        credentials: &ClusterCredentials,
+        transport: &Transport,
+        probe: &ApiRequest,
+    ) -> Result<(), SetupError> {
         // A process that was killed just before this run can still look alive, so every iteration
         // looks for dead processes again.
         let deadline = Instant::now() + STARTUP_TIMEOUT;
-        let hosts = self.manifest.hosts[..self.host_count].to_vec();
+        let hosts = self.manifest.hosts[..self.options.host_count].to_vec();
         let mut pending_hosts: Vec<_> = hosts.iter().collect();
         loop {
             if self.manifest.etcd_endpoints.is_empty() && self.needs_start(ARBITER_NAME)? {
@@ -89,10 +102,10 @@ impl<'a> Startup<'a> {
             }
             for host in &pending_hosts {
                 if self.needs_start(&host.name)? {
-                    self.start_agent(host, &credentials)?;
+                    self.start_agent(host, credentials)?;
                 }
             }
-            let probes = pending_hosts.iter().map(|host| self.is_settled(host, &transport));
+            let probes = pending_hosts.iter().map(|host| self.is_settled(host, transport, probe));
             let mut results = join_all(probes).await.into_iter();
             pending_hosts.retain(|_| results.next() == Some(false));
             let Some(host) = pending_hosts.first() else { return Ok(()) };
@@ -131,12 +144,16 @@ impl<'a> Startup<'a> {
     }
 
     /// Returns whether the agent is ready, or has been stopped by a signal on purpose.
-    async fn is_settled(&self, host: &LocalHost, transport: &Transport) -> bool {
+    async fn is_settled(
+        &self,
+        host: &LocalHost,
+        transport: &Transport,
+        probe: &ApiRequest,
+    ) -> bool {
         if self.get_state(&host.name) == ProcessState::Stopped {
             return true;
         }
-        let request = ApiRequest::new(Method::GET, "/readyz");
-        let response = timeout(PROBE_TIMEOUT, transport.send_request(host.api_address, &request));
+        let response = timeout(PROBE_TIMEOUT, transport.send_request(host.api_address, probe));
         matches!(response.await, Ok(Ok(_)))
     }
 
@@ -190,7 +207,14 @@ impl<'a> Startup<'a> {
         let directory = self.cluster.get_process_directory(name);
         create_directory(&directory)?;
         command.current_dir("/");
-        let process = ProcessIdentity::spawn_detached(command, &self.get_log_path(name))?;
+        let host_index = self.manifest.hosts.iter().position(|host| host.name == name);
+        let namespace = host_index.and_then(|index| self.options.namespaces.get(index));
+        let process = ProcessIdentity::spawn_process(
+            command,
+            &self.get_log_path(name),
+            namespace.map(|namespace| namespace.path.as_path()),
+            self.options.is_attached,
+        )?;
         let pid = process.pid;
         self.manifest.processes.insert(name.to_owned(), process);
         self.started_names.push(name.to_owned());

@@ -120,6 +120,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 rack_count: arguments.rack_count,
                 etcd_endpoints: arguments.etcd_endpoints,
                 limits: arguments.limits.into(),
+                ..LocalClusterOptions::default()
             };
             let started_count = cluster.start_processes(&options).await?.len();
             eprintln!("started {started_count} of {} agents", options.host_count);

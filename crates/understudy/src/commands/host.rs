@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use understudy_operator::ApiClient;
 
 use crate::connection::ConnectionArguments;
-use crate::output::{print_json, print_line, print_titled_table};
+use crate::output::{format_optional, print_json, print_line, print_titled_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -116,7 +116,7 @@ async fn print_replicas(client: &ApiClient, host: &str) -> Result<()> {
             replica.epoch.to_string(),
             replica.step.to_string(),
             replica.player_count.to_string(),
-            replica.process_id.to_string(),
+            format_optional(replica.process_id),
         ]
     });
     print_titled_table(["MATCH", "ROLE", "EPOCH", "STEP", "PLAYERS", "PID"], rows)
