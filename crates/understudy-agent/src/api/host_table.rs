@@ -1,0 +1,155 @@
+//! What the arbiter and the local failure detector know about hosts.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::try_join_all;
+use understudy_arbiter::{ListOptions, Versioned};
+use understudy_core::detector::PeerHealth;
+use understudy_operator::api::{ErrorCode, HostInfo, HostState};
+use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+
+use super::ApiState;
+use super::error::{ApiResult, RequestError};
+
+/// The condition of one run of an agent, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum AgentCondition {
+    /// Nothing suggests that the agent has failed.
+    Live,
+    /// The heartbeats of the agent do not reach this host, but its liveness record still exists.
+    Silent,
+    /// The liveness record of the agent has expired. A paused agent can still return.
+    Expired,
+    /// The host has been restarted or removed, so the agent never returns.
+    Replaced,
+}
+
+/// The latest run of the agent of a host.
+#[derive(Debug, Clone)]
+pub(super) struct HostEntry {
+    pub(super) record: Versioned<HostRecord>,
+    pub(super) condition: AgentCondition,
+    pub(super) load: HostLoad,
+}
+
+impl HostEntry {
+    pub(super) fn get_state(&self) -> HostState {
+        match (self.condition, self.record.value.is_cordoned) {
+            (AgentCondition::Live, false) => HostState::Up,
+            (AgentCondition::Live, true) => HostState::Cordoned,
+            _ => HostState::Down,
+        }
+    }
+
+    pub(super) fn describe_host(&self) -> HostInfo {
+        let record = &self.record.value;
+        HostInfo {
+            name: record.identity.name.clone(),
+            rack: record.identity.rack.clone(),
+            state: self.get_state(),
+            agent_id: record.identity.agent.to_string(),
+            primary_count: self.load.primary_count,
+            backup_count: self.load.backup_count,
+            spare_count: self.load.spare_count,
+            replica_capacity: record.replica_capacity,
+            memory_reserved_bytes: self.load.memory_bytes,
+            memory_capacity_bytes: record.memory_capacity_bytes,
+            compatibility_class: record.compatibility_class.clone(),
+            api_address: record.api_address,
+            peer_address: record.identity.peer_address,
+            player_address: record.identity.player_address,
+        }
+    }
+}
+
+/// Hosts by name.
+///
+/// A table must be read after the match records that it is compared with. An agent registers before
+/// it becomes a member, so another agent under the name of a member is then a later one.
+#[derive(Debug, Default)]
+pub(super) struct HostTable(pub(super) BTreeMap<String, HostEntry>);
+
+impl HostTable {
+    pub(super) fn get_condition(&self, identity: &HostIdentity) -> AgentCondition {
+        match self.0.get(&identity.name) {
+            Some(entry) if entry.record.value.identity.agent == identity.agent => entry.condition,
+            _ => AgentCondition::Replaced,
+        }
+    }
+
+    pub(super) fn is_host_live(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|entry| entry.condition == AgentCondition::Live)
+    }
+}
+
+impl FromIterator<HostEntry> for HostTable {
+    fn from_iter<I: IntoIterator<Item = HostEntry>>(entries: I) -> Self {
+        let add_key = |entry: HostEntry| (entry.record.value.identity.name.clone(), entry);
+        Self(entries.into_iter().map(add_key).collect())
+    }
+}
+
+impl ApiState {
+    pub(super) async fn read_all_hosts(&self) -> ApiResult<HostTable> {
+        let (records, liveness) = tokio::try_join!(
+            self.arbiter.list_records::<HostRecord>(ListOptions::default()),
+            self.arbiter.list_records::<HostLiveness>(ListOptions::default()),
+        )?;
+        let mut liveness: BTreeMap<_, _> = liveness.records.into_iter().collect();
+        let records = records.records.into_iter();
+        Ok(records
+            .map(|(name, record)| self.create_entry(record, liveness.remove(&name)))
+            .collect())
+    }
+
+    pub(super) async fn read_named_hosts(&self, names: &[&str]) -> ApiResult<HostTable> {
+        let entries = try_join_all(names.iter().map(|name| self.find_host(name))).await?;
+        Ok(entries.into_iter().flatten().collect())
+    }
+
+    /// Returns the host `name`. It is an error if it is not registered.
+    pub(super) async fn read_host(&self, name: &str) -> ApiResult<HostEntry> {
+        self.find_host(name).await?.ok_or_else(|| {
+            RequestError::new(ErrorCode::NotFound, format!("host {name} does not exist"))
+        })
+    }
+
+    /// Returns the host `name`. It is an error if it does not accept replicas.
+    pub(super) async fn read_schedulable_host(&self, name: &str) -> ApiResult<HostRecord> {
+        let entry = self.read_host(name).await?;
+        let code = match entry.get_state() {
+            HostState::Up => return Ok(entry.record.value),
+            HostState::Cordoned => ErrorCode::Conflict,
+            HostState::Down => ErrorCode::HostUnavailable,
+        };
+        Err(RequestError::new(code, format!("host {name} is {}", entry.get_state())))
+    }
+
+    async fn find_host(&self, name: &str) -> ApiResult<Option<HostEntry>> {
+        let (record, liveness) =
+            tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
+        Ok(record.map(|record| self.create_entry(record, liveness)))
+    }
+
+    fn create_entry(
+        &self,
+        record: Versioned<HostRecord>,
+        liveness: Option<Versioned<HostLiveness>>,
+    ) -> HostEntry {
+        let membership = self.node.get_membership();
+        let agent = record.value.identity.agent;
+        let liveness = liveness.map(|it| it.value).filter(|liveness| liveness.agent == agent);
+        let is_failed = membership.get_health(agent) == PeerHealth::Failed;
+        // Liveness records also expire during an outage of the arbiter; heartbeats do not.
+        let is_heard = !is_failed && membership.get_last_heard(agent).is_some();
+        let is_local = agent == membership.get_local_record().identity.agent;
+        let condition = match &liveness {
+            _ if is_local || is_heard => AgentCondition::Live,
+            None => AgentCondition::Expired,
+            Some(_) if is_failed => AgentCondition::Silent,
+            Some(_) => AgentCondition::Live,
+        };
+        let load = liveness.filter(|_| condition == AgentCondition::Live).map(|it| it.load);
+        HostEntry { record, condition, load: load.unwrap_or_default() }
+    }
+}

@@ -1,0 +1,125 @@
+//! The handlers that list and describe matches.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use understudy_operator::api::{
+    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, Overview, RecentFailover,
+};
+use understudy_protocol::records::ReconfigurationCause;
+
+use super::error::{ApiResult, RequestError};
+use super::extract::{PathName, UrlQuery};
+use super::host_table::HostEntry;
+use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
+use super::{ApiState, SharedState};
+
+const MAX_PAGE_LENGTH: usize = 10_000;
+const RECENT_FAILOVER_COUNT: usize = 50;
+/// An overview is reused for this long for each page that it scanned, which bounds the load that
+/// open status pages put on the arbiter.
+const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(1);
+
+/// List matches.
+#[utoipa::path(
+    get, path = "/v1/matches", params(ListMatchesQuery),
+    responses((status = OK, description = "One page", body = MatchPage)),
+)]
+pub(super) async fn list_matches(
+    State(state): SharedState,
+    UrlQuery(query): UrlQuery<ListMatchesQuery>,
+) -> ApiResult<Response> {
+    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH);
+    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
+        let message = format!("limit is {limit}; expected 1 to {MAX_PAGE_LENGTH}");
+        return Err(RequestError::reject_request(message));
+    }
+    let labels = parse_labels(query.labels.as_deref().unwrap_or_default())?;
+    let page = state.read_page(query.start_after, limit).await?;
+    let is_selected = move |summary: &MatchInfo| {
+        let hosts = [&summary.primary, &summary.backup, &summary.spare];
+        query.state.is_none_or(|state| state == summary.state)
+            && (query.host.is_none() || hosts.contains(&&query.host))
+            && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    };
+    // A full page takes tens of milliseconds, which a claim on the same worker must not wait for.
+    let encode_page = move || {
+        let matches = (page.matches.iter())
+            .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &page.hosts))
+            .filter(is_selected)
+            .collect();
+        Json(MatchPage { matches, next_start_after: page.next_start_after }).into_response()
+    };
+    Ok(tokio::task::spawn_blocking(encode_page).await?)
+}
+
+fn parse_labels(text: &str) -> ApiResult<Vec<(String, String)>> {
+    let parse_label = |label: &str| match label.split_once('=') {
+        Some((key, value)) => Ok((key.to_owned(), value.to_owned())),
+        None => Err(RequestError::reject_request(format!("label {label:?} is not KEY=VALUE"))),
+    };
+    text.split_terminator(',').map(parse_label).collect()
+}
+
+/// Describe a match and its failover history.
+#[utoipa::path(
+    get, path = "/v1/matches/{name}", params(("name" = String, Path)),
+    responses((status = OK, description = "The match", body = MatchDetails)),
+)]
+pub(super) async fn get_match(
+    State(state): SharedState,
+    PathName(name): PathName,
+) -> ApiResult<Json<MatchDetails>> {
+    let view = state.read_match(&name, None).await?;
+    Ok(Json(describe_match(view.get_record(), view.stored.status.as_ref(), &view.hosts)))
+}
+
+/// Summarize the cluster.
+#[utoipa::path(
+    get, path = "/v1/overview",
+    responses((status = OK, description = "The summary, which may be seconds old", body = Overview)),
+)]
+pub(super) async fn get_overview(State(state): SharedState) -> ApiResult<Json<Overview>> {
+    let mut cache = state.cached_overview.lock().await;
+    if let Some((_, overview)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
+        return Ok(Json(overview.clone()));
+    }
+    let (overview, page_count) = compute_overview(&state).await?;
+    *cache = Some((Instant::now() + OVERVIEW_LIFETIME_PER_PAGE * page_count, overview.clone()));
+    Ok(Json(overview))
+}
+
+/// Returns the overview and the number of pages that it took.
+async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
+    let mut match_counts = BTreeMap::new();
+    let mut recent_failovers = Vec::new();
+    let (mut start_after, mut page_count) = (None, 0);
+    loop {
+        let page = state.read_page(start_after, MAX_PAGE_LENGTH).await?;
+        page_count += 1;
+        for stored in &page.matches {
+            let record = &stored.record.value;
+            *match_counts.entry(derive_state(record, &page.hosts)).or_default() += 1;
+            let reports = stored.status.iter().flat_map(|status| &status.history);
+            recent_failovers.extend(
+                reports.filter(|report| report.cause != ReconfigurationCause::Start).map(
+                    |report| {
+                        let name = record.descriptor.name.clone();
+                        RecentFailover { name, failover: describe_failover(report) }
+                    },
+                ),
+            );
+        }
+        recent_failovers.sort_by_key(|recent| Reverse(recent.failover.completed_at));
+        recent_failovers.truncate(RECENT_FAILOVER_COUNT);
+        start_after = page.next_start_after;
+        if start_after.is_none() {
+            let hosts = page.hosts.0.values().map(HostEntry::describe_host).collect();
+            return Ok((Overview { hosts, match_counts, recent_failovers }, page_count));
+        }
+    }
+}

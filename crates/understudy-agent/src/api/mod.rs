@@ -1,0 +1,90 @@
+//! The operator API. Any agent serves any request, and forwards it where another host is needed.
+
+mod commands;
+mod downloads;
+mod error;
+mod extract;
+mod forward;
+mod host_table;
+mod hosts;
+mod listing;
+mod monitoring;
+mod records;
+mod routes;
+mod server;
+mod start;
+mod summary;
+mod tokens;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use understudy_arbiter::Arbiter;
+use understudy_operator::api::Overview;
+use understudy_operator::client::transport::Transport;
+use understudy_operator::credentials::HostCredentials;
+use understudy_operator::{AgentConfig, ClientError};
+use understudy_protocol::token::ClusterKey;
+
+pub use self::server::serve_api;
+use crate::metrics::Metrics;
+use crate::node::Node;
+
+/// The interval at which a request reads the arbiter again while it waits for a change.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What the handlers share.
+pub struct ApiState {
+    host_name: String,
+    node: Node,
+    arbiter: Arbiter,
+    metrics: Arc<Metrics>,
+    transport: Transport,
+    cluster_key: ClusterKey,
+    /// Comparing hashes takes constant time.
+    operator_token_hash: blake3::Hash,
+    retention: Duration,
+    is_shutting_down: AtomicBool,
+    /// Keeps one export of written files from replacing a directory that is being archived.
+    export_lock: tokio::sync::Mutex<()>,
+    /// The latest overview and when it expires. The lock makes viewers share one scan.
+    cached_overview: tokio::sync::Mutex<Option<(Instant, Overview)>>,
+}
+
+/// The extractor of the shared state.
+type SharedState = axum::extract::State<Arc<ApiState>>;
+
+impl ApiState {
+    /// Creates the state of the API of `node`.
+    pub fn new(
+        config: &AgentConfig,
+        credentials: &HostCredentials,
+        node: Node,
+        arbiter: Arbiter,
+        metrics: Arc<Metrics>,
+    ) -> Result<Arc<Self>, ClientError> {
+        Ok(Arc::new(Self {
+            host_name: config.name.clone(),
+            node,
+            arbiter,
+            metrics,
+            transport: Transport::new(&credentials.ca_certificate, &credentials.operator_token)?,
+            cluster_key: ClusterKey::from_bytes(credentials.cluster_key),
+            operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
+            retention: config.limits.get_retention(),
+            is_shutting_down: AtomicBool::new(false),
+            export_lock: tokio::sync::Mutex::new(()),
+            cached_overview: tokio::sync::Mutex::new(None),
+        }))
+    }
+
+    /// Makes the readiness check fail and refuses an uncordon from now on.
+    pub fn begin_shutdown(&self) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+    }
+
+    fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,82 @@
+//! The health checks and the metrics endpoint.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde::Deserialize;
+use understudy_operator::api::ErrorCode;
+use understudy_protocol::records::HostLiveness;
+
+use super::SharedState;
+use super::error::{ApiResult, RequestError};
+use super::extract::UrlQuery;
+use crate::metrics::HostSample;
+use crate::node::ReplicaRole;
+
+const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadinessQuery {
+    /// Whether the agent must also have learned of every registered host.
+    converged: Option<bool>,
+}
+
+/// Check that the agent runs.
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = OK, description = "It runs")))]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that the agent reaches the arbiter and is not shutting down.
+#[utoipa::path(
+    get, path = "/readyz", params(ReadinessQuery), security(()),
+    responses((status = OK, description = "It is ready")),
+)]
+pub(super) async fn check_readiness(
+    State(state): SharedState,
+    UrlQuery(query): UrlQuery<ReadinessQuery>,
+) -> ApiResult<&'static str> {
+    let refuse = |message| Err(RequestError::new(ErrorCode::HostUnavailable, message));
+    if state.is_shutting_down() {
+        return refuse("the agent is shutting down");
+    }
+    // The cause names the addresses of the arbiter, and this route is not authenticated.
+    let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
+    if query.converged != Some(true) {
+        state.read_host(&state.host_name).await.map_err(hide_cause)?;
+        return Ok("ok\n");
+    }
+    let registered_hosts = state.read_all_hosts().await.map_err(hide_cause)?;
+    let known_hosts = state.node.get_membership().list_hosts();
+    let is_converged = registered_hosts.0.values().all(|registered| {
+        known_hosts.iter().any(|known| known.record.identity == registered.record.value.identity)
+    });
+    if is_converged { Ok("ok\n") } else { refuse("the agent has not learned of every host yet") }
+}
+
+/// Read the Prometheus metrics of the agent.
+#[utoipa::path(
+    get, path = "/metrics", security(()),
+    responses((status = OK, description = "The metrics", content_type = "application/openmetrics-text")),
+)]
+pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    let (replicas, liveness) = tokio::join!(
+        state.node.list_replicas(),
+        state.arbiter.get_record::<HostLiveness>(&state.host_name),
+    );
+    let members = replicas.iter().filter(|replica| {
+        matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup) && replica.epoch.0 > 0
+    });
+    let primaries = replicas.iter().filter(|replica| replica.role == ReplicaRole::Primary);
+    let record = state.node.get_membership().get_local_record();
+    let sample = HostSample {
+        unprotected_replica_count: members.filter(|replica| !replica.is_protected).count(),
+        player_count: primaries.map(|replica| replica.player_count).sum(),
+        is_arbiter_reachable: liveness.is_ok(),
+        is_cordoned: record.is_cordoned,
+        replica_capacity: record.replica_capacity,
+        memory_capacity_bytes: record.memory_capacity_bytes,
+    };
+    ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], state.metrics.encode_text(&sample))
+}

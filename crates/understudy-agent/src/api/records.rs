@@ -1,0 +1,187 @@
+//! Reads of match records, and the writes that no member of a match is left to make.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use understudy_arbiter::{ListOptions, Versioned};
+use understudy_operator::api::{ErrorCode, MatchInfo, MatchState};
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
+
+use super::ApiState;
+use super::error::{ApiResult, RequestError};
+use super::host_table::{AgentCondition, HostTable};
+use super::summary::{derive_state, rank_members, summarize_match};
+use crate::clock::read_wall_time;
+
+/// The limit on the writes that one listing makes at a time. They share a queue with claims.
+const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
+
+/// The records of one match.
+pub(super) struct StoredMatch {
+    pub(super) record: Versioned<MatchRecord>,
+    pub(super) status: Option<MatchStatus>,
+}
+
+impl StoredMatch {
+    /// Discards a `status` that an earlier match with the same name left behind.
+    fn new(record: Versioned<MatchRecord>, status: Option<Versioned<MatchStatus>>) -> Self {
+        let id = record.value.descriptor.id;
+        Self { record, status: status.map(|it| it.value).filter(|status| status.id == id) }
+    }
+}
+
+/// A match and the hosts that it names.
+pub(super) struct MatchView {
+    pub(super) stored: StoredMatch,
+    pub(super) hosts: HostTable,
+}
+
+impl MatchView {
+    pub(super) fn get_record(&self) -> &MatchRecord {
+        &self.stored.record.value
+    }
+
+    pub(super) fn get_state(&self) -> MatchState {
+        derive_state(self.get_record(), &self.hosts)
+    }
+
+    pub(super) fn summarize_match(&self) -> MatchInfo {
+        summarize_match(self.get_record(), self.stored.status.as_ref(), &self.hosts)
+    }
+
+    /// Fails if the match has ended or is lost.
+    pub(super) fn require_running(&self) -> ApiResult<()> {
+        let name = &self.get_record().descriptor.name;
+        let message = match self.get_state() {
+            MatchState::Protected | MatchState::Recovering => return Ok(()),
+            MatchState::Ended => format!("match {name} has ended"),
+            MatchState::Lost => format!("match {name} is lost"),
+        };
+        Err(RequestError::new(ErrorCode::Conflict, message))
+    }
+}
+
+/// Consecutive matches in the order of their names, and all hosts.
+pub(super) struct StoredPage {
+    pub(super) matches: Vec<StoredMatch>,
+    pub(super) hosts: HostTable,
+    pub(super) next_start_after: Option<String>,
+}
+
+impl ApiState {
+    /// Returns the match `name`. It is an error if there is none, or if it has not `expected_id`.
+    pub(super) async fn read_match(
+        &self,
+        name: &str,
+        expected_id: Option<&str>,
+    ) -> ApiResult<MatchView> {
+        let has_expected_id = |view: &MatchView| {
+            expected_id.is_none_or(|id| id == view.get_record().descriptor.id.to_string())
+        };
+        self.find_match(name).await?.filter(has_expected_id).ok_or_else(|| {
+            RequestError::new(ErrorCode::NotFound, format!("match {name} does not exist"))
+        })
+    }
+
+    pub(super) async fn find_match(&self, name: &str) -> ApiResult<Option<MatchView>> {
+        let (record, status) =
+            tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
+        let Some(record) = record else { return Ok(None) };
+        let stored = StoredMatch::new(record, status);
+        let MatchRecord { primary, backup, .. } = &stored.record.value;
+        let mut names = vec![primary.host.name.as_str(), &backup.host.name];
+        names.extend(stored.status.as_ref().and_then(|status| status.spare_host.as_deref()));
+        let hosts = self.read_named_hosts(&names).await?;
+        let stored = self.settle_orphan(stored, &hosts).await?;
+        Ok(stored.map(|stored| MatchView { stored, hosts }))
+    }
+
+    pub(super) async fn read_page(
+        &self,
+        start_after: Option<String>,
+        limit: usize,
+    ) -> ApiResult<StoredPage> {
+        let options = ListOptions { start_after, limit: Some(limit), changed_since: None };
+        let (records, mut statuses) = tokio::try_join!(
+            self.arbiter.list_records::<MatchRecord>(options.clone()),
+            self.arbiter.list_records::<MatchStatus>(options.clone()),
+        )?;
+        let last_name = records.records.last().map(|(name, _)| name.clone());
+        // A status without a record shortens the range that a page of statuses covers.
+        let mut status_by_name = BTreeMap::new();
+        loop {
+            let start_after = statuses.records.last().map(|(name, _)| name.clone());
+            status_by_name.extend(statuses.records);
+            if !statuses.has_more || start_after >= last_name {
+                break;
+            }
+            statuses = self.arbiter.list_records(ListOptions { start_after, ..options }).await?;
+        }
+        let hosts = self.read_all_hosts().await?;
+
+        let (orphans, mut matches): (Vec<_>, Vec<_>) = (records.records.into_iter())
+            .map(|(name, record)| StoredMatch::new(record, status_by_name.remove(&name)))
+            .partition(|stored| self.needs_settlement(&stored.record.value, &hosts));
+        if !orphans.is_empty() {
+            let settlements = stream::iter(orphans).map(|it| self.settle_orphan(it, &hosts));
+            let results: Vec<_> =
+                settlements.buffer_unordered(MAX_CONCURRENT_WRITE_COUNT).collect().await;
+            for result in results {
+                matches.extend(result?);
+            }
+            matches.sort_by_cached_key(|stored| stored.record.value.descriptor.name.clone());
+        }
+        Ok(StoredPage { matches, hosts, next_start_after: last_name.filter(|_| records.has_more) })
+    }
+
+    /// Returns whether a write is due that only a member would otherwise make, and none can.
+    fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
+        let [best_condition, _] = rank_members(record, hosts);
+        match &record.end {
+            None => best_condition == AgentCondition::Replaced,
+            Some(end) => {
+                (best_condition >= AgentCondition::Expired || end.outcome == MatchOutcome::Lost)
+                    && end.ended_at + self.retention < read_wall_time()
+            }
+        }
+    }
+
+    /// Records the loss of a match whose members are both gone for good, or deletes such a match
+    /// after its retention time. Returns what is stored afterwards.
+    async fn settle_orphan(
+        &self,
+        stored: StoredMatch,
+        hosts: &HostTable,
+    ) -> ApiResult<Option<StoredMatch>> {
+        let Versioned { value: record, revision } = &stored.record;
+        if !self.needs_settlement(record, hosts) {
+            return Ok(Some(stored));
+        }
+        if record.end.is_some() {
+            return Ok((!self.delete_match(&stored.record).await?).then_some(stored));
+        }
+        let end = MatchEnd { outcome: MatchOutcome::Lost, ended_at: read_wall_time() };
+        let lost = MatchRecord { epoch: record.epoch.get_next(), end: Some(end), ..record.clone() };
+        let name = &record.descriptor.name;
+        let current = self.arbiter.compare_and_swap(name, *revision, &lost).await?;
+        if current.as_ref().is_some_and(|current| current.value == lost) {
+            tracing::error!(name, id = %record.descriptor.id, "both members of the match are gone");
+            self.metrics.record_match_end(&MatchOutcome::Lost);
+        }
+        let status = stored.status.filter(|status| {
+            current.as_ref().is_some_and(|current| current.value.descriptor.id == status.id)
+        });
+        Ok(current.map(|record| StoredMatch { record, status }))
+    }
+
+    /// Deletes `record` and its status, unless it has changed. Returns whether it is absent.
+    pub(super) async fn delete_match(&self, record: &Versioned<MatchRecord>) -> ApiResult<bool> {
+        let descriptor = &record.value.descriptor;
+        let name = &descriptor.name;
+        let status = self.arbiter.get_record::<MatchStatus>(name).await?;
+        if let Some(status) = status.filter(|status| status.value.id == descriptor.id) {
+            self.arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
+        }
+        Ok(self.arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?)
+    }
+}

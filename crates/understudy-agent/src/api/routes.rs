@@ -1,0 +1,146 @@
+//! The routes, their authentication and their OpenAPI document.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::header::{
+    AUTHORIZATION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderValue, Uri};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, delete, get, post};
+use axum::{Json, Router};
+use understudy_operator::api::{ApiError, ErrorCode};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{Modify, OpenApi};
+
+use super::error::RequestError;
+use super::{
+    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, start, tokens,
+};
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+                              connect-src 'self'; frame-ancestors 'none'";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Understudy operator API", description = "Any agent serves any request."),
+    paths(
+        start::start_match,
+        listing::list_matches,
+        listing::get_match,
+        listing::get_overview,
+        commands::remove_match,
+        commands::stop_match,
+        commands::signal_match,
+        commands::migrate_match,
+        tokens::issue_tokens,
+        downloads::read_logs,
+        downloads::download_files,
+        downloads::download_recording,
+        hosts::list_hosts,
+        hosts::remove_host,
+        hosts::list_replicas,
+        hosts::drain_host,
+        hosts::cordon_host,
+        hosts::uncordon_host,
+        monitoring::check_health,
+        monitoring::check_readiness,
+        monitoring::get_metrics,
+    ),
+    components(schemas(ApiError)),
+    security(("operator_token" = [])),
+    modifiers(&CommonParts),
+)]
+struct ApiDocument;
+
+/// Adds the security scheme, and the error response of every operation.
+struct CommonParts;
+
+impl Modify for CommonParts {
+    fn modify(&self, document: &mut utoipa::openapi::OpenApi) {
+        use utoipa::openapi::{Content, Ref, ResponseBuilder};
+
+        let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        document.components.get_or_insert_default().add_security_scheme("operator_token", scheme);
+        let error_response = ResponseBuilder::new()
+            .description("The request failed")
+            .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+            .build();
+        for item in document.paths.paths.values_mut() {
+            for operation in [&mut item.get, &mut item.post, &mut item.delete].into_iter().flatten()
+            {
+                let responses = &mut operation.responses.responses;
+                responses.insert("default".into(), error_response.clone().into());
+            }
+        }
+    }
+}
+
+pub(super) fn create_router(state: Arc<ApiState>) -> Router {
+    Router::new()
+        .route("/v1/matches", get(listing::list_matches).post(start::start_match))
+        .route("/v1/matches/{name}", get(listing::get_match).delete(commands::remove_match))
+        .route("/v1/matches/{name}/stop", post(commands::stop_match))
+        .route("/v1/matches/{name}/signal", post(commands::signal_match))
+        .route("/v1/matches/{name}/migrate", post(commands::migrate_match))
+        .route("/v1/matches/{name}/tokens", post(tokens::issue_tokens))
+        .route("/v1/matches/{name}/logs", get(downloads::read_logs))
+        .route("/v1/matches/{name}/files", get(downloads::download_files))
+        .route("/v1/matches/{name}/recording", get(downloads::download_recording))
+        .route("/v1/hosts", get(hosts::list_hosts))
+        .route("/v1/hosts/{name}", delete(hosts::remove_host))
+        .route("/v1/hosts/{name}/replicas", get(hosts::list_replicas))
+        .route("/v1/hosts/{name}/drain", post(hosts::drain_host))
+        .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
+        .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
+        .route("/v1/overview", get(listing::get_overview))
+        .route_layer(middleware::from_fn_with_state(state.clone(), require_operator_token))
+        // The routes below reveal no name of a match or host, and change nothing.
+        .route("/healthz", get(monitoring::check_health))
+        .route("/readyz", get(monitoring::check_readiness))
+        .route("/metrics", get(monitoring::get_metrics))
+        .route("/openapi.json", get(async || Json(ApiDocument::openapi())))
+        .route("/", serve_asset("text/html; charset=utf-8", include_str!("status_page/index.html")))
+        .route("/status.js", serve_asset("text/javascript", include_str!("status_page/status.js")))
+        .route("/status.css", serve_asset("text/css", include_str!("status_page/status.css")))
+        .fallback(async |uri: Uri| {
+            RequestError::new(ErrorCode::NotFound, format!("no route has the path {}", uri.path()))
+        })
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::map_response_with_state(state.clone(), finish_response))
+        .with_state(state)
+}
+
+fn serve_asset(content_type: &'static str, content: &'static str) -> MethodRouter<Arc<ApiState>> {
+    get(async move || ([(CONTENT_TYPE, content_type)], content))
+}
+
+async fn require_operator_token(
+    State(state): SharedState,
+    request: Request,
+    next: Next,
+) -> Response {
+    let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let is_authorized =
+        credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("Bearer")
+                && blake3::hash(token.trim().as_bytes()) == state.operator_token_hash
+        });
+    if is_authorized {
+        return next.run(request).await;
+    }
+    let error =
+        RequestError::new(ErrorCode::Unauthorized, "the operator token is missing or wrong");
+    ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
+}
+
+async fn finish_response(State(state): SharedState, mut response: Response) -> Response {
+    state.metrics.record_api_response(response.status().as_u16());
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(CONTENT_POLICY));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}

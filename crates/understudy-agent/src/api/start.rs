@@ -1,0 +1,229 @@
+//! The handler that starts a match.
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::Method;
+use rustix::fs::{Access, access};
+use understudy_core::placement::{PlacementRequest, Purpose};
+use understudy_operator::api::{ErrorCode, MatchInfo, MatchState, StartMatchRequest};
+use understudy_operator::client::transport::{ApiRequest, decode_body};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::{HostRecord, MatchDescriptor};
+use understudy_protocol::token::generate_random_bytes;
+
+use super::error::{ApiResult, RequestError};
+use super::extract::{IsForwarded, JsonBody};
+use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
+use super::{ApiState, POLL_INTERVAL, SharedState};
+use crate::clock::read_wall_time;
+use crate::node::StartError;
+
+/// The number of hosts that may refuse a match or fail to answer before the start fails.
+const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 8;
+/// How long a repeated request waits for its match to become protected.
+const PROTECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a repeated request waits for the spare, which may have no host with room.
+const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Start a match.
+///
+/// Returns once the match is listening, protected, and staged if there is a third rack. An equal
+/// request returns the same match.
+#[utoipa::path(
+    post, path = "/v1/matches", request_body = StartMatchRequest,
+    responses((status = OK, description = "The match runs", body = MatchInfo)),
+)]
+pub(super) async fn start_match(
+    State(state): SharedState,
+    IsForwarded(is_forwarded): IsForwarded,
+    JsonBody(request): JsonBody<StartMatchRequest>,
+) -> ApiResult<Json<MatchInfo>> {
+    request.validate_values().map_err(RequestError::reject_request)?;
+    if let Some(summary) = find_earlier_start(&state, &request).await? {
+        return Ok(Json(summary));
+    }
+    if is_forwarded {
+        return start_locally(&state, &request).await.map(Json);
+    }
+    let backup_host = match &request.backup_host {
+        Some(name) => Some(state.read_schedulable_host(name).await?),
+        None => None,
+    };
+    let summary = match &request.primary_host {
+        Some(name) => {
+            let host = state.read_schedulable_host(name).await?;
+            start_on_host(&state, &host, &request, LONG_PROBE_TIMEOUT).await?
+        }
+        None => place_match(&state, &request, backup_host).await?,
+    };
+    Ok(Json(summary))
+}
+
+/// Returns the match that an equal request has started, once it is protected. It is an error if any
+/// other match has the name.
+async fn find_earlier_start(
+    state: &ApiState,
+    request: &StartMatchRequest,
+) -> ApiResult<Option<MatchInfo>> {
+    let name = &request.name;
+    let started_at = Instant::now();
+    while let Some(view) = state.find_match(name).await? {
+        if let Err(error) = view.require_running() {
+            let message = format!(
+                "the name is taken: {}; `understudy match remove {name}` frees it",
+                error.0.message
+            );
+            return Err(RequestError::new(ErrorCode::NameTaken, message));
+        }
+        if view.get_record().descriptor.request_hash != request.compute_hash() {
+            let message = format!("the name is taken: match {name} runs with other arguments");
+            return Err(RequestError::new(ErrorCode::NameTaken, message));
+        }
+        let summary = view.summarize_match();
+        let elapsed = started_at.elapsed();
+        if summary.state == MatchState::Protected {
+            if summary.spare.is_some() || elapsed > STAGING_TIMEOUT || state.count_open_racks() < 3
+            {
+                return Ok(Some(summary));
+            }
+        } else if elapsed > PROTECTION_TIMEOUT {
+            let message = format!("match {name} exists, but is still recovering");
+            return Err(RequestError::new(ErrorCode::Timeout, message));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(None)
+}
+
+/// Offers the match to one host after another. If an abandoned host starts it after all, the
+/// compare-and-swap of the first epoch admits only one of the copies.
+async fn place_match(
+    state: &ApiState,
+    request: &StartMatchRequest,
+    backup_host: Option<HostRecord>,
+) -> ApiResult<MatchInfo> {
+    let mut placement = PlacementRequest {
+        purpose: Purpose::Primary,
+        memory_bytes: request.memory_request_bytes,
+        avoid_racks: backup_host.iter().map(|host| host.identity.rack.clone()).collect(),
+        exclude_agents: backup_host.iter().map(|host| host.identity.agent).collect(),
+    };
+    let mut last_error = RequestError::new(
+        ErrorCode::NoCapacity,
+        format!(
+            "the cluster has no capacity for match {}: it needs two running, uncordoned hosts with \
+             room beyond the reserve for the loss of a rack (see `understudy host list`)",
+            request.name
+        ),
+    );
+    for _ in 0..MAX_PLACEMENT_ATTEMPT_COUNT {
+        let Some(identity) = state.node.get_membership().choose_host(&placement) else { break };
+        placement.exclude_agents.push(identity.agent);
+        let Some(host) = state.arbiter.get_record(&identity.name).await? else { continue };
+        match start_on_host(state, &host.value, request, SHORT_PROBE_TIMEOUT).await {
+            Err(error)
+                if error.has_code(ErrorCode::NoCapacity)
+                    || error.has_code(ErrorCode::HostUnavailable) =>
+            {
+                last_error = error;
+            }
+            result => return result,
+        }
+    }
+    // A host that failed to answer may have completed the start first.
+    find_earlier_start(state, request).await?.ok_or(last_error)
+}
+
+async fn start_on_host(
+    state: &ApiState,
+    host: &HostRecord,
+    request: &StartMatchRequest,
+    probe_timeout: Duration,
+) -> ApiResult<MatchInfo> {
+    if host.identity.name == state.host_name {
+        return start_locally(state, request).await;
+    }
+    let request = ApiRequest::new(Method::POST, "/v1/matches").set_body(request);
+    Ok(decode_body(state.forward_request(host, request, probe_timeout).await?.body())?)
+}
+
+async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
+    let (checked_request, host_name) = (request.clone(), state.host_name.clone());
+    tokio::task::spawn_blocking(move || check_paths(&checked_request, &host_name)).await??;
+
+    let descriptor = MatchDescriptor {
+        id: MatchId(u64::from_le_bytes(generate_random_bytes())),
+        name: request.name.clone(),
+        ports: request.list_ports(),
+        labels: request.labels.clone(),
+        request_hash: request.compute_hash(),
+        memory_request_bytes: request.memory_request_bytes,
+        is_recorded: request.is_recorded,
+        created_at: read_wall_time(),
+    };
+    let program = request.create_program_spec();
+    let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await
+    {
+        Ok(_) => return Ok(state.read_match(&request.name, None).await?.summarize_match()),
+        Err(error) => error,
+    };
+    let (code, console_tail) = match &error {
+        StartError::NameTaken(_) => match find_earlier_start(state, request).await? {
+            Some(summary) => return Ok(summary),
+            None => (ErrorCode::NameTaken, ""),
+        },
+        StartError::NoCapacity(_) => (ErrorCode::NoCapacity, ""),
+        StartError::ArbiterUnavailable => (ErrorCode::ArbiterUnavailable, ""),
+        StartError::ProgramEnded { console_tail, .. }
+        | StartError::NotListening { console_tail, .. } => {
+            (ErrorCode::ProgramFailed, console_tail.trim_end())
+        }
+        StartError::ProcessFailed(_) => (ErrorCode::Internal, ""),
+    };
+    let (name, host) = (&request.name, &state.host_name);
+    let mut message = format!("cannot start match {name} on host {host}: {error}");
+    if !console_tail.is_empty() {
+        // The text is the program's own, and the message is printed to a terminal.
+        let is_escaped = |character: char| character.is_control() && !"\n\t".contains(character);
+        message += &format!("; its output ends with:\n{}", console_tail.replace(is_escaped, " "));
+    }
+    Err(RequestError::new(code, message))
+}
+
+/// Checks that this host can read every path of `request`.
+fn check_paths(request: &StartMatchRequest, host_name: &str) -> ApiResult<()> {
+    let read_metadata = |path: &str| {
+        access(path, Access::READ_OK)?;
+        fs::metadata(path)
+    };
+    let program = &request.program;
+    let result = read_metadata(program).and_then(|metadata| match metadata {
+        _ if !metadata.is_file() => Err(io::Error::other("it is not a regular file")),
+        _ if metadata.permissions().mode() & 0o111 == 0 => {
+            Err(io::Error::other("the file is not executable"))
+        }
+        _ => Ok(()),
+    });
+    result.map_err(|error| {
+        let message = format!("cannot execute program {program} on host {host_name}: {error}");
+        RequestError::new(ErrorCode::ProgramFailed, message)
+    })?;
+
+    for path in request.read_paths.iter().chain(&request.working_directory) {
+        let is_working_directory = request.working_directory.as_ref() == Some(path);
+        let result = read_metadata(path).and_then(|metadata| match metadata {
+            _ if metadata.is_dir() => Ok(()),
+            _ if is_working_directory => Err(io::Error::other("it is not a directory")),
+            _ if metadata.is_file() => Ok(()),
+            _ => Err(io::Error::other("it is neither a regular file nor a directory")),
+        });
+        result.map_err(|error| {
+            RequestError::reject_request(format!("cannot read {path} on host {host_name}: {error}"))
+        })?;
+    }
+    Ok(())
+}

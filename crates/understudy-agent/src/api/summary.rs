@@ -1,0 +1,103 @@
+//! The state of a match, derived from its record, its status and the condition of its hosts.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState};
+use understudy_protocol::records::{
+    MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
+};
+use understudy_protocol::time::WallTime;
+
+use super::host_table::{AgentCondition, HostTable};
+
+fn convert_time(time: WallTime) -> SystemTime {
+    UNIX_EPOCH + Duration::from_nanos(time.0)
+}
+
+/// Returns the conditions of the agents of the members, the better one first.
+pub(super) fn rank_members(record: &MatchRecord, hosts: &HostTable) -> [AgentCondition; 2] {
+    let mut conditions = [&record.primary, &record.backup].map(|it| hosts.get_condition(&it.host));
+    conditions.sort();
+    conditions
+}
+
+pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchState {
+    match (record.end.as_ref().map(|end| &end.outcome), rank_members(record, hosts)) {
+        (Some(MatchOutcome::Ended(_)), _) => MatchState::Ended,
+        (Some(MatchOutcome::Lost), _) => MatchState::Lost,
+        (None, [_, AgentCondition::Live]) => MatchState::Protected,
+        (None, [AgentCondition::Live | AgentCondition::Silent, _]) => MatchState::Recovering,
+        (None, _) => MatchState::Lost,
+    }
+}
+
+/// `status` must belong to the match of `record`, but may be from an earlier epoch.
+pub(super) fn summarize_match(
+    record: &MatchRecord,
+    status: Option<&MatchStatus>,
+    hosts: &HostTable,
+) -> MatchInfo {
+    let state = derive_state(record, hosts);
+    let is_running = matches!(state, MatchState::Protected | MatchState::Recovering);
+    let get_host_name = |member: &Member| {
+        let may_exist = hosts.get_condition(&member.host) <= AgentCondition::Silent;
+        (is_running && may_exist).then(|| member.host.name.clone())
+    };
+    let spare = status
+        .filter(|status| is_running && status.epoch == record.epoch)
+        .and_then(|status| status.spare_host.clone())
+        .filter(|name| hosts.is_host_live(name));
+    MatchInfo {
+        name: record.descriptor.name.clone(),
+        state,
+        epoch: record.epoch.0,
+        primary: get_host_name(&record.primary),
+        backup: get_host_name(&record.backup),
+        spare,
+        drift_count: record.drift_count,
+        preemption_count: record.preemption_count,
+        id: record.descriptor.id.to_string(),
+        ports: record.descriptor.ports.clone(),
+        labels: record.descriptor.labels.clone(),
+        created_at: convert_time(record.descriptor.created_at),
+        ended_at: record.end.as_ref().map(|end| convert_time(end.ended_at)),
+        exit_status: record.end.as_ref().and_then(|end| match &end.outcome {
+            MatchOutcome::Ended(status) => Some(status.clone()),
+            MatchOutcome::Lost => None,
+        }),
+    }
+}
+
+pub(super) fn describe_match(
+    record: &MatchRecord,
+    status: Option<&MatchStatus>,
+    hosts: &HostTable,
+) -> MatchDetails {
+    let current_status = status.filter(|status| status.epoch == record.epoch);
+    MatchDetails {
+        summary: summarize_match(record, status, hosts),
+        memory_request_bytes: record.descriptor.memory_request_bytes,
+        is_recorded: record.descriptor.is_recorded,
+        memory_drift_step: current_status.and_then(|status| status.memory_drift_step),
+        unsupported_features: status.map(|it| it.unsupported_features.clone()).unwrap_or_default(),
+        history: status.iter().flat_map(|it| &it.history).map(describe_failover).collect(),
+    }
+}
+
+pub(super) fn describe_failover(report: &ReconfigurationReport) -> Failover {
+    let convert_duration = |microseconds: u64| microseconds as f64 / 1e6;
+    Failover {
+        epoch: report.epoch.0,
+        cause: report.cause,
+        primary: report.primary_host.clone(),
+        backup: report.backup_host.clone(),
+        completed_at: convert_time(report.completed_at),
+        detected_seconds: convert_duration(report.detected_microseconds),
+        seeded_seconds: convert_duration(report.seeded_microseconds),
+        claimed_seconds: convert_duration(report.claimed_microseconds),
+        resumed_seconds: convert_duration(report.resumed_microseconds),
+        freeze_seconds: convert_duration(report.freeze_microseconds),
+        seeded_bytes: report.seeded_bytes,
+        drift_step: report.drift_step,
+    }
+}

@@ -1,0 +1,72 @@
+//! The handler that issues connect tokens.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use understudy_core::detector::PeerHealth;
+use understudy_operator::api::{IssueTokensRequest, TokenList};
+use understudy_protocol::records::MatchRecord;
+use understudy_protocol::token::{TokenClaims, generate_random_bytes, issue_token};
+
+use super::error::{ApiResult, RequestError};
+use super::extract::{JsonBody, PathName};
+use super::{ApiState, SharedState};
+use crate::clock::read_wall_time;
+
+const MAX_TOKEN_COUNT: u32 = 10_000;
+/// The number of agents that a token lists. A player can find the match while any of them runs.
+const TOKEN_AGENT_COUNT: usize = 8;
+
+/// Issue connect tokens.
+#[utoipa::path(
+    post, path = "/v1/matches/{name}/tokens", params(("name" = String, Path)),
+    request_body = IssueTokensRequest,
+    responses((status = OK, description = "The tokens", body = TokenList)),
+)]
+pub(super) async fn issue_tokens(
+    State(state): SharedState,
+    PathName(name): PathName,
+    JsonBody(request): JsonBody<IssueTokensRequest>,
+) -> ApiResult<Json<TokenList>> {
+    let IssueTokensRequest { count, player_id, session_limit, lifetime_seconds } = request;
+    if !(1..=MAX_TOKEN_COUNT).contains(&count) {
+        let message = format!("count is {count}; expected 1 to {MAX_TOKEN_COUNT}");
+        return Err(RequestError::reject_request(message));
+    }
+    if session_limit == 0 || lifetime_seconds == 0 {
+        let message = "session_limit and lifetime_seconds must be at least 1";
+        return Err(RequestError::reject_request(message));
+    }
+    let view = state.read_match(&name, None).await?;
+    view.require_running()?;
+
+    let record = view.get_record();
+    let agents = choose_agents(&state, record);
+    let first_player_id = player_id.unwrap_or_else(|| u64::from_le_bytes(generate_random_bytes()));
+    let expires_at = read_wall_time() + Duration::from_secs(lifetime_seconds.into());
+    let create_token = |index: u32| {
+        let player_id = first_player_id.wrapping_add(index.into());
+        let claims = TokenClaims { player_id, expires_at, session_limit };
+        issue_token(&state.cluster_key, &record.descriptor, claims, agents.clone()).to_string()
+    };
+    Ok(Json(TokenList { tokens: (0..count).map(create_token).collect() }))
+}
+
+/// Returns the members, then other hosts: running ones first, and of as many racks as possible.
+fn choose_agents(state: &ApiState, record: &MatchRecord) -> Vec<SocketAddr> {
+    let members = [&record.primary.host, &record.backup.host];
+    let mut hosts = state.node.get_membership().list_hosts();
+    hosts.retain(|host| {
+        members.iter().all(|member| member.player_address != host.record.identity.player_address)
+    });
+    fastrand::shuffle(&mut hosts);
+    let mut racks: BTreeSet<_> = members.iter().map(|member| member.rack.clone()).collect();
+    hosts.sort_by_cached_key(|host| {
+        host.health == PeerHealth::Failed || !racks.insert(host.record.identity.rack.clone())
+    });
+    let identities = members.into_iter().chain(hosts.iter().map(|host| &host.record.identity));
+    identities.take(TOKEN_AGENT_COUNT).map(|identity| identity.player_address).collect()
+}

@@ -1,0 +1,142 @@
+//! The life of an agent process: from its configuration to a drained exit.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use understudy_arbiter::{Arbiter, ArbiterConfig};
+use understudy_network::link::TlsIdentity;
+use understudy_operator::AgentConfig;
+use understudy_operator::credentials::HostCredentials;
+use understudy_protocol::records::HostLiveness;
+use understudy_protocol::token::ClusterKey;
+
+use crate::api::ApiState;
+use crate::metrics::Metrics;
+use crate::node::{Node, NodeConfig};
+
+/// Runs an agent until SIGTERM or SIGINT, then drains it.
+///
+/// Fails if the agent cannot start, or if it still holds replicas when the drain is cut short.
+pub fn run_agent(config: &AgentConfig) -> Result<()> {
+    let hard_limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: hard_limit, maximum: hard_limit })
+        .context("cannot raise the descriptor limit")?;
+    // The shards have their own threads. These serve the API, the arbiter and state transfers.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((2 * config.limits.get_shard_count()).min(16))
+        .thread_name("agent-worker")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_until_drained(config));
+    // A blocking task may wait for a match process indefinitely.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
+    let credentials = HostCredentials::load(&config.credentials_directory)?;
+    let tls = TlsIdentity::from_pem(
+        &credentials.ca_certificate,
+        &credentials.certificate,
+        &credentials.private_key,
+    )
+    .with_context(|| {
+        format!("invalid credentials in {}", config.credentials_directory.display())
+    })?;
+    let arbiter = Arbiter::connect(&config.arbiter).await?;
+    let listener = TcpListener::bind(config.api_address)
+        .await
+        .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
+    let _state_lock = lock_state_directory(&config.state_directory)?;
+
+    let api_address = config.get_advertised_address(listener.local_addr()?);
+    let node_config = NodeConfig {
+        name: config.name.clone(),
+        rack: config.rack.clone(),
+        peer_address: config.peer_address,
+        player_address: config.player_address,
+        advertised_ip: config.advertised_ip,
+        api_address,
+        state_directory: config.state_directory.clone(),
+        hidden_paths: list_hidden_paths(config),
+        shard_count: config.limits.get_shard_count(),
+        replica_capacity: config.limits.get_replica_capacity(),
+        memory_capacity_bytes: config.limits.get_memory_capacity_bytes(),
+        retention: config.limits.get_retention(),
+        failure_timeout: config.limits.get_failure_timeout(),
+        cluster_key: ClusterKey::from_bytes(credentials.cluster_key),
+        tls,
+    };
+    let metrics = Arc::new(Metrics::default());
+    let node = Node::start(node_config, arbiter.clone(), metrics.clone()).await?;
+    let mut signals = TerminationSignals::install()?;
+    let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
+    tokio::spawn(crate::api::serve_api(listener, credentials.api_tls, api.clone()));
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(host = config.name, rack = config.rack, %api_address, version, "agent is ready");
+
+    signals.receive_signal().await;
+    let drain_timeout = config.limits.get_drain_timeout();
+    tracing::info!(?drain_timeout, "draining before exit; a second signal exits at once");
+    api.begin_shutdown();
+    tokio::select! {
+        () = node.drain() => {}
+        () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
+        () = tokio::time::sleep(drain_timeout) => {
+            let replica_count = node.list_replicas().await.len();
+            bail!("{replica_count} replicas remain after the drain_timeout of {drain_timeout:?}");
+        }
+    }
+    if let Err(error) = arbiter.delete_record::<HostLiveness>(&config.name, None).await {
+        tracing::warn!(%error, "the liveness record remains until it expires");
+    }
+    tracing::info!("agent is drained");
+    Ok(())
+}
+
+/// Creates the directory, and excludes other agents from it until the returned file is closed.
+fn lock_state_directory(path: &Path) -> Result<File> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let directory = result
+        .and_then(|()| File::open(path))
+        .with_context(|| format!("cannot create state_directory {}", path.display()))?;
+    directory.try_lock().with_context(|| {
+        format!("cannot lock state_directory {}; another agent may be using it", path.display())
+    })?;
+    Ok(directory)
+}
+
+/// Returns the paths that hold secrets or the data of other matches.
+fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
+    let mut paths = vec![config.state_directory.clone(), config.credentials_directory.clone()];
+    paths.extend_from_slice(&config.hidden_paths);
+    if let ArbiterConfig::Etcd { tls: Some(tls), .. } = &config.arbiter {
+        paths.push(tls.key_path.clone());
+    }
+    paths
+}
+
+struct TerminationSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl TerminationSignals {
+    fn install() -> std::io::Result<Self> {
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn receive_signal(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

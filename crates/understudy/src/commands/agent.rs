@@ -1,0 +1,24 @@
+//! `understudy agent`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use understudy_operator::AgentConfig;
+
+use crate::logging::{LogFormat, initialize_logging};
+
+#[derive(clap::Args)]
+pub struct AgentArguments {
+    /// The agent.toml of this host
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The format of the log on standard error
+    #[arg(long, value_name = "FORMAT", env = "UNDERSTUDY_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+pub fn run_command(arguments: &AgentArguments) -> Result<()> {
+    let config = AgentConfig::load(&arguments.config)?;
+    initialize_logging(arguments.log_format);
+    understudy_agent::service::run_agent(&config)
+}
