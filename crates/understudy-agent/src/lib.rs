@@ -16,3 +16,7 @@ mod shard;
 mod spare_pool;
 mod status_publisher;
 mod transfer;
+
+mod api;
+
+pub mod service;

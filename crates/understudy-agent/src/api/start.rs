@@ -163,6 +163,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         request_hash: request.compute_hash(),
         memory_request_bytes: request.memory_request_bytes,
         is_recorded: request.is_recorded,
+        is_pinned: request.primary_host.is_some() || request.backup_host.is_some(),
         created_at: read_wall_time(),
     };
     let program = request.create_program_spec();

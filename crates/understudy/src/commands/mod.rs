@@ -1,5 +1,7 @@
 //! One module for each command.
 
+mod agent;
+
 mod arbiter;
 
 mod cluster;
@@ -27,6 +29,9 @@ pub enum Command {
     /// List, drain and remove hosts
     Host(host::HostArguments),
 
+    /// Run the agent of one host
+    Agent(agent::AgentArguments),
+
     /// Run the built-in arbiter, for the agents of one machine
     Arbiter(arbiter::ArbiterArguments),
 
@@ -43,6 +48,8 @@ impl Command {
             Self::Match(arguments) => run_async(matches::run_command(arguments))?,
 
             Self::Host(arguments) => run_async(host::run_command(arguments))?,
+
+            Self::Agent(arguments) => agent::run_command(&arguments)?,
 
             Self::Arbiter(arguments) => run_async(arbiter::run_command(arguments))?,
 
