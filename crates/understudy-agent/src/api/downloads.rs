@@ -156,7 +156,6 @@ async fn read_local_artifact(
     let descriptor = &view.get_record().descriptor;
     let directory = state.node.get_match_directory(descriptor.id);
     let is_running = view.require_running().is_ok();
-    state.node.wait_for_disk().await;
     let (description, result) = match artifact {
         Artifact::Logs(_) if !is_running && !directory.exists() => {
             ("output", Err(io::ErrorKind::NotFound.into()))
