@@ -3,6 +3,7 @@
 
 mod busy_wait;
 mod clock;
+mod code;
 mod content;
 mod cpu;
 mod executor;

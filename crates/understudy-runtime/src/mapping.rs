@@ -1,9 +1,10 @@
-//! Changes of the guest's mappings that also concern files.
+//! Changes of the guest's mappings that also concern files and code patches.
 
 use std::ops::Range;
 
 use understudy_kernel::{Errno, MappableFile};
 
+use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
 use crate::memory::{Backing, Protection, Region, RegionKind, align_up};
 
@@ -14,7 +15,11 @@ impl Executor<'_> {
     /// Maps `region` over whatever its range holds.
     pub fn map_region(&mut self, region: Region) -> Result<(), Errno> {
         self.release_range(region.get_range());
-        self.memory.map_region(region, self.content)
+        self.memory.map_region(region.clone(), self.content)?;
+        if region.protection.is_executable() {
+            self.intercept_instructions(&region);
+        }
+        Ok(())
     }
 
     /// Maps `file` from `offset` as the anonymous `region`. Pages after the end of the file are zero.
@@ -66,11 +71,16 @@ impl Executor<'_> {
         range: Range<u64>,
         protection: Protection,
     ) -> Result<(), Errno> {
+        if protection.is_executable() {
+            self.task.code.traps = InstructionTraps::ALL;
+        }
+        self.remove_patches(&range);
         self.memory.protect_range(range, protection)
     }
 
-    /// Detaches `range` from files, before it is unmapped, replaced or moved.
+    /// Detaches `range` from files and patches, before it is unmapped, replaced or moved.
     pub fn release_range(&mut self, range: Range<u64>) {
+        self.remove_patches(&range);
         let is_shared = |region: &Region| region.kind == RegionKind::Shared;
         if self.memory.iterate_overlapping(range.clone()).any(is_shared) {
             self.call_kernel(|kernel, guest| {

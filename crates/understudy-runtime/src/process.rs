@@ -13,6 +13,7 @@ use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use crate::clock::Clock;
+use crate::code::CodePatches;
 use crate::cpu::cpuid::{HostCpu, get_host_cpu};
 use crate::executor::Executor;
 use crate::futex::Futexes;
@@ -50,6 +51,7 @@ pub struct Task {
     /// The program, until it is loaded. Loading takes a step for each file request.
     pub unloaded_program: Option<Box<ProgramSpec>>,
     pub image: Image,
+    pub code: CodePatches,
     pub threads: Scheduler,
     pub futexes: Futexes,
     pub signals: ProcessSignals,
@@ -115,6 +117,7 @@ impl Process {
         let kernel = Kernel::new(&program, record.header.wall_time);
         let task = Task {
             image: Image::default(),
+            code: CodePatches::default(),
             threads: Scheduler::default(),
             futexes: Futexes::default(),
             signals: ProcessSignals::default(),

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::clock::ClockKind;
+use crate::code::TrappedInstruction;
 use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, TICK_INTERVAL};
 use crate::executor::Executor;
@@ -88,6 +89,7 @@ impl Executor<'_> {
     /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
     fn run_until_stop(&mut self) -> Stop {
         let task = &mut *self.task;
+        cpu::set_instruction_traps(task.code.traps);
         let thread = task.threads.get_current_mut();
         if let Some(length) = thread.spin_length.take() {
             match spin::find_register_cycle(&mut thread.context, self.memory, length) {
@@ -106,8 +108,10 @@ impl Executor<'_> {
                 return Stop::Aborted(reason);
             }
             let context = &mut task.threads.get_current_mut().context;
+            let rip = context.registers.rip;
+            let resume_address = task.code.find_moved_instruction(rip).unwrap_or(rip);
             let tick_limit = cpu::get_tick_count() + FIRST_PROBE_TICK_COUNT;
-            match cpu::run_guest(context, self.memory, context.registers.rip, tick_limit) {
+            match cpu::run_guest(context, self.memory, resume_address, tick_limit) {
                 Exit::TickLimit => {}
                 exit => return Stop::Exited(exit),
             }
@@ -145,46 +149,50 @@ impl Executor<'_> {
 
     fn handle_exit(&mut self, exit: Exit) {
         match exit {
-            Exit::Syscall | Exit::GateCall => self.handle_syscall(),
+            Exit::GateCall => self.handle_syscall(),
+            Exit::Syscall => {
+                self.record_syscall_trap();
+                self.handle_syscall();
+            }
             Exit::LegacySyscall => {
                 self.report_unsupported("32-bit syscalls");
                 self.task.threads.get_current_mut().context.registers.rax = -libc::ENOSYS as u64;
             }
-            Exit::Fault(fault) => {
-                if fault.trap_number != GENERAL_PROTECTION_TRAP || !self.emulate_instruction() {
-                    self.deliver_fault(self.normalize_fault(fault));
-                }
-            }
+            Exit::Fault(fault) => self.handle_fault(fault),
             Exit::TickLimit => unreachable!("run_until_stop resumes the thread after a tick"),
         }
     }
 
-    /// Emulates `cpuid`, `rdtsc` or `rdtscp`, and returns whether the current thread is at one.
-    fn emulate_instruction(&mut self) -> bool {
-        let mut registers = self.task.threads.get_current().context.registers;
-        let has_opcode = |opcode: &[u8]| {
-            self.memory.get_bytes(registers.rip, opcode.len()).is_ok_and(|bytes| bytes == opcode)
-        };
-        if has_opcode(&[0x0f, 0xa2]) {
+    fn handle_fault(&mut self, fault: Fault) {
+        let rip = self.task.threads.get_current().context.registers.rip;
+        if fault.trap_number == GENERAL_PROTECTION_TRAP
+            && let Some(instruction) = self.find_trapped_instruction(rip)
+        {
+            return self.emulate_instruction(instruction);
+        }
+        // A branch into a patched syscall site continues at the moved instruction.
+        if fault.signal != libc::SIGILL || self.task.code.find_moved_instruction(rip).is_none() {
+            self.deliver_fault(self.normalize_fault(fault));
+        }
+    }
+
+    fn emulate_instruction(&mut self, instruction: TrappedInstruction) {
+        let registers = &mut self.task.threads.get_current_mut().context.registers;
+        registers.rip += instruction.get_encoding().len() as u64;
+        if instruction == TrappedInstruction::Cpuid {
             let values = get_host_cpu().emulate_cpuid(registers.rax as u32, registers.rcx as u32);
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = values.map(u64::from);
-            registers.rip += 2;
-            self.task.threads.get_current_mut().context.registers = registers;
-            return true;
-        }
-        if has_opcode(&[0x0f, 0x31]) {
-            registers.rip += 2;
-        } else if has_opcode(&[0x0f, 0x01, 0xf9]) {
-            (registers.rip, registers.rcx) = (registers.rip + 3, 0);
-        } else {
-            return false;
+            return;
         }
         // The counter runs at 1 GHz. A trap takes microseconds, so a loop of them is a polling loop.
         let counter = self.read_clock(ClockKind::Monotonic);
+        let registers = &mut self.task.threads.get_current_mut().context.registers;
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
-        self.task.threads.get_current_mut().context.registers = registers;
-        self.record_empty_poll((u64::MAX, registers.rip));
-        true
+        if instruction == TrappedInstruction::Rdtscp {
+            registers.rcx = 0;
+        }
+        let key = (u64::MAX, registers.rip);
+        self.record_empty_poll(key);
     }
 
     /// Replaces the details of `fault` that depend on the host.

@@ -6,8 +6,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::cpuid::get_host_cpu;
 use super::switch::{self, CALL_GATE, SWITCH_STATE, TICK_SIGNAL};
@@ -56,10 +58,35 @@ pub fn install_traps() {
         )
     };
     expect_success(result == 0, "enable Syscall User Dispatch (Linux 5.11 or later)");
-    // SAFETY: The runtime executes neither instruction from here on.
-    unsafe {
-        expect_success(libc::prctl(libc::PR_SET_TSC, libc::PR_TSC_SIGSEGV) == 0, "trap rdtsc");
-        libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0);
+}
+
+/// The instructions that the hardware traps. Each trap makes the host kernel write a control register
+/// on every switch to and from this process, which is expensive in a virtual machine.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstructionTraps {
+    pub cpuid: bool,
+    pub rdtsc: bool,
+}
+
+impl InstructionTraps {
+    pub const ALL: Self = Self { cpuid: true, rdtsc: true };
+}
+
+/// Turns the hardware traps on or off. The runtime itself executes neither instruction.
+pub fn set_instruction_traps(traps: InstructionTraps) {
+    static TRAPS_CPUID: AtomicBool = AtomicBool::new(false);
+    static TRAPS_RDTSC: AtomicBool = AtomicBool::new(false);
+    if TRAPS_CPUID.load(Relaxed) != traps.cpuid {
+        TRAPS_CPUID.store(traps.cpuid, Relaxed);
+        // SAFETY: The call takes no pointer. It fails on a host without cpuid faulting, whose
+        // compatibility class pairs it only with the same CPU model.
+        unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, u64::from(!traps.cpuid)) };
+    }
+    if TRAPS_RDTSC.load(Relaxed) != traps.rdtsc {
+        TRAPS_RDTSC.store(traps.rdtsc, Relaxed);
+        let mode = if traps.rdtsc { libc::PR_TSC_SIGSEGV } else { libc::PR_TSC_ENABLE };
+        // SAFETY: The call takes no pointer.
+        expect_success(unsafe { libc::prctl(libc::PR_SET_TSC, mode) } == 0, "trap rdtsc");
     }
 }
 

@@ -14,6 +14,7 @@ use understudy_protocol::program::ProgramSpec;
 
 use self::elf::{ElfFile, PROGRAM_HEADER_BYTES};
 use self::stack::InitialStack;
+use crate::code::CodePatches;
 use crate::cpu::Context;
 use crate::executor::Executor;
 use crate::futex::Futexes;
@@ -158,6 +159,7 @@ impl Executor<'_> {
         program: &ElfFile,
         interpreter: Option<&ElfFile>,
     ) -> Result<(), Errno> {
+        self.task.code = CodePatches::default();
         self.unmap_range(GUEST_START..USER_END)?;
         vdso::map_vdso(self.memory, self.content)?;
         let bias = program.map_program(self)?;

@@ -64,6 +64,8 @@ pub enum RegionKind {
     Vdso,
     /// Data of written files.
     Store,
+    /// The stubs of patched syscall sites.
+    Stub,
 }
 
 /// A page-aligned, non-empty range of the guest's address space.

@@ -27,6 +27,13 @@ fn get_page_range(address: u64, length: u64, errno: Errno) -> Result<Range<u64>,
     Ok(address..end.ok_or(errno)?)
 }
 
+/// Returns whether `MADV_DONTNEED` resets `region`. Read-only code keeps its patches.
+fn is_discardable(region: &Region) -> bool {
+    let is_code =
+        region.protection == Protection::READ_EXECUTE && region.backing != Backing::Anonymous;
+    !is_code && !matches!(region.kind, RegionKind::Shared | RegionKind::Stub)
+}
+
 /// One thread runs at a time, so every barrier has already happened.
 pub(super) fn handle_membarrier(command: u64) -> SyscallResult {
     const SUPPORTED_COMMANDS: u64 = 0x7f;
@@ -212,8 +219,7 @@ impl Executor<'_> {
         match advice {
             // `MADV_FREE` may zero the pages at any time, so it does so at once on every replica.
             libc::MADV_DONTNEED | libc::MADV_FREE | MADV_DONTNEED_LOCKED => {
-                let is_private = |region: &Region| region.kind != RegionKind::Shared;
-                self.memory.discard_range(range, self.content, is_private);
+                self.memory.discard_range(range, self.content, is_discardable);
             }
             libc::MADV_REMOVE => return Err(Errno(libc::EOPNOTSUPP)),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=MAX_HINT_ADVICE => {}

@@ -1,0 +1,122 @@
+//! Patches of guest code, which make interception cheaper.
+//!
+//! A hot `syscall` becomes a jump to the call gate. `cpuid`, `rdtsc` and `rdtscp` become a trapping
+//! byte, so that the hardware traps, which slow every context switch of the host, can stay off.
+//! Patches are state like any other: every replica makes them at the same point, and snapshots hold
+//! them. Only read-only mappings of files are patched.
+
+mod scan;
+mod syscall_site;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use yaxpeax_arch::LengthedInstruction;
+use yaxpeax_x86::long_mode::{InstDecoder, Instruction};
+
+use self::syscall_site::{JUMP_BYTES, STUB_BYTES};
+use crate::cpu::InstructionTraps;
+use crate::executor::Executor;
+use crate::memory::{Backing, Region};
+
+/// The first byte of `cpuid`, `rdtsc` and `rdtscp`.
+const ESCAPE_BYTE: u8 = 0x0f;
+/// `hlt`, which raises the same fault as the hardware traps.
+const TRAP_BYTE: u8 = 0xf4;
+
+/// An instruction whose result would differ between replicas.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TrappedInstruction {
+    Cpuid,
+    Rdtsc,
+    Rdtscp,
+}
+
+impl TrappedInstruction {
+    const ALL: [Self; 3] = [Self::Cpuid, Self::Rdtsc, Self::Rdtscp];
+
+    pub fn get_encoding(self) -> &'static [u8] {
+        match self {
+            Self::Cpuid => &[ESCAPE_BYTE, 0xa2],
+            Self::Rdtsc => &[ESCAPE_BYTE, 0x31],
+            Self::Rdtscp => &[ESCAPE_BYTE, 0x01, 0xf9],
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+enum Patch {
+    /// [`TRAP_BYTE`] replaces [`ESCAPE_BYTE`].
+    Trap,
+    /// A jump to `stub` replaces `original`.
+    Jump { stub: u64, original: [u8; JUMP_BYTES] },
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CodePatches {
+    patches: BTreeMap<u64, Patch>,
+    /// How often each unpatched `syscall` has trapped.
+    trap_counts: BTreeMap<u64, u8>,
+    /// The instructions that executable memory may hold unpatched. Only `execve` clears them.
+    pub traps: InstructionTraps,
+}
+
+/// Returns the instruction at the start of `code`, with its length.
+fn decode_instruction(code: &[u8]) -> Option<(Instruction, usize)> {
+    let instruction = InstDecoder::default().decode_slice(code).ok()?;
+    Some((instruction, instruction.len().to_const() as usize))
+}
+
+impl Executor<'_> {
+    /// Ensures that every [`TrappedInstruction`] in the new, executable `region` traps.
+    pub fn intercept_instructions(&mut self, region: &Region) {
+        let length = region.end - region.start;
+        let scan = match &region.backing {
+            Backing::File { content, offset } if !region.protection.is_writable() => {
+                let descriptor = self.content.open_content(&content.hash);
+                scan::scan_file(descriptor, content.size, *offset..offset + length)
+            }
+            _ => return self.task.code.traps = InstructionTraps::ALL,
+        };
+        self.task.code.traps.cpuid |= scan.uncertain.cpuid;
+        self.task.code.traps.rdtsc |= scan.uncertain.rdtsc;
+        for address in scan.offsets.into_iter().map(|offset| region.start + offset) {
+            self.memory.force_write(address, &[TRAP_BYTE]);
+            self.task.code.patches.insert(address, Patch::Trap);
+        }
+    }
+
+    /// Returns the instruction at `address`, patched or not, if it is one that traps.
+    pub fn find_trapped_instruction(&self, address: u64) -> Option<TrappedInstruction> {
+        let is_patched = matches!(self.task.code.patches.get(&address), Some(Patch::Trap));
+        TrappedInstruction::ALL.into_iter().find(|instruction| {
+            let encoding = instruction.get_encoding();
+            let bytes = self.memory.get_bytes(address, encoding.len());
+            bytes
+                .is_ok_and(|bytes| bytes[1..] == encoding[1..] && (is_patched || bytes == encoding))
+        })
+    }
+
+    /// Restores the code of every patch that `range` touches, before the guest changes the range.
+    pub fn remove_patches(&mut self, range: &Range<u64>) {
+        let is_executable = |region: &Region| region.protection.is_executable();
+        if !self.memory.iterate_overlapping(range.clone()).any(is_executable) {
+            return;
+        }
+        let overlaps = |start: u64, length: u64| start < range.end && range.start < start + length;
+        self.task.code.patches.retain(|address, patch| {
+            let (is_affected, original) = match patch {
+                Patch::Trap => (overlaps(*address, 1), &[ESCAPE_BYTE][..]),
+                Patch::Jump { stub, original } => (
+                    overlaps(*address, JUMP_BYTES as u64) || overlaps(*stub, STUB_BYTES),
+                    &original[..],
+                ),
+            };
+            if is_affected {
+                self.memory.force_write(*address, original);
+            }
+            !is_affected
+        });
+    }
+}

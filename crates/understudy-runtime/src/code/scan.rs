@@ -1,0 +1,202 @@
+//! Finds `cpuid`, `rdtsc` and `rdtscp` in the code of an ELF file.
+//!
+//! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
+//! its functions, where a patch would corrupt the program. So a match is patched only if it is known
+//! to be code and decodes as an instruction. A doubtful match leaves the hardware trap on.
+
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+
+use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSection};
+use object::LittleEndian as LE;
+use object::elf::{self, FileHeader64, ProgramHeader64};
+use object::read::elf::{FileHeader, ProgramHeader};
+use yaxpeax_x86::long_mode::Opcode;
+
+use super::{TrappedInstruction, decode_instruction};
+use crate::cpu::InstructionTraps;
+
+const MAX_INSTRUCTION_BYTES: usize = 15;
+/// How far before a match decoding starts if no function is known to contain it. Decoding from a
+/// wrong offset joins the true instruction stream within a few instructions.
+const SYNCHRONIZATION_BYTES: usize = 96;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Scan {
+    /// The instructions to patch, relative to the start of the scanned range.
+    pub offsets: Vec<u64>,
+    /// The instructions that the range may hold elsewhere.
+    pub uncertain: InstructionTraps,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Instruction,
+    InsideOtherInstruction,
+    Uncertain,
+}
+
+/// Scans the bytes in `range` of the file `descriptor`, which has `size` bytes.
+pub(super) fn scan_file(descriptor: BorrowedFd<'_>, size: u64, range: Range<u64>) -> Scan {
+    // SAFETY: Files in the content cache never change.
+    let file = unsafe { memmap2::MmapOptions::new().len(size as usize).map(&descriptor) };
+    let file = file.unwrap_or_else(|error| panic!("cannot map cached content: {error}"));
+    scan_bytes(&file, range.start as usize..range.end.min(size) as usize)
+}
+
+fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
+    let layout = Layout::parse(file);
+    let mut scan = Scan::default();
+    for instruction in TrappedInstruction::ALL {
+        for index in memchr::memmem::find_iter(&file[range.clone()], instruction.get_encoding()) {
+            let offset = range.start + index;
+            match layout.as_ref().map_or(Verdict::Uncertain, |layout| layout.classify_match(offset))
+            {
+                Verdict::Instruction => scan.offsets.push(index as u64),
+                Verdict::InsideOtherInstruction => {}
+                Verdict::Uncertain if instruction == TrappedInstruction::Cpuid => {
+                    scan.uncertain.cpuid = true;
+                }
+                Verdict::Uncertain => scan.uncertain.rdtsc = true,
+            }
+        }
+    }
+    scan
+}
+
+/// Decodes from `start`, and returns what that makes of the match at `offset`, or `None` if the bytes
+/// in between are not instructions.
+fn decode_up_to(file: &[u8], mut start: usize, offset: usize) -> Option<Verdict> {
+    loop {
+        let (instruction, length) = decode_instruction(&file[start..])?;
+        if start == offset {
+            return Some(Verdict::Instruction);
+        }
+        start += length;
+        if start > offset {
+            let has_prefix =
+                matches!(instruction.opcode(), Opcode::CPUID | Opcode::RDTSC | Opcode::RDTSCP);
+            return Some(if has_prefix {
+                Verdict::Uncertain
+            } else {
+                Verdict::InsideOtherInstruction
+            });
+        }
+    }
+}
+
+/// Decodes from consecutive offsets, one of which starts an instruction if the bytes are code.
+fn decode_from_all_offsets(file: &[u8], offset: usize) -> Verdict {
+    let first = offset.saturating_sub(SYNCHRONIZATION_BYTES);
+    let starts = first..offset.min(first + MAX_INSTRUCTION_BYTES);
+    let verdicts = starts.filter_map(|start| decode_up_to(file, start, offset));
+    verdicts
+        .reduce(|left, right| if left == right { left } else { Verdict::Uncertain })
+        .unwrap_or(Verdict::Uncertain)
+}
+
+/// What an ELF file says about where its code is.
+struct Layout<'a> {
+    file: &'a [u8],
+    segments: &'a [ProgramHeader64<LE>],
+    /// The file offsets of sections that hold nothing but instructions and have no unwind tables.
+    pure_code: Range<u64>,
+}
+
+impl<'a> Layout<'a> {
+    fn parse(file: &'a [u8]) -> Option<Self> {
+        let header = FileHeader64::<LE>::parse(file).ok()?;
+        let segments = header.program_headers(LE, file).ok()?;
+        // The Go linker emits no unwind tables, and never puts data among its functions.
+        let pure_code = header.sections(LE, file).ok().and_then(|sections| {
+            sections.section_by_name(LE, b".note.go.buildid")?;
+            let (_, text) = sections.section_by_name(LE, b".text")?;
+            let start = text.sh_offset.get(LE);
+            Some(start..start.checked_add(text.sh_size.get(LE))?)
+        });
+        Some(Self { file, segments, pure_code: pure_code.unwrap_or(0..0) })
+    }
+
+    fn classify_match(&self, offset: usize) -> Verdict {
+        if let Some(start) = self.find_function_start(offset as u64) {
+            return decode_up_to(self.file, start as usize, offset).unwrap_or(Verdict::Uncertain);
+        }
+        match decode_from_all_offsets(self.file, offset) {
+            Verdict::Instruction if !self.pure_code.contains(&(offset as u64)) => {
+                Verdict::Uncertain
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Returns the file offset of the function that the unwind tables place around `offset`.
+    fn find_function_start(&self, offset: u64) -> Option<u64> {
+        let address = self.iterate_loads().find_map(|segment| {
+            let distance = offset.checked_sub(segment.p_offset(LE))?;
+            segment.p_vaddr(LE).checked_add(distance).filter(|_| distance < segment.p_filesz(LE))
+        })?;
+        let index =
+            self.segments.iter().find(|segment| segment.p_type(LE) == elf::PT_GNU_EH_FRAME)?;
+        let bases = BaseAddresses::default().set_eh_frame_hdr(index.p_vaddr(LE));
+        let index = EhFrameHdr::new(index.data(LE, self.file).ok()?, gimli::LittleEndian);
+        let index = index.parse(&bases, 8).ok()?;
+        let Pointer::Direct(frames_address) = index.eh_frame_ptr() else { return None };
+        let frames =
+            EhFrame::from(EndianSlice::new(self.get_bytes(frames_address)?, gimli::LittleEndian));
+        let bases = bases.set_eh_frame(frames_address);
+        let function = index
+            .table()?
+            .fde_for_address(&frames, &bases, address, EhFrame::cie_from_offset)
+            .ok()?;
+        offset.checked_sub(address - function.initial_address())
+    }
+
+    /// Returns the bytes from `address` to the end of its segment.
+    fn get_bytes(&self, address: u64) -> Option<&'a [u8]> {
+        self.iterate_loads().find_map(|segment| {
+            let distance = address.checked_sub(segment.p_vaddr(LE))?;
+            segment
+                .data(LE, self.file)
+                .ok()?
+                .get(distance as usize..)
+                .filter(|bytes| !bytes.is_empty())
+        })
+    }
+
+    fn iterate_loads(&self) -> impl Iterator<Item = &'a ProgramHeader64<LE>> {
+        self.segments.iter().filter(|segment| segment.p_type(LE) == elf::PT_LOAD)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns `code` after enough one-byte instructions for every start offset to synchronise.
+    fn pad_code(code: &[u8]) -> Vec<u8> {
+        [&[0x90; 128], code].concat()
+    }
+
+    #[test]
+    fn tells_an_instruction_from_the_same_bytes_in_an_operand() {
+        // mov eax, 0xa20f; cpuid
+        let file = pad_code(&[0xb8, 0x0f, 0xa2, 0, 0, 0x0f, 0xa2]);
+        assert_eq!(decode_from_all_offsets(&file, 129), Verdict::InsideOtherInstruction);
+        assert_eq!(decode_from_all_offsets(&file, 133), Verdict::Instruction);
+    }
+
+    #[test]
+    fn leaves_the_hardware_trap_on_for_bytes_that_may_be_data() {
+        let file = pad_code(&[0x0f, 0x31]);
+        let uncertain = InstructionTraps { cpuid: false, rdtsc: true };
+        assert_eq!(scan_bytes(&file, 0..file.len()), Scan { offsets: Vec::new(), uncertain });
+    }
+
+    #[test]
+    fn finds_the_cpuid_of_this_executable_through_its_unwind_tables() {
+        let file = std::fs::read(std::env::current_exe().unwrap()).unwrap();
+        let scan = scan_bytes(&file, 0..file.len());
+        let is_cpuid = |offset: &u64| file[*offset as usize..].starts_with(&[0x0f, 0xa2]);
+        assert!(scan.offsets.iter().any(is_cpuid), "{scan:?}");
+    }
+}
