@@ -21,6 +21,8 @@ const FIRST_PROBE_TICK_COUNT: u64 = 2;
 const PROBE_LENGTH_PER_TICK: u64 = 32;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
+/// The virtual cost of `rdtsc`, which is about the real cost of its trap.
+const COUNTER_READ_NANOSECONDS: u64 = 4_000;
 /// How long a preempted thread pauses, so that threads that sleep get to run.
 const PREEMPTION_PAUSE_NANOSECONDS: u64 = 100_000_000;
 /// The ticks between two checks of resident memory.
@@ -184,15 +186,14 @@ impl Executor<'_> {
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = values.map(u64::from);
             return;
         }
-        // The counter runs at 1 GHz. A trap takes microseconds, so a loop of them is a polling loop.
-        let counter = self.read_clock(ClockKind::Monotonic);
-        let registers = &mut self.task.threads.get_current_mut().context.registers;
+        // The counter runs at 1 GHz.
+        self.task.clock.add_cost(COUNTER_READ_NANOSECONDS);
+        let counter = self.task.clock.get_value(ClockKind::Monotonic);
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
         if instruction == TrappedInstruction::Rdtscp {
             registers.rcx = 0;
         }
-        let key = (u64::MAX, registers.rip);
-        self.record_empty_poll(key);
+        self.task.threads.consume_slice();
     }
 
     /// Replaces the details of `fault` that depend on the host.

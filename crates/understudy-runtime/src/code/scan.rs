@@ -10,7 +10,7 @@ use std::os::fd::BorrowedFd;
 use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSection};
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
-use object::read::elf::{FileHeader, ProgramHeader};
+use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
 use yaxpeax_x86::long_mode::Opcode;
 
 use super::{TrappedInstruction, decode_instruction};
@@ -32,7 +32,7 @@ pub(super) struct Scan {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Verdict {
     Instruction,
-    InsideOtherInstruction,
+    NoInstruction,
     Uncertain,
 }
 
@@ -53,7 +53,7 @@ fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
             match layout.as_ref().map_or(Verdict::Uncertain, |layout| layout.classify_match(offset))
             {
                 Verdict::Instruction => scan.offsets.push(index as u64),
-                Verdict::InsideOtherInstruction => {}
+                Verdict::NoInstruction => {}
                 Verdict::Uncertain if instruction == TrappedInstruction::Cpuid => {
                     scan.uncertain.cpuid = true;
                 }
@@ -76,11 +76,7 @@ fn decode_up_to(file: &[u8], mut start: usize, offset: usize) -> Option<Verdict>
         if start > offset {
             let has_prefix =
                 matches!(instruction.opcode(), Opcode::CPUID | Opcode::RDTSC | Opcode::RDTSCP);
-            return Some(if has_prefix {
-                Verdict::Uncertain
-            } else {
-                Verdict::InsideOtherInstruction
-            });
+            return Some(if has_prefix { Verdict::Uncertain } else { Verdict::NoInstruction });
         }
     }
 }
@@ -99,32 +95,40 @@ fn decode_from_all_offsets(file: &[u8], offset: usize) -> Verdict {
 struct Layout<'a> {
     file: &'a [u8],
     segments: &'a [ProgramHeader64<LE>],
-    /// The file offsets of sections that hold nothing but instructions and have no unwind tables.
-    pure_code: Range<u64>,
+    /// The file offsets of the executable sections. A stripped file may list none.
+    code_sections: Vec<Range<u64>>,
+    /// Whether the Go linker wrote the file. It emits no unwind tables, and puts no data among its
+    /// functions.
+    is_go_program: bool,
 }
 
 impl<'a> Layout<'a> {
     fn parse(file: &'a [u8]) -> Option<Self> {
         let header = FileHeader64::<LE>::parse(file).ok()?;
-        let segments = header.program_headers(LE, file).ok()?;
-        // The Go linker emits no unwind tables, and never puts data among its functions.
-        let pure_code = header.sections(LE, file).ok().and_then(|sections| {
-            sections.section_by_name(LE, b".note.go.buildid")?;
-            let (_, text) = sections.section_by_name(LE, b".text")?;
-            let start = text.sh_offset.get(LE);
-            Some(start..start.checked_add(text.sh_size.get(LE))?)
-        });
-        Some(Self { file, segments, pure_code: pure_code.unwrap_or(0..0) })
+        let sections = header.sections(LE, file).unwrap_or_default();
+        let code_sections = sections
+            .iter()
+            .filter(|section| section.sh_flags(LE).contains(elf::SHF_EXECINSTR))
+            .filter_map(|section| section.file_range(LE))
+            .map(|(start, length)| start..start.saturating_add(length));
+        Some(Self {
+            file,
+            segments: header.program_headers(LE, file).ok()?,
+            code_sections: code_sections.collect(),
+            is_go_program: sections.section_by_name(LE, b".note.go.buildid").is_some(),
+        })
     }
 
     fn classify_match(&self, offset: usize) -> Verdict {
+        let is_in_section = self.code_sections.iter().any(|range| range.contains(&(offset as u64)));
+        if !is_in_section && !self.code_sections.is_empty() {
+            return Verdict::NoInstruction;
+        }
         if let Some(start) = self.find_function_start(offset as u64) {
             return decode_up_to(self.file, start as usize, offset).unwrap_or(Verdict::Uncertain);
         }
         match decode_from_all_offsets(self.file, offset) {
-            Verdict::Instruction if !self.pure_code.contains(&(offset as u64)) => {
-                Verdict::Uncertain
-            }
+            Verdict::Instruction if !self.is_go_program => Verdict::Uncertain,
             verdict => verdict,
         }
     }
@@ -181,7 +185,7 @@ mod tests {
     fn tells_an_instruction_from_the_same_bytes_in_an_operand() {
         // mov eax, 0xa20f; cpuid
         let file = pad_code(&[0xb8, 0x0f, 0xa2, 0, 0, 0x0f, 0xa2]);
-        assert_eq!(decode_from_all_offsets(&file, 129), Verdict::InsideOtherInstruction);
+        assert_eq!(decode_from_all_offsets(&file, 129), Verdict::NoInstruction);
         assert_eq!(decode_from_all_offsets(&file, 133), Verdict::Instruction);
     }
 

@@ -51,7 +51,7 @@ fn decode_timeval([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
 
 impl Executor<'_> {
     /// Charges a clock read to the current thread, and returns the value in nanoseconds.
-    pub fn read_clock(&mut self, clock: ClockKind) -> u64 {
+    fn read_clock(&mut self, clock: ClockKind) -> u64 {
         let busy_wait = &mut self.task.threads.get_current_mut().busy_wait;
         let cost = busy_wait.get_read_cost();
         busy_wait.record_reads(cost);

@@ -59,7 +59,7 @@ impl Executor<'_> {
     }
 
     /// Charges a round of a polling loop of the current thread, and lets the other threads run.
-    pub fn record_empty_poll(&mut self, key: PollKey) {
+    fn record_empty_poll(&mut self, key: PollKey) {
         match self.task.threads.get_current_mut().busy_wait.record_empty_poll(key) {
             Some(cost) => {
                 self.task.clock.add_cost(cost);
