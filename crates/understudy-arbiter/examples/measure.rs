@@ -1,0 +1,201 @@
+//! Measures claim bursts, listing and member loss on a local etcd cluster and the built-in server.
+//! Every result is checked. Usage: `measure [bursts | listing | member-loss]`.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use understudy_arbiter::{
+    Arbiter, ArbiterConfig, ArbiterError, ListOptions, LocalEtcd, LocalEtcdOptions, serve_builtin,
+};
+use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId, Revision};
+use understudy_protocol::program::{Port, Transport};
+use understudy_protocol::records::{
+    HostIdentity, MatchDescriptor, MatchRecord, Member, ReconfigurationCause, StoredRecord,
+};
+use understudy_protocol::time::WallTime;
+
+const TRIAL_COUNT: usize = 7;
+const LISTED_RECORD_COUNT: usize = 60_000;
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut etcd = LocalEtcd::start(LocalEtcdOptions::default()).await?;
+    let directory = tempfile::tempdir()?;
+    let socket_path = directory.path().join("socket");
+    let database_path = directory.path().join("database");
+    let builtin = ArbiterConfig::Builtin { socket_path: socket_path.clone() };
+    tokio::spawn(async move { serve_builtin(&socket_path, &database_path).await });
+    let backends = [("etcd", etcd.get_config()), ("built-in", builtin)];
+    println!("record size: {} bytes", create_record(0, Epoch(1)).encode_record().len());
+    match std::env::args().nth(1).as_deref() {
+        Some("bursts") => {
+            for (backend, config) in &backends {
+                for (client_count, claim_count) in [(1, 1), (20, 300), (380, 6000)] {
+                    measure_bursts(backend, config, client_count, claim_count).await?;
+                }
+            }
+        }
+        Some("listing") => {
+            for (backend, config) in &backends {
+                measure_listing(backend, config).await?;
+            }
+        }
+        Some("member-loss") => measure_member_loss(&mut etcd).await?,
+        _ => return Err("expected one argument: bursts, listing or member-loss".into()),
+    }
+    Ok(())
+}
+
+fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
+    let create_member = || Member {
+        replica: ReplicaId(fastrand::u64(..)),
+        host: HostIdentity {
+            agent: AgentId(fastrand::u64(..)),
+            name: format!("host{}", fastrand::u32(..400)),
+            rack: format!("rack{}", fastrand::u32(..20)),
+            peer_address: ([192, 0, 2, 1], 7400).into(),
+            player_address: ([192, 0, 2, 1], 7401).into(),
+        },
+    };
+    let descriptor = MatchDescriptor {
+        id: MatchId(fastrand::u64(..)),
+        name: format!("match{index:05}"),
+        ports: vec![Port { transport: Transport::Udp, number: 9000 }],
+        labels: BTreeMap::new(),
+        request_hash: format!("{:032x}", fastrand::u128(..)),
+        memory_request_bytes: 64 << 20,
+        is_recorded: false,
+        created_at: WallTime::default(),
+    };
+    MatchRecord {
+        descriptor,
+        epoch,
+        primary: create_member(),
+        backup: create_member(),
+        cause: ReconfigurationCause::PrimaryLost,
+        drift_count: 0,
+        preemption_count: 0,
+        end: None,
+    }
+}
+
+/// Does the arbiter calls of a takeover: one read, then one compare-and-swap, which must win.
+async fn claim_next_epoch(arbiter: &Arbiter, index: usize) {
+    let name = format!("match{index:05}");
+    let current = retry_call(|| arbiter.get_record::<MatchRecord>(&name)).await;
+    let (epoch, revision) =
+        current.map_or((Epoch(0), Revision(0)), |current| (current.value.epoch, current.revision));
+    let record = create_record(index, epoch.get_next());
+    let stored = retry_call(|| arbiter.compare_and_swap(&name, revision, &record)).await;
+    assert_eq!(stored.map(|stored| stored.value), Some(record));
+}
+
+async fn retry_call<T, F: Future<Output = Result<T, ArbiterError>>>(call: impl Fn() -> F) -> T {
+    loop {
+        match call().await {
+            Err(error @ ArbiterError::Unavailable(_)) => eprintln!("{error}"),
+            result => return result.expect("the arbiter accepts the call"),
+        }
+    }
+}
+
+/// Returns the time for `claim_count` claims, of which `concurrency` are in progress at a time.
+async fn run_claims(clients: &[Arbiter], claim_count: usize, concurrency: usize) -> Duration {
+    let started_at = Instant::now();
+    let mut tasks = JoinSet::new();
+    for first_index in 0..concurrency {
+        let arbiter = clients[first_index % clients.len()].clone();
+        tasks.spawn(async move {
+            for index in (first_index..claim_count).step_by(concurrency) {
+                claim_next_epoch(&arbiter, index).await;
+            }
+        });
+    }
+    tasks.join_all().await;
+    started_at.elapsed()
+}
+
+async fn connect_clients(
+    config: &ArbiterConfig,
+    count: usize,
+) -> Result<Vec<Arbiter>, ArbiterError> {
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(Arbiter::connect(config).await?);
+    }
+    Ok(clients)
+}
+
+async fn measure_bursts(
+    backend: &str,
+    config: &ArbiterConfig,
+    client_count: usize,
+    claim_count: usize,
+) -> Result<(), ArbiterError> {
+    let clients = connect_clients(config, client_count).await?;
+    run_claims(&clients, claim_count, claim_count).await;
+    let (mut single, mut batched) = (Vec::new(), Vec::new());
+    for _ in 0..TRIAL_COUNT {
+        single.push(run_claims(&clients, claim_count, client_count).await);
+        batched.push(run_claims(&clients, claim_count, claim_count).await);
+    }
+    let label = format!("{backend}, {claim_count} claims by {client_count} clients");
+    print_summary(&format!("{label}, single"), single);
+    print_summary(&format!("{label}, batched"), batched);
+    Ok(())
+}
+
+async fn measure_listing(backend: &str, config: &ArbiterConfig) -> Result<(), ArbiterError> {
+    let clients = connect_clients(config, 4).await?;
+    run_claims(&clients, LISTED_RECORD_COUNT, 1000).await;
+    let mut durations = Vec::new();
+    for _ in 0..TRIAL_COUNT {
+        let started_at = Instant::now();
+        let list = clients[0].list_records::<MatchRecord>(ListOptions::default()).await?;
+        durations.push(started_at.elapsed());
+        assert_eq!(list.records.len(), LISTED_RECORD_COUNT);
+        assert!(list.records.iter().all(|(name, record)| *name == record.value.descriptor.name));
+    }
+    print_summary(&format!("{backend}, listing {LISTED_RECORD_COUNT} records"), durations);
+    Ok(())
+}
+
+async fn measure_member_loss(etcd: &mut LocalEtcd) -> Result<(), Box<dyn std::error::Error>> {
+    for (role, leader_offset, signal, client_count, claim_count) in [
+        ("follower", 1, "SIGSTOP", 20, 300),
+        ("leader", 0, "SIGKILL", 20, 300),
+        ("leader", 0, "SIGSTOP", 20, 300),
+        ("leader", 0, "SIGSTOP", 380, 6000),
+    ] {
+        let mut durations = Vec::new();
+        for _ in 0..TRIAL_COUNT {
+            let index = (etcd.find_leader().await? + leader_offset) % etcd.get_endpoints().len();
+            let clients = connect_clients(&etcd.get_config(), client_count).await?;
+            run_claims(&clients, claim_count, claim_count).await;
+            if signal == "SIGKILL" {
+                etcd.kill_member(index)?;
+            } else {
+                etcd.stop_member(index)?;
+            }
+            durations.push(run_claims(&clients, claim_count, claim_count).await);
+            etcd.restart_member(index)?;
+            // A read through the restarted member shows that it has caught up.
+            let endpoints = vec![etcd.get_endpoints().swap_remove(index)];
+            let config = ArbiterConfig::Etcd { endpoints, key_prefix: String::new(), tls: None };
+            let member = Arbiter::connect(&config).await?;
+            retry_call(|| member.count_records::<MatchRecord>()).await;
+        }
+        let label =
+            format!("{signal} of the {role}, {claim_count} claims by {client_count} clients");
+        print_summary(&label, durations);
+    }
+    Ok(())
+}
+
+fn print_summary(label: &str, mut durations: Vec<Duration>) {
+    durations.sort();
+    let [minimum, median, maximum] =
+        [0, durations.len() / 2, durations.len() - 1].map(|index| durations[index]);
+    println!("{label}: median {median:.1?} ({minimum:.1?} to {maximum:.1?})");
+}
