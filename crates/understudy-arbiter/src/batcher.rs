@@ -1,13 +1,14 @@
 //! Combines concurrent transactions into batches, and bounds the load that one client can cause.
 //!
-//! There is no timer: a transaction is sent at once if a request slot is free, and batches form
-//! from the transactions that arrive while all slots are taken.
+//! One batch is in flight at a time, since etcd's cost follows the number of requests. There is no
+//! timer: a transaction is sent at once if the batcher is idle, and the next batch forms from the
+//! transactions that arrive meanwhile.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use understudy_protocol::ids::Revision;
 
 use crate::backend::Backend;
@@ -35,7 +36,7 @@ struct Call {
     reply: oneshot::Sender<Reply>,
 }
 
-/// A queue of transactions with its own request slots.
+/// A queue of transactions.
 pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
     backend: Arc<Backend>,
@@ -43,9 +44,9 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
-    pub(crate) fn start(backend: Arc<Backend>, max_requests_in_flight: usize) -> Self {
+    pub(crate) fn start(backend: Arc<Backend>) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        tokio::spawn(dispatch_batches(backend.clone(), receiver, max_requests_in_flight));
+        tokio::spawn(dispatch_batches(backend.clone(), receiver));
         Self { queue, backend }
     }
 
@@ -69,15 +70,9 @@ impl Batcher {
     }
 }
 
-async fn dispatch_batches(
-    backend: Arc<Backend>,
-    mut queue: mpsc::Receiver<Call>,
-    max_requests_in_flight: usize,
-) {
-    let slots = Arc::new(Semaphore::new(max_requests_in_flight));
+async fn dispatch_batches(backend: Arc<Backend>, mut queue: mpsc::Receiver<Call>) {
     let mut pending = VecDeque::new();
     loop {
-        let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
         if pending.is_empty() {
             let Some(call) = queue.recv().await else { return };
             pending.push_back(call);
@@ -89,11 +84,7 @@ async fn dispatch_batches(
         }
         let (batch, replies) = take_batch(&mut pending);
         if !replies.is_empty() {
-            let backend = backend.clone();
-            tokio::spawn(async move {
-                send_batch(&backend, batch, replies).await;
-                drop(slot);
-            });
+            send_batch(&backend, batch, replies).await;
         }
     }
 }

@@ -36,8 +36,6 @@ pub const MAX_NAME_BYTES: usize = 512;
 /// The number of fence keys. It is part of the stored format.
 const FENCE_COUNT: u64 = 4096;
 
-const MAX_URGENT_REQUESTS_IN_FLIGHT: usize = 2;
-const MAX_BACKGROUND_REQUESTS_IN_FLIGHT: usize = 1;
 /// Further scans wait for a slot until their timeout.
 const MAX_SCANS_IN_FLIGHT: usize = 2;
 
@@ -74,8 +72,8 @@ impl Arbiter {
     pub async fn connect(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
         let backend = Arc::new(Backend::connect(config).await?);
         let shared = Shared {
-            urgent: Batcher::start(backend.clone(), MAX_URGENT_REQUESTS_IN_FLIGHT),
-            background: Batcher::start(backend.clone(), MAX_BACKGROUND_REQUESTS_IN_FLIGHT),
+            urgent: Batcher::start(backend.clone()),
+            background: Batcher::start(backend.clone()),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             observed_revision: AtomicU64::new(0),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use understudy_protocol::ids::Revision;
 
 use super::cluster::Cluster;
+use super::hedge_delay::HedgeDelay;
 use super::member::create_members;
 use super::messages::{
     COMPARE_RESULT_EQUAL, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD, Compare, DeleteRangeRequest,
@@ -30,6 +31,8 @@ const NO_LEASE: i64 = 0;
 
 pub(crate) struct EtcdClient {
     cluster: Cluster,
+    hedge_delay: HedgeDelay,
+    scan_hedge_delay: HedgeDelay,
     key_prefix: String,
     /// The lease that holds this client's expiring records.
     lease: Mutex<Option<Lease>>,
@@ -54,7 +57,13 @@ impl EtcdClient {
             )));
         }
         let cluster = Cluster::start(create_members(endpoints, tls).await?);
-        Ok(Self { cluster, key_prefix: key_prefix.to_owned(), lease: Mutex::default() })
+        Ok(Self {
+            cluster,
+            hedge_delay: HedgeDelay::new(HEDGE_DELAY),
+            scan_hedge_delay: HedgeDelay::new(SCAN_HEDGE_DELAY),
+            key_prefix: key_prefix.to_owned(),
+            lease: Mutex::default(),
+        })
     }
 
     pub(crate) fn describe_endpoints(&self) -> String {
@@ -66,12 +75,10 @@ impl EtcdClient {
             Some(time_to_live) => self.renew_lease(time_to_live).await?,
             None => NO_LEASE,
         };
-        let create_request = |is_resend| {
-            let transactions = batch.transactions.iter();
-            let encode = |transaction| self.encode_transaction(transaction, lease, is_resend);
-            TxnRequest { success: transactions.map(encode).collect(), ..Default::default() }
-        };
-        let response = self.cluster.send_hedged(HEDGE_DELAY, create_request).await?;
+        let transactions = batch.transactions.iter();
+        let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
+        let request = TxnRequest { success: success.collect(), ..Default::default() };
+        let response = self.cluster.send_hedged(&self.hedge_delay, request).await?;
         let revision = Revision(response.header.revision as u64);
         let outcomes = response.responses.into_iter();
         let outcomes: Vec<_> =
@@ -102,7 +109,7 @@ impl EtcdClient {
                 }
             }
         }
-        let response = self.cluster.send_hedged(SCAN_HEDGE_DELAY, |_| request.clone()).await?;
+        let response = self.cluster.send_hedged(&self.scan_hedge_delay, request).await?;
         Ok(ScanResult {
             entries: response.kvs.into_iter().map(|entry| self.decode_entry(entry)).collect(),
             has_more: response.more,
@@ -119,32 +126,22 @@ impl EtcdClient {
         if let Some(Lease { id, .. }) =
             current.filter(|lease| lease.requested_seconds == requested_seconds)
         {
-            let renewal = self.cluster.send_hedged(HEDGE_DELAY, |_| LeaseKeepAliveRequest { id });
+            let renewal = self.cluster.send_hedged(&self.hedge_delay, LeaseKeepAliveRequest { id });
             if renewal.await?.ttl > 0 {
                 return Ok(id);
             }
         }
         let request = LeaseGrantRequest { ttl: requested_seconds };
-        let id = self.cluster.send_hedged(HEDGE_DELAY, |_| request.clone()).await?.id;
+        let id = self.cluster.send_hedged(&self.hedge_delay, request).await?.id;
         *self.lease.lock().unwrap() = Some(Lease { id, requested_seconds });
         Ok(id)
     }
 
-    fn encode_transaction(
-        &self,
-        transaction: &Transaction,
-        lease: i64,
-        is_resend: bool,
-    ) -> RequestOp {
+    fn encode_transaction(&self, transaction: &Transaction, lease: i64) -> RequestOp {
         let key = self.encode_key(&transaction.key);
         let read = Operation::Range(RangeRequest { key, ..Default::default() }).into();
         if transaction.writes.is_empty() {
-            if !is_resend {
-                return read;
-            }
-            // A member serves plain reads one ReadIndex at a time, and a ReadIndex that is dropped
-            // during an election stalls them all. A nested transaction goes through the log instead.
-            return Operation::Txn(TxnRequest { success: vec![read], ..Default::default() }).into();
+            return read;
         }
         let conditions = transaction.conditions.iter();
         Operation::Txn(TxnRequest {
@@ -188,10 +185,8 @@ impl EtcdClient {
     /// Returns `None` if `response` has a shape that no request of this client produces.
     fn decode_outcome(&self, response: ResponseOp, revision: Revision) -> Option<Outcome> {
         let range = match response.txn {
-            Some(nested) => match nested.responses.into_iter().next()?.range {
-                Some(range) => range,
-                None => return nested.succeeded.then_some(Outcome::Written(revision)),
-            },
+            Some(nested) if nested.succeeded => return Some(Outcome::Written(revision)),
+            Some(nested) => nested.responses.into_iter().next()?.range?,
             None => response.range?,
         };
         Some(Outcome::Read(range.kvs.into_iter().next().map(|entry| self.decode_entry(entry))))

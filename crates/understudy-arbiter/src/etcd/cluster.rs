@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
+use super::hedge_delay::HedgeDelay;
 use super::member::Member;
 use super::messages::Method;
 use crate::request::Rejection;
@@ -20,10 +21,6 @@ use crate::request::Rejection;
 /// 400 clients cause 100 status requests a second on each member.
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The number of hedge delays after which resends back off, and for which a leader that answers
-/// probes can suppress them. With a delay of 100 ms it covers an election.
-const FAST_HEDGE_COUNT: u32 = 6;
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
@@ -53,33 +50,31 @@ impl Cluster {
         members.collect::<Vec<_>>().join("; ")
     }
 
-    /// Sends a request until a member answers or rejects it. `create_request` receives whether the
-    /// attempt is a resend.
+    /// Sends `request` until a member answers or rejects it.
     pub(super) async fn send_hedged<M: Method>(
         &self,
-        hedge_delay: Duration,
-        create_request: impl Fn(bool) -> M,
+        hedge_delay: &HedgeDelay,
+        request: M,
     ) -> Result<M::Response, Rejection> {
         let member_count = self.members.len();
         let first_index = self.preferred_index.load(Ordering::Relaxed);
-        let first_member = &self.members[first_index];
-        let mut leader_term = first_member.get_leader_term();
-        let suppression_end = Instant::now() + hedge_delay * FAST_HEDGE_COUNT;
         let mut attempts = JoinSet::new();
         let (mut hedge_count, mut failure_count) = (0_u32, 0);
         let mut is_first_attempt_open = true;
         let mut index = first_index;
         loop {
             let member = self.members[index].clone();
-            let request = create_request(hedge_count > 0 || failure_count > 0);
-            attempts.spawn(async move { (index, member.send_request(request).await) });
+            let request = request.clone();
+            let sent_at = Instant::now();
+            attempts.spawn(async move { (index, sent_at, member.send_request(request).await) });
 
-            let delay = hedge_delay * (1 << hedge_count.saturating_sub(FAST_HEDGE_COUNT).min(3));
+            let delay = add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
             tokio::select! {
                 biased;
-                Some(Ok((responder_index, result))) = attempts.join_next() => {
+                Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
                     let status = match result {
                         Ok(response) => {
+                            hedge_delay.record_response(sent_at, Instant::now());
                             if responder_index != first_index {
                                 self.preferred_index.store(responder_index, Ordering::Relaxed);
                             }
@@ -92,7 +87,7 @@ impl Cluster {
                         return Err(Rejection(member.describe_failure(&status)));
                     }
                     if responder_index == first_index {
-                        (is_first_attempt_open, leader_term) = (false, None);
+                        is_first_attempt_open = false;
                     }
                     failure_count += 1;
                     if failure_count % member_count == 0 {
@@ -100,7 +95,7 @@ impl Cluster {
                         sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
                     }
                 }
-                () = wait_for_hedge(first_member, leader_term, delay, suppression_end) => {
+                () = sleep(delay) => {
                     hedge_count += 1;
                 }
             }
@@ -110,27 +105,6 @@ impl Cluster {
             if index == first_index && is_first_attempt_open {
                 index = (index + 1) % member_count;
             }
-        }
-    }
-}
-
-/// Returns when a resend is due: after `delay`, unless `member` confirms that it is still the
-/// leader of `leader_term`. It then holds the request and is only slow, and a resend would add load.
-async fn wait_for_hedge(
-    member: &Member,
-    leader_term: Option<u64>,
-    delay: Duration,
-    suppression_end: Instant,
-) {
-    loop {
-        let deadline = Instant::now() + add_jitter(delay);
-        if leader_term.is_none() || deadline > suppression_end {
-            return sleep_until(deadline).await;
-        }
-        sleep(delay / 2).await;
-        match timeout_at(deadline, member.probe_leader_term()).await {
-            Ok(Ok(term)) if term == leader_term => {}
-            _ => return sleep_until(deadline).await,
         }
     }
 }

@@ -27,8 +27,6 @@ pub(crate) struct Member {
 
 struct MemberState {
     channel: Channel,
-    /// The term in which the member was the leader, if it was at the latest probe.
-    leader_term: Option<u64>,
     last_failure: Option<String>,
 }
 
@@ -56,7 +54,7 @@ pub(crate) async fn create_members(
             ArbiterError::InvalidConfig(format!("etcd endpoint {url:?}: {cause}"))
         })?;
         let channel = endpoint.connect_lazy();
-        let state = Mutex::new(MemberState { channel, leader_term: None, last_failure: None });
+        let state = Mutex::new(MemberState { channel, last_failure: None });
         Ok(Member { url: url.clone(), endpoint, state })
     };
     urls.iter().map(create_member).collect()
@@ -101,16 +99,10 @@ impl Member {
     /// Returns its term if it is the leader.
     pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
         let status = self.send_request(StatusRequest {}).await?;
-        let mut state = self.state.lock().unwrap();
-        state.leader_term = (status.leader == status.header.member_id).then_some(status.raft_term);
         if status.leader == 0 {
-            state.last_failure = Some("no leader".into());
+            self.state.lock().unwrap().last_failure = Some("no leader".into());
         }
-        Ok(state.leader_term)
-    }
-
-    pub(super) fn get_leader_term(&self) -> Option<u64> {
-        self.state.lock().unwrap().leader_term
+        Ok((status.leader == status.header.member_id).then_some(status.raft_term))
     }
 
     /// Makes later requests use a new connection. After a partition, the old one would stay silent
