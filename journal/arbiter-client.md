@@ -1,0 +1,75 @@
+# The arbiter client: batching, resends and duplicates
+
+## Problem
+
+Every takeover does one linearizable read and one compare-and-swap while the match is frozen. A rack loss causes
+6,000 of them from 380 hosts, possibly while etcd elects a leader. Earlier checks of etcd 3.4.23 showed that cost
+follows requests and not claims, that a request forwarded to a dead leader hangs for 7 s, and that the `etcd-client`
+crate keeps a silent member in rotation and needs protoc.
+
+All figures come from `examples/measure.rs` in `understudy-arbiter`: read plus compare-and-swap of a 700-byte record,
+three members on loopback, median of 7 trials, in ms. The 32-core machine had a load average of 7 to 60 from other
+work, so differences below about 30% mean little. The rejected variants were temporary switches on commit 7ce623b.
+
+## Single against batched
+
+"Single" has one claim in progress per client, so each request holds one operation. Trials alternated.
+
+| | etcd, single | etcd, batched | Built-in, single | Built-in, batched |
+|---|---|---|---|---|
+| 300 claims, 20 clients | 114 (109 to 132) | 17 (13 to 20) | 33 (30 to 55) | 9 (7 to 12) |
+| 6,000 claims, 380 clients | 1,400 (1,200 to 2,300) | 336 (308 to 386) | 337 (312 to 360) | 190 (179 to 203) |
+
+The earlier check took 119 to 182 ms for 6,000 swaps of 100 bytes in 380 requests, with no read. A burst here needs
+at least 760 requests and in practice more, because the first call of a client leaves without waiting for the others.
+
+## Options
+
+**Two batches in flight or one.** I began with two, so that a claim would not wait for another's batch. That split
+each burst into more requests. 6,000 claims, three alternating runs: two took 742, 1,200 and 560; one took 515, 489
+and 481. For 300 claims: 30, 50 and 29 against 26, 35 and 36. Chosen: one.
+
+**The leader or a random member.** I expected the leader to become the bottleneck. 6,000 claims took 742, 1,200 and
+560 at the leader, and 1,000, 769 and 550 spread out. With a follower stopped, 300 claims took 26 at the leader and
+121 spread out, since a third of the clients wait for a resend. Chosen: the leader.
+
+**Asking a slow leader for its status before a resend.** The idea was to skip resends while the leader confirmed its
+term. It gained nothing: 2,026, 2,646 and 2,317 requests per burst with it, against 2,220, 2,320 and 2,111 without,
+and 389, 497 and 494 ms against 451, 371 and 391. A leader that is short of CPU also answers probes late. Removed.
+
+**Overload.** With clients and members pinned to 3 busy cores, both of those variants took 1.3 to 1.6 s in one run,
+and in two more runs each, calls timed out and 8 bursts did not finish in 30 s. So the resend delay now follows the
+latency of the attempt that was answered, which is short after an election and long under overload.
+The gain of that change by itself is not established. On the same 3 cores, at a machine load average of 70, the final
+code still had 3,714 timeouts and did not finish the 6,000-claim trials (single and batched) in 70 s. What holds is the
+bound: two batches in flight per client, each sent at most 9 times in 2 s while members are silent. Overload needs a
+test with etcd on machines of its own.
+
+**Resending reads through the Raft log.** I feared that a ReadIndex dropped just after an election would stall reads.
+With the leader stopped, 300 claims took 349 with reads resent as nested transactions, and 357 and 347 with plain
+reads; none of 14 plain trials exceeded 501. Removed. Releases before 3.4.23 were not tested.
+
+## Member loss, final code
+
+| Fault just before the burst | Claims | ms |
+|---|---|---|
+| Follower, SIGSTOP | 300 | 18 (14 to 26) |
+| Leader, SIGKILL | 300 | 355 (264 to 476) |
+| Leader, SIGSTOP | 300 | 374 (273 to 443) |
+| Leader, SIGSTOP | 6,000 | 694 (594 to 780) |
+
+The election alone takes about 300 with a timeout of 250, so the client adds about half a resend delay and the burst.
+
+## Delayed duplicates
+
+A resent swap that expects a nonzero revision is harmless. One that expects 0 is not: create, delete, and then the
+delayed duplicate creates the record again. A delayed put or unconditional delete likewise undoes a later write.
+
+| Option | Verdict |
+|---|---|
+| A tombstone per key | Grows without bound, or expires and then limits how late a duplicate may be |
+| One fence key that every delete writes | At 50 deletes a second, it would make most creates repeat |
+| 4,096 fence keys, chosen by hash | Chosen: bounded, and independent of time |
+
+Such a write requires that neither its key nor its fence changed after the latest revision that the client has seen.
+A stale client pays one more round trip. Takeovers expect a nonzero revision and never pay it.
