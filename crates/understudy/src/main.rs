@@ -2,6 +2,7 @@
 
 mod commands;
 mod connection;
+mod findings;
 mod logging;
 mod output;
 

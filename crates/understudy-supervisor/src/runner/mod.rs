@@ -1,5 +1,6 @@
 //! Runs one match without a cluster, for tests and for the developer commands.
 
+mod replay;
 mod transcript;
 mod transfer;
 
@@ -17,6 +18,7 @@ use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_protocol::recording;
 use understudy_protocol::time::{HostTime, WallTime};
 
+pub use self::replay::{ReplayError, Replayer};
 pub use self::transcript::{PlayerTranscript, Transcript};
 pub use self::transfer::{stage_pages, transfer_snapshot};
 use crate::{ContentCache, HostFiles, Launcher, MatchProcess, ProcessError, SnapshotError};
@@ -70,6 +72,14 @@ impl LocalHost {
         let directory = TempDir::with_prefix("understudy-content-")?;
         let launcher = Launcher::new(Arc::new(ContentCache::open(directory.path())?))?;
         Ok(Arc::new(Self { launcher, _cache_directory: directory }))
+    }
+
+    /// Replaces `process` with a fresh one that has loaded a whole snapshot of it.
+    fn restore_process(&self, process: &mut MatchProcess) -> Result<usize, RunnerError> {
+        let target = self.launcher.spawn_process()?;
+        let byte_count = transfer_snapshot(&process.snapshots, &target.snapshots)?;
+        *process = target;
+        Ok(byte_count)
     }
 }
 
@@ -257,10 +267,7 @@ impl LocalRunner {
 
     /// Continues in a fresh process that has loaded a whole snapshot, and returns its size in bytes.
     pub fn restore_in_fresh_process(&mut self) -> Result<usize, RunnerError> {
-        let target = self.host.launcher.spawn_process()?;
-        let byte_count = transfer_snapshot(&self.process.snapshots, &target.snapshots)?;
-        self.replace_process(target);
-        Ok(byte_count)
+        self.host.restore_process(&mut self.process)
     }
 
     /// Continues in `process`, which holds the state after the latest step. Returns the old process.

@@ -4,13 +4,19 @@ mod agent;
 
 mod arbiter;
 
+mod check;
+
 mod cluster;
 
 mod completions;
 
+mod doctor;
+
 mod host;
 
 mod matches;
+
+mod replay;
 
 use std::process::ExitCode;
 
@@ -32,6 +38,15 @@ pub enum Command {
     /// Run the agent of one host
     Agent(agent::AgentArguments),
 
+    /// Tell whether a server program is supported, without a cluster
+    Check(check::CheckArguments),
+
+    /// Reproduce a recorded match offline, and verify its outputs
+    Replay(replay::ReplayArguments),
+
+    /// Tell what this host supports
+    Doctor,
+
     /// Run the built-in arbiter, for the agents of one machine
     Arbiter(arbiter::ArbiterArguments),
 
@@ -50,6 +65,12 @@ impl Command {
             Self::Host(arguments) => run_async(host::run_command(arguments))?,
 
             Self::Agent(arguments) => agent::run_command(&arguments)?,
+
+            Self::Check(arguments) => return check::run_command(arguments),
+
+            Self::Replay(arguments) => replay::run_command(arguments)?,
+
+            Self::Doctor => return doctor::run_command(),
 
             Self::Arbiter(arguments) => run_async(arbiter::run_command(arguments))?,
 

@@ -3,7 +3,7 @@
 mod control;
 mod download;
 mod inspect;
-mod start;
+pub mod start;
 
 use anyhow::{Context, Result};
 
@@ -62,7 +62,7 @@ pub async fn run_command(arguments: MatchArguments) -> Result<()> {
 }
 
 /// Parses `KEY=VALUE`. The value may contain `=`.
-fn parse_assignment(text: &str) -> Result<(String, String)> {
+pub fn parse_assignment(text: &str) -> Result<(String, String)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.to_owned(), value.to_owned()))
 }

@@ -87,7 +87,7 @@ pub async fn start_match(client: &ApiClient, arguments: StartArguments) -> Resul
 
 /// Searches `PATH` for a name without a slash, as a shell does. A path need not exist on this
 /// machine: the host of the primary checks it.
-fn resolve_program(program: &str) -> Result<String> {
+pub fn resolve_program(program: &str) -> Result<String> {
     if program.contains('/') {
         return resolve_path(Path::new(program));
     }
@@ -97,7 +97,7 @@ fn resolve_program(program: &str) -> Result<String> {
 }
 
 /// Makes `path` absolute. Symbolic links are kept, since programs inspect their own name.
-fn resolve_path(path: &Path) -> Result<String> {
+pub fn resolve_path(path: &Path) -> Result<String> {
     let absolute_path = path::absolute(path).with_context(|| format!("invalid path {path:?}"))?;
     absolute_path.into_os_string().into_string().map_err(|path| anyhow!("{path:?} is not UTF-8"))
 }

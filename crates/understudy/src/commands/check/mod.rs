@@ -1,0 +1,280 @@
+//! `understudy check`: runs a program, then runs its log again through snapshots, and compares.
+
+mod instructions;
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::Step;
+use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
+use understudy_supervisor::runner::{
+    LocalHost, LocalRunner, ReplayError, Replayer, RunnerError, RunnerOptions,
+};
+
+use self::instructions::find_untrappable_instructions;
+use super::matches::parse_assignment;
+use super::matches::start::{resolve_path, resolve_program};
+use crate::findings::{Findings, Severity};
+use crate::output::print_bytes;
+
+/// The real time after which the first run stops early. With its replay, the check takes a minute.
+const RUN_TIMEOUT: Duration = Duration::from_secs(20);
+const HANG_TIMEOUT_SECONDS: u32 = 20;
+/// The time between two inputs of a player.
+const INPUT_INTERVAL: Duration = Duration::from_millis(100);
+/// The replay moves to a fresh process this often, or until restores have taken `RESTORE_TIMEOUT`.
+const RESTORE_COUNT: u64 = 20;
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The end of each console stream that is shown if the program fails.
+const CONSOLE_TAIL_BYTES: usize = 2000;
+
+#[derive(clap::Args)]
+pub struct CheckArguments {
+    /// A UDP port on which the program must receive
+    #[arg(long = "udp", value_name = "PORT")]
+    udp_ports: Vec<u16>,
+    /// A TCP port on which the program must listen
+    #[arg(long = "tcp", value_name = "PORT")]
+    tcp_ports: Vec<u16>,
+    /// A file or directory that the program may read
+    #[arg(long = "read", value_name = "PATH")]
+    read_paths: Vec<PathBuf>,
+    /// An environment variable of the program
+    #[arg(long = "env", value_name = "K=V", value_parser = parse_assignment)]
+    environment: Vec<(String, String)>,
+    /// A directory that the program may read and starts in [default: its empty home directory]
+    #[arg(long = "working-dir", value_name = "DIR")]
+    working_directory: Option<PathBuf>,
+    /// How long the program runs on its own clock. Waits take no real time
+    #[arg(long, default_value = "30s")]
+    duration: humantime::Duration,
+    /// A file whose bytes a player sends to each port 10 times a second
+    #[arg(long = "input", value_name = "FILE")]
+    input_path: Option<PathBuf>,
+    /// Write a recording of the run for `understudy replay`
+    #[arg(long = "record", value_name = "FILE")]
+    recording_path: Option<PathBuf>,
+    /// The program and its arguments
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    command: Vec<String>,
+}
+
+impl CheckArguments {
+    fn create_program_spec(&self) -> Result<ProgramSpec> {
+        let (program, arguments) = self.command.split_first().context("no program")?;
+        let program = resolve_program(program)?;
+        let read_paths =
+            self.read_paths.iter().chain(&self.working_directory).map(PathBuf::as_path);
+        for path in read_paths.clone().chain([Path::new(&program)]) {
+            path.metadata().with_context(|| format!("cannot read {path:?}"))?;
+        }
+        let udp_ports =
+            self.udp_ports.iter().map(|&number| Port { transport: Transport::Udp, number });
+        let tcp_ports =
+            self.tcp_ports.iter().map(|&number| Port { transport: Transport::Tcp, number });
+        Ok(ProgramSpec {
+            environment: self.environment.clone(),
+            read_paths: read_paths.map(resolve_path).collect::<Result<_>>()?,
+            working_directory: self.working_directory.as_deref().map(resolve_path).transpose()?,
+            ports: udp_ports.chain(tcp_ports).collect(),
+            hang_timeout_seconds: HANG_TIMEOUT_SECONDS,
+            ..ProgramSpec::new(program, arguments.to_vec())
+        })
+    }
+
+    fn read_input(&self) -> Result<Option<Vec<u8>>> {
+        const MAX_DATAGRAM_BYTES: usize = 65_507;
+        let Some(path) = &self.input_path else { return Ok(None) };
+        let input = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+        ensure!(
+            (1..=MAX_DATAGRAM_BYTES).contains(&input.len()),
+            "{path:?} has {} bytes; an input has 1 to {MAX_DATAGRAM_BYTES}",
+            input.len()
+        );
+        ensure!(self.udp_ports.len() + self.tcp_ports.len() > 0, "--input needs --udp or --tcp");
+        Ok(Some(input))
+    }
+}
+
+pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
+    let (program, input) = (arguments.create_program_spec()?, arguments.read_input()?);
+    let host = LocalHost::new()?;
+    let options =
+        RunnerOptions { host: Some(host.clone()), digest_interval: Some(1), ..Default::default() };
+    let mut runner = LocalRunner::new(program.clone(), options)?;
+    let result = run_program(&mut runner, &program.ports, input.as_deref(), *arguments.duration);
+    if let Some(path) = &arguments.recording_path {
+        std::fs::write(path, runner.get_recording())
+            .with_context(|| format!("cannot write {path:?}"))?;
+    }
+    result?;
+
+    let mut findings = Findings::default();
+    report_run(&mut findings, &runner, &program.ports)?;
+    let contents = compare_replay(&mut findings, &runner, host.clone())?;
+    report_instructions(&mut findings, &host, &contents)?;
+    findings.report_verdict(&program.program)
+}
+
+/// Runs the program, with one player on each of `ports` once it listens there.
+fn run_program(
+    runner: &mut LocalRunner,
+    ports: &[Port],
+    input: Option<&[u8]>,
+    duration: Duration,
+) -> Result<(), RunnerError> {
+    let deadline = Instant::now() + RUN_TIMEOUT;
+    let (mut unjoined_ports, mut players) = (ports.to_vec(), Vec::new());
+    while runner.get_elapsed_time() < duration {
+        match runner.run_until(INPUT_INTERVAL, |_| Instant::now() > deadline) {
+            Err(RunnerError::Timeout { .. }) => {}
+            Ok(()) | Err(RunnerError::Ended { .. }) => break,
+            Err(error) => return Err(error),
+        }
+        let listening_ports = runner.get_transcript().listening_ports.clone();
+        let new_ports = unjoined_ports.extract_if(.., |port| listening_ports.contains(port));
+        players.extend(new_ports.map(|port| runner.join_player(port)));
+        if let Some(input) = input {
+            players.iter().for_each(|&player| runner.send_input(player, input));
+        }
+    }
+    Ok(())
+}
+
+fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> Result<()> {
+    let transcript = runner.get_transcript();
+    let (severity, ending) = match &transcript.status.exit_status {
+        None => (Severity::Ok, "was still running".to_owned()),
+        Some(status @ ExitStatus::Exited(0)) => (Severity::Ok, status.to_string()),
+        Some(status) => (Severity::Failure, status.to_string()),
+    };
+    let (elapsed, step) = (runner.get_elapsed_time(), transcript.status.step);
+    findings.report_finding(
+        severity,
+        "run",
+        format_args!("after {elapsed:.1?} and {step} steps it {ending}"),
+    )?;
+
+    let mut has_failed = severity == Severity::Failure;
+    for port in &transcript.listening_ports {
+        findings.report_finding(Severity::Ok, "port", format_args!("listens on {port}"))?;
+    }
+    for port in ports.iter().filter(|port| !transcript.listening_ports.contains(port)) {
+        findings.report_finding(
+            Severity::Failure,
+            "port",
+            format_args!("never listened on {port}"),
+        )?;
+        has_failed = true;
+    }
+    if has_failed {
+        for stream in [&transcript.stdout, &transcript.stderr] {
+            print_bytes(&stream[stream.len().saturating_sub(CONSOLE_TAIL_BYTES)..])?;
+        }
+    }
+    for (index, player) in transcript.players.iter().enumerate() {
+        let (input_count, update_count) = (player.consumed_input_count, player.updates.len());
+        let text = format_args!(
+            "{input_count} inputs of player {index} were read, and it received {update_count} updates"
+        );
+        findings.report_finding(Severity::Ok, "traffic", text)?;
+    }
+
+    if transcript.unsupported_features.is_empty() {
+        findings.report_finding(Severity::Ok, "syscalls", "all that it used are supported")?;
+    }
+    for name in &transcript.unsupported_features {
+        let text = format_args!("{name} is unsupported, and the program received an error");
+        findings.report_finding(Severity::Warning, "syscalls", text)?;
+    }
+    if transcript.preemption_count > 0 {
+        let count = transcript.preemption_count;
+        let text =
+            format_args!("{count} steps preempted a busy thread; each would replace the backup");
+        findings.report_finding(Severity::Warning, "threads", text)?;
+    }
+    Ok(())
+}
+
+/// Replays the run through snapshots, and returns the files that it read.
+fn compare_replay(
+    findings: &mut Findings,
+    runner: &LocalRunner,
+    host: Arc<LocalHost>,
+) -> Result<Vec<ContentReference>> {
+    let transcript = runner.get_transcript();
+    let restore_interval = transcript.status.step.0.div_ceil(RESTORE_COUNT);
+    let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new())?;
+    let mut expected_digests = transcript.memory_digests.iter();
+    let mut memory_drift_step: Option<Step> = None;
+    let (mut restore_count, mut restore_time, mut snapshot_bytes) = (0, Duration::ZERO, 0);
+    let output_drift_step = loop {
+        let status = match replayer.replay_step() {
+            Ok(Some(output)) => output.status,
+            Ok(None) => break None,
+            Err(ReplayError::Diverged(step)) => break Some(step),
+            Err(error) => return Err(error.into()),
+        };
+        if status.memory_digest.is_some_and(|digest| expected_digests.next() != Some(&digest)) {
+            memory_drift_step.get_or_insert(status.step);
+        }
+        if status.step.0.is_multiple_of(restore_interval) && restore_time < RESTORE_TIMEOUT {
+            let started_at = Instant::now();
+            snapshot_bytes = snapshot_bytes.max(replayer.restore_in_fresh_process()?);
+            restore_time += started_at.elapsed();
+            restore_count += 1;
+        }
+    };
+
+    if restore_count > 0 {
+        let size = ByteSize::b(snapshot_bytes as u64);
+        let text =
+            format_args!("restored {restore_count} times in a fresh process, from at most {size}");
+        findings.report_finding(Severity::Ok, "snapshots", text)?;
+    }
+    for (subject, drift_step) in [("outputs", output_drift_step), ("memory", memory_drift_step)] {
+        match drift_step {
+            None => findings.report_finding(
+                Severity::Ok,
+                subject,
+                "no difference in a second run of the log",
+            )?,
+            Some(step) => {
+                let text = format_args!("a second run of the log first differs at step {step}");
+                findings.report_finding(Severity::Failure, subject, text)?;
+            }
+        }
+    }
+    Ok(replayer.get_contents().to_vec())
+}
+
+fn report_instructions(
+    findings: &mut Findings,
+    host: &LocalHost,
+    contents: &[ContentReference],
+) -> Result<()> {
+    for reference in contents {
+        let mut file = host.launcher.get_content_cache().open_content(&reference.hash)?;
+        let mut bytes = Vec::new();
+        file.by_ref().take(4).read_to_end(&mut bytes)?;
+        if bytes != object::elf::ELFMAG {
+            continue;
+        }
+        file.read_to_end(&mut bytes)?;
+        let names = Vec::from_iter(find_untrappable_instructions(&bytes)).join(", ");
+        if !names.is_empty() {
+            let path = String::from_utf8_lossy(&reference.path);
+            let text = format_args!(
+                "{path} contains {names}; running one without a cpuid test causes drift"
+            );
+            findings.report_finding(Severity::Warning, "instructions", text)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! `understudy replay`.
+
+use std::fs::File;
+use std::io::{self, BufReader, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
+use understudy_supervisor::runner::{LocalHost, ReplayError, Replayer};
+
+use crate::output::print_bytes;
+
+#[derive(clap::Args)]
+pub struct ReplayArguments {
+    /// The recording of a match that was started with --record
+    file: PathBuf,
+    /// A directory with files that the match read, for those that differ or are missing at their
+    /// recorded path. They are found by file name, whole path or hash
+    #[arg(long = "content-dir", value_name = "DIR")]
+    content_directories: Vec<PathBuf>,
+    /// Write the files that the program wrote to this new directory
+    #[arg(long = "output-dir", value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+    /// Do not print the standard output and error of the program
+    #[arg(long = "quiet")]
+    is_quiet: bool,
+}
+
+pub fn run_command(arguments: ReplayArguments) -> Result<()> {
+    let path = &arguments.file;
+    if let Some(directory) = &arguments.output_directory {
+        ensure!(!directory.exists(), "the output directory {directory:?} exists already");
+    }
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    let describe_error = |error| match error {
+        ReplayError::MissingContent { .. } => {
+            anyhow!("{error}; give its directory with --content-dir")
+        }
+        _ => anyhow!("cannot replay {path:?}: {error}"),
+    };
+    let mut replayer =
+        Replayer::new(BufReader::new(file), LocalHost::new()?, arguments.content_directories)
+            .map_err(describe_error)?;
+
+    let (mut status, mut update_count) = (StepStatus::default(), 0_u64);
+    while let Some(output) = replayer.replay_step().map_err(describe_error)? {
+        for item in output.iterate_outputs() {
+            match item? {
+                Output::Update { .. } => update_count += 1,
+                _ if arguments.is_quiet => {}
+                Output::Console { stream: ConsoleStream::Stdout, bytes } => print_bytes(bytes)?,
+                Output::Console { stream: ConsoleStream::Stderr, bytes } => {
+                    io::stderr().write_all(bytes)?
+                }
+                _ => {}
+            }
+        }
+        status = output.status;
+    }
+    ensure!(status.step.0 > 0, "cannot replay {path:?}: the recording holds no step");
+    if let Some(directory) = &arguments.output_directory {
+        replayer.get_process().snapshots.export_files(directory)?;
+    }
+    let ending = match status.exit_status {
+        Some(exit_status) => format!("the program {exit_status}"),
+        None => "the recording ends while the program is running".into(),
+    };
+    eprintln!("verified {} steps with {update_count} updates; {ending}", status.step);
+    Ok(())
+}
