@@ -18,5 +18,7 @@ mod frames;
 pub mod manifest;
 pub mod process;
 mod shared_memory;
+#[cfg(test)]
+mod tests;
 
 pub use frames::FrameError;

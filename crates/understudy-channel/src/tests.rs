@@ -1,0 +1,179 @@
+//! Both ends together, with a thread in place of the process.
+
+use std::io::Write;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+
+use rustix::event::{Timespec, epoll};
+use understudy_protocol::ids::ContentHash;
+use understudy_protocol::log::MAX_RECORD_BYTES;
+
+use crate::agent::{AgentEnd, ChannelError, StepEnd, create_channel};
+use crate::content::ContentClient;
+use crate::descriptors::receive_descriptors;
+use crate::process::{ProcessChannel, Request};
+use crate::shared_memory::SharedMemory;
+
+fn connect_ends() -> (AgentEnd, ProcessChannel, ContentClient) {
+    let (agent, descriptors) = create_channel().unwrap();
+    let (process, content) = ProcessChannel::from_descriptors(descriptors).unwrap();
+    (agent, process, content)
+}
+
+fn poll_outputs(steps: &mut StepEnd) -> Result<Vec<Vec<u8>>, ChannelError> {
+    let (mut outputs, mut buffer) = (Vec::new(), Vec::new());
+    while steps.poll_output(&mut buffer)? {
+        outputs.push(buffer.clone());
+    }
+    Ok(outputs)
+}
+
+#[test]
+fn echoes_records_of_every_size_without_losing_a_wake_up() {
+    let (AgentEnd { mut steps, mut control, .. }, descriptors) = create_channel().unwrap();
+    let process = thread::spawn(move || {
+        let (mut channel, _) = ProcessChannel::from_descriptors(descriptors).unwrap();
+        let mut record = Vec::new();
+        while channel.receive_request(&mut record).unwrap() == Request::Record {
+            let (first, second) = record.split_at(record.len() / 3);
+            channel.send_output(&[first, second]).unwrap();
+        }
+    });
+    let poller = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
+    let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
+    epoll::add(&poller, steps.get_event_descriptor(), epoll::EventData::new_u64(0), flags).unwrap();
+
+    let mut random = fastrand::Rng::with_seed(1);
+    for round in 0..3_000 {
+        let mut records = vec![Vec::new(); random.usize(1..5)];
+        for record in &mut records {
+            let scale = random.u32(..19);
+            record.resize(
+                if round == 100 { MAX_RECORD_BYTES } else { random.usize(..1 << scale) },
+                0,
+            );
+            random.fill(record);
+            steps.submit_record(record);
+        }
+        steps.flush_records().unwrap();
+        let mut outputs = Vec::new();
+        while outputs.len() < records.len() {
+            let mut events = Vec::with_capacity(1);
+            let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
+            epoll::wait(&poller, rustix::buffer::spare_capacity(&mut events), Some(&timeout))
+                .unwrap();
+            assert_eq!(events.len(), 1, "round {round}: no event within the timeout");
+            outputs.extend(poll_outputs(&mut steps).unwrap());
+        }
+        assert!(outputs == records, "round {round}");
+    }
+    control.announce_request();
+    process.join().unwrap();
+}
+
+#[test]
+fn discards_earlier_steps_even_while_an_output_is_incomplete() {
+    let (AgentEnd { mut steps, mut control, .. }, mut process, _) = connect_ends();
+    let mut record = Vec::new();
+    steps.submit_record(b"running");
+    steps.submit_record(b"queued");
+    steps.flush_records().unwrap();
+    assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
+    process.send_output(&[&[7; 200_000]]).unwrap();
+
+    control.discard_steps();
+    control.announce_request();
+    assert_eq!(process.receive_request(&mut record).unwrap(), Request::Control);
+    steps.submit_record(b"current");
+    assert_eq!(poll_outputs(&mut steps), Ok(Vec::new()));
+    assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
+    assert_eq!(record, b"current");
+    process.send_output(&[b"answer"]).unwrap();
+    assert_eq!(poll_outputs(&mut steps), Ok(vec![b"answer".to_vec()]));
+}
+
+#[test]
+fn reports_the_last_output_and_the_diagnostics_of_a_dead_process() {
+    let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
+    rustix::io::write(&descriptors.notification, b"out of memory").unwrap();
+    let (mut process, _) = ProcessChannel::from_descriptors(descriptors).unwrap();
+    steps.submit_record(b"record");
+    steps.flush_records().unwrap();
+    process.receive_request(&mut Vec::new()).unwrap();
+    process.send_output(&[b"last"]).unwrap();
+    drop(process);
+    assert_eq!(steps.poll_output(&mut Vec::new()), Ok(true));
+    assert_eq!(steps.poll_output(&mut Vec::new()), Err(ChannelError::Closed));
+    assert_eq!(steps.take_diagnostics(), "out of memory");
+}
+
+#[test]
+fn refuses_an_oversized_record_and_an_output_without_a_record() {
+    let (mut agent, _process, _) = connect_ends();
+    agent.steps.submit_record(&vec![0; MAX_RECORD_BYTES + 1]);
+    assert_eq!(
+        agent.steps.flush_records(),
+        Err(ChannelError::RecordTooLarge(MAX_RECORD_BYTES + 1))
+    );
+
+    let (mut agent, mut process, _) = connect_ends();
+    process.send_output(&[b"unsolicited"]).unwrap();
+    assert_eq!(poll_outputs(&mut agent.steps), Err(ChannelError::UnexpectedOutput));
+}
+
+#[test]
+fn survives_corrupt_shared_memory() {
+    let mut failure_count = 0;
+    for seed in 0..1_000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
+        let [file, _content] = receive_descriptors(descriptors.control.as_fd()).unwrap();
+        assert!(rustix::fs::ftruncate(&file, 0).is_err());
+        let memory = SharedMemory::map_file(file.as_fd()).unwrap();
+        let mut output_count = 0;
+        for record_count in 1..20 {
+            let (records, outputs) = (memory.get_record_ring(), memory.get_output_ring());
+            let scale = random.u32(1..32);
+            let value = random.u32(..1 << scale);
+            match random.u8(..4) {
+                0 => records.positions.read.store(value, SeqCst),
+                1 => outputs.positions.written.store(value, SeqCst),
+                2 => outputs.positions.has_backlog.store(value, SeqCst),
+                _ => outputs.write_bytes(random.u32(..64), &value.to_le_bytes()),
+            }
+            steps.submit_record(&vec![1; random.usize(..30_000)]);
+            let Ok(polled) = steps.flush_records().and_then(|()| poll_outputs(&mut steps)) else {
+                failure_count += 1;
+                break;
+            };
+            output_count += polled.len();
+            assert!(output_count <= record_count, "seed {seed}");
+        }
+    }
+    assert!(failure_count > 900, "only {failure_count} corruptions were detected");
+}
+
+#[test]
+fn passes_content_as_a_descriptor_or_an_errno() {
+    let (AgentEnd { content: server, .. }, descriptors) = create_channel().unwrap();
+    let process = thread::spawn(move || {
+        let (_channel, client) = ProcessChannel::from_descriptors(descriptors).unwrap();
+        let length = client.open_content(&ContentHash([1; 32])).unwrap().metadata().unwrap().len();
+        (length, client.open_content(&ContentHash([2; 32])).unwrap_err().kind())
+    });
+    let open_content = |hash: &ContentHash| {
+        if hash.0 != [1; 32] {
+            return Err(rustix::io::Errno::NOENT.into());
+        }
+        let mut file = std::fs::File::from(rustix::fs::memfd_create(
+            "content",
+            rustix::fs::MemfdFlags::CLOEXEC,
+        )?);
+        file.write_all(b"map").map(|()| file)
+    };
+    while server.serve_request(open_content).is_ok() {
+        thread::yield_now();
+    }
+    assert_eq!(process.join().unwrap(), (3, std::io::ErrorKind::NotFound));
+}

@@ -1,0 +1,161 @@
+//! What a match may see of its host, and the cache of what it has read.
+
+use std::collections::HashSet;
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use understudy_protocol::files::{ContentReference, FileKind, FileRequest, FileResult};
+use understudy_protocol::program::ProgramSpec;
+use understudy_supervisor::{ContentCache, HostFiles};
+
+/// A directory tree in which each file contains its own relative path.
+struct Host {
+    root: TempDir,
+    cache: Arc<ContentCache>,
+}
+
+impl Host {
+    fn new(files: &[&str]) -> Self {
+        let root = TempDir::new_in(fs::canonicalize(std::env::temp_dir()).unwrap()).unwrap();
+        for name in files {
+            let path = root.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, name).unwrap();
+        }
+        Self { cache: Arc::new(ContentCache::open(root.path().join("cache")).unwrap()), root }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn encode_path(&self, name: &str) -> Vec<u8> {
+        self.get_path(name).into_os_string().into_vec()
+    }
+
+    fn create_spec(&self, program: &str, read_paths: &[&str]) -> ProgramSpec {
+        let convert_name = |name: &&str| self.get_path(name).display().to_string();
+        let read_paths = read_paths.iter().map(convert_name).collect();
+        ProgramSpec { read_paths, ..ProgramSpec::new(convert_name(&program), Vec::new()) }
+    }
+
+    fn open_files(&self, program: &ProgramSpec) -> HostFiles {
+        HostFiles::new(program, self.cache.clone(), &[self.get_path("state")])
+    }
+
+    fn import_content(&self, files: &HostFiles, name: &str) -> Option<ContentReference> {
+        match files.resolve_request(&FileRequest::Content(self.encode_path(name))) {
+            FileResult::Content(reference) => Some(reference),
+            _ => None,
+        }
+    }
+
+    fn list_names(&self, files: &HostFiles, name: &str) -> Vec<String> {
+        let result = files.resolve_request(&FileRequest::Listing(self.encode_path(name)));
+        let FileResult::Listing(entries) = result else { panic!("{result:?}") };
+        entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()).collect()
+    }
+
+    fn read_cached_text(&self, reference: &ContentReference) -> String {
+        let mut text = String::new();
+        self.cache.open_content(&reference.hash).unwrap().read_to_string(&mut text).unwrap();
+        text
+    }
+}
+
+#[test]
+fn shows_only_the_executable_the_read_paths_and_their_ancestors() {
+    let host =
+        Host::new(&["game/server", "game/notes", "game/maps/b", "game/maps/a", "other/file"]);
+    let files = host.open_files(&host.create_spec("game/server", &["game/maps"]));
+    assert_eq!(host.list_names(&files, ""), ["game"]);
+    assert_eq!(host.list_names(&files, "game"), ["maps", "server"]);
+    assert_eq!(host.list_names(&files, "game/maps"), ["a", "b"]);
+    assert!(host.import_content(&files, "game/maps/a").is_some());
+    for name in ["game/notes", "other/file", "other", "game/maps/../notes"] {
+        let result = files.resolve_request(&FileRequest::Metadata(host.encode_path(name)));
+        assert_eq!(result, FileResult::Error(libc::ENOENT), "{name}");
+    }
+    let result = files.resolve_request(&FileRequest::Metadata(b"/usr/lib".to_vec()));
+    assert!(
+        matches!(result, FileResult::Metadata(metadata) if metadata.kind == FileKind::Directory)
+    );
+}
+
+#[test]
+fn hides_the_state_and_the_cache_within_a_read_path() {
+    let host = Host::new(&["server", "state/key"]);
+    symlink("state", host.get_path("directory-link")).unwrap();
+    symlink("state/key", host.get_path("file-link")).unwrap();
+    let files = host.open_files(&host.create_spec("server", &["", "state/key"]));
+    assert_eq!(host.list_names(&files, ""), ["directory-link", "file-link", "server"]);
+    for name in ["state/key", "directory-link/key", "file-link", "./state//key"] {
+        assert_eq!(host.import_content(&files, name), None, "{name}");
+    }
+}
+
+#[test]
+fn shows_the_installations_of_an_interpreter_behind_symbolic_links() {
+    let visible =
+        ["python/bin/python3.13", "python/lib/os.py", "venv/lib/package.py", "venv/pyvenv.cfg"];
+    let invisible = ["python/bin/other", "python/share/history", "venv/notes"];
+    let host = Host::new(&[&visible[..], &invisible].concat());
+    fs::create_dir(host.get_path("venv/bin")).unwrap();
+    symlink("../../python/bin/python3.13", host.get_path("venv/bin/python3")).unwrap();
+    let interpreter = host.get_path("venv/bin/python3").display().to_string();
+    for line in [format!("#!{interpreter} -u\n"), "#!/usr/bin/env -S python3 -u\n".into()] {
+        fs::write(host.get_path("server.py"), &line).unwrap();
+        let mut program = host.create_spec("server.py", &[]);
+        program.environment.push(("PATH".into(), host.get_path("venv/bin").display().to_string()));
+        let files = host.open_files(&program);
+        assert_eq!(host.list_names(&files, "venv/bin"), ["python3"], "{line}");
+        assert!(visible.iter().all(|name| host.import_content(&files, name).is_some()), "{line}");
+        assert!(invisible.iter().all(|name| host.import_content(&files, name).is_none()), "{line}");
+    }
+}
+
+#[test]
+fn keeps_content_when_its_file_is_overwritten() {
+    let host = Host::new(&["server"]);
+    let files = host.open_files(&host.create_spec("server", &[]));
+    let original = host.import_content(&files, "server").unwrap();
+    fs::write(host.get_path("server"), "second").unwrap();
+    let replacement = host.import_content(&files, "server").unwrap();
+    assert_eq!(host.read_cached_text(&original), "server");
+    assert_eq!(host.read_cached_text(&replacement), "second");
+
+    let other_host = Host::new(&[]);
+    assert!(!other_host.cache.import_from_path(&original));
+    assert!(other_host.cache.import_from_path(&replacement));
+}
+
+#[test]
+fn inserts_only_the_announced_content_and_removes_only_unused_content() {
+    let source = Host::new(&["server"]);
+    let files = source.open_files(&source.create_spec("server", &[]));
+    let reference = source.import_content(&files, "server").unwrap();
+    let host = Host::new(&[]);
+    let insert_bytes = |bytes: &[u8]| {
+        let mut writer = host.cache.begin_insert(&reference)?;
+        writer.write_all(bytes)?;
+        writer.finish_insert()
+    };
+    for bytes in [&b"serve"[..], b"Server", b"servers"] {
+        assert!(insert_bytes(bytes).is_err());
+    }
+    assert_eq!(fs::read_dir(host.cache.get_directory()).unwrap().count(), 0);
+    insert_bytes(b"server").unwrap();
+
+    host.cache.remove_unused(&HashSet::from([reference.hash]), Duration::ZERO).unwrap();
+    host.cache.remove_unused(&HashSet::new(), Duration::from_secs(3600)).unwrap();
+    assert_eq!(host.read_cached_text(&reference), "server");
+    host.cache.remove_unused(&HashSet::new(), Duration::ZERO).unwrap();
+    assert!(!host.cache.contains(&reference.hash));
+    assert!(host.cache.open_content(&reference.hash).is_err());
+}
