@@ -66,6 +66,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         request_hash: format!("{:032x}", fastrand::u128(..)),
         memory_request_bytes: 64 << 20,
         is_recorded: false,
+        is_pinned: false,
         created_at: WallTime::default(),
     };
     MatchRecord {
