@@ -26,7 +26,7 @@ pub enum ClientError {
 }
 
 /// Returns the wildcard address of the family that the agents of `token` use.
-pub(crate) fn get_wildcard_address(token: &ConnectToken) -> SocketAddr {
+pub fn get_wildcard_address(token: &ConnectToken) -> SocketAddr {
     match token.agents.first() {
         Some(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, 0).into(),
         _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
@@ -47,7 +47,7 @@ pub struct Client {
 impl Client {
     /// Starts to join the match of `token`. [`Event::Connected`] or [`Event::Disconnected`] follows.
     pub fn connect(token: ConnectToken, options: &ConnectOptions) -> Result<Self, ClientError> {
-        let clock = Clock::new();
+        let clock = Clock::start();
         let local_address = get_wildcard_address(&token);
         let connection =
             Connection::new(clock.read_time(), token, options, generate_random_bytes())?;

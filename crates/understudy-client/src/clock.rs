@@ -1,21 +1,23 @@
-//! The monotonic clock of the drivers of [`crate::Connection`].
+//! A monotonic clock for the drivers of [`crate::Connection`].
 
 use std::time::Instant;
 
 use understudy_protocol::time::HostTime;
 
-/// Measures time from its creation.
+/// Measures time from its start.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Clock {
+pub struct Clock {
     origin: Instant,
 }
 
 impl Clock {
-    pub(crate) fn new() -> Self {
+    /// Creates a clock that reads 0 now.
+    pub fn start() -> Self {
         Self { origin: Instant::now() }
     }
 
-    pub(crate) fn read_time(&self) -> HostTime {
+    /// Returns the current time.
+    pub fn read_time(&self) -> HostTime {
         HostTime(0) + self.origin.elapsed()
     }
 }

@@ -13,7 +13,8 @@ pub use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, MAX_PACKET
 pub use understudy_protocol::program::{ExitStatus, Port, Transport};
 pub use understudy_protocol::token::{ConnectToken, TokenError};
 
-pub use self::client::{Client, ClientError};
+pub use self::client::{Client, ClientError, get_wildcard_address};
+pub use self::clock::Clock;
 pub use self::connection::{
     ConnectError, ConnectOptions, Connection, DisconnectReason, Event, SendError, Statistics,
 };

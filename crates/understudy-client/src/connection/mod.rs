@@ -235,9 +235,9 @@ impl Connection {
         self.discovery.route
     }
 
-    /// Returns the joined port.
-    pub fn get_port(&self) -> Port {
-        self.port
+    /// Returns the token of the session.
+    pub fn get_token(&self) -> &ConnectToken {
+        &self.token
     }
 
     /// Returns the value that [`understudy_protocol::player::get_recipient_session`] has for the

@@ -12,14 +12,11 @@ use std::net::{IpAddr, SocketAddr};
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
-use understudy_protocol::player::{CloseReason, SessionId};
+use understudy_protocol::player::{CloseReason, MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::program::Port;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{MatchKeys, TokenClaims};
-
-/// Further joins are refused when a match has this many sessions.
-const MAX_SESSION_COUNT: usize = 4096;
 
 /// The number of ended sessions that are remembered. The oldest is forgotten, which invalidates the
 /// cookies from before its end.

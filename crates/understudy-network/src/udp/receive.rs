@@ -8,7 +8,9 @@ use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
 
 /// Reusable buffers for `recvmmsg`.
 pub struct ReceiveBatch {
-    buffers: Box<[[u8; MAX_PACKET_BYTES]]>,
+    /// One buffer of `max_packet_bytes` for each packet.
+    buffers: Box<[u8]>,
+    max_packet_bytes: usize,
     /// The source and length of the packet in each used buffer; `None` if it was too long.
     packets: Vec<Option<(SocketAddr, usize)>>,
 }
@@ -22,8 +24,14 @@ impl Default for ReceiveBatch {
 impl ReceiveBatch {
     /// Allocates the buffers. No later call allocates.
     pub fn new() -> Self {
+        Self::with_max_packet_bytes(MAX_PACKET_BYTES)
+    }
+
+    /// Allocates buffers for packets of up to `max_packet_bytes`, which must be positive.
+    pub fn with_max_packet_bytes(max_packet_bytes: usize) -> Self {
         Self {
-            buffers: vec![[0; MAX_PACKET_BYTES]; BATCH_PACKET_COUNT].into(),
+            buffers: vec![0; max_packet_bytes * BATCH_PACKET_COUNT].into(),
+            max_packet_bytes,
             packets: Vec::with_capacity(BATCH_PACKET_COUNT),
         }
     }
@@ -34,10 +42,10 @@ impl ReceiveBatch {
         self.packets.clear();
         let mut sources = [[0; size_of::<libc::sockaddr_in6>()]; BATCH_PACKET_COUNT];
         let mut vectors: [libc::iovec; BATCH_PACKET_COUNT] = {
-            let mut buffers = self.buffers.iter_mut();
+            let mut buffers = self.buffers.chunks_exact_mut(self.max_packet_bytes);
             array::from_fn(|_| libc::iovec {
                 iov_base: buffers.next().expect("one buffer per packet").as_mut_ptr().cast(),
-                iov_len: MAX_PACKET_BYTES,
+                iov_len: self.max_packet_bytes,
             })
         };
         let mut headers = [create_message_header(); BATCH_PACKET_COUNT];
@@ -72,11 +80,11 @@ impl ReceiveBatch {
     }
 
     /// Returns the source and payload of each received packet, in order, except those longer than
-    /// [`MAX_PACKET_BYTES`]. An IPv4 source is an IPv4 address on an IPv6 socket too.
+    /// the buffers. An IPv4 source is an IPv4 address on an IPv6 socket too.
     pub fn get_packets(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
-        self.packets.iter().zip(&mut self.buffers).filter_map(|(packet, buffer)| {
-            packet.map(|(source, length)| (source, &mut buffer[..length]))
-        })
+        self.packets.iter().zip(self.buffers.chunks_exact_mut(self.max_packet_bytes)).filter_map(
+            |(packet, buffer)| packet.map(|(source, length)| (source, &mut buffer[..length])),
+        )
     }
 }
 

@@ -25,6 +25,9 @@ pub const MAX_PACKET_BYTES: usize = 1400;
 /// The largest input or update. It is the largest payload of a UDP datagram over IPv4.
 pub const MAX_MESSAGE_BYTES: usize = 65_507;
 
+/// Further joins are refused when a match has this many sessions.
+pub const MAX_SESSION_COUNT: usize = 4096;
+
 /// The offset of the match identifier in every client packet: 8 big-endian bytes, not encrypted.
 pub const MATCH_ID_OFFSET: usize = 1;
 

@@ -18,6 +18,8 @@ mod matches;
 
 mod replay;
 
+mod proxy;
+
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -47,6 +49,9 @@ pub enum Command {
     /// Tell what this host supports
     Doctor,
 
+    /// Let unmodified UDP and TCP clients join matches
+    Proxy(proxy::ProxyArguments),
+
     /// Run the built-in arbiter, for the agents of one machine
     Arbiter(arbiter::ArbiterArguments),
 
@@ -71,6 +76,8 @@ impl Command {
             Self::Replay(arguments) => replay::run_command(arguments)?,
 
             Self::Doctor => return doctor::run_command(),
+
+            Self::Proxy(arguments) => run_async(proxy::run_command(arguments))?,
 
             Self::Arbiter(arguments) => run_async(arbiter::run_command(arguments))?,
 

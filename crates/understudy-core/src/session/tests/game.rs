@@ -42,6 +42,9 @@ pub enum Fact {
     Sent(Message),
 }
 
+/// The facts of a step, each with the salt of its session.
+pub type StepFacts = Vec<([u8; 16], Fact)>;
+
 #[derive(Debug, Clone)]
 struct Player {
     salt: [u8; 16],
@@ -75,7 +78,7 @@ impl Game {
     }
 
     /// Returns the encoded step output and its facts.
-    pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, Vec<([u8; 16], Fact)>) {
+    pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, StepFacts) {
         let record = Record::decode(record_bytes).unwrap();
         self.state_hash = twox_hash::XxHash3_64::oneshot_with_seed(self.state_hash, record_bytes);
         let mut output =

@@ -22,7 +22,7 @@ use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 use understudy_protocol::token::{ClusterKey, ConnectToken, TokenClaims, issue_token};
 
-use super::game::{Behavior, Fact, Game, Message};
+use super::game::{Behavior, Fact, Game, Message, StepFacts};
 use super::network::{Conditions, Nat, Network, Packet};
 use crate::authority::{CommittedStep, SendLease};
 use crate::session::{PlayerSessions, Urgency};
@@ -46,7 +46,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    fn run_record(&mut self, bytes: &[u8]) -> Vec<([u8; 16], Fact)> {
+    fn run_record(&mut self, bytes: &[u8]) -> StepFacts {
         let (output, facts) = self.game.run_step(bytes);
         let record = Record::decode(bytes).unwrap();
         self.sessions.apply_step(&record, &StepOutput::decode(&output).unwrap()).unwrap();
@@ -129,7 +129,7 @@ pub struct World {
     pub cluster_key: ClusterKey,
     pub descriptor: MatchDescriptor,
     unreplicated_records: VecDeque<(HostTime, Vec<u8>)>,
-    unconfirmed_steps: VecDeque<(HostTime, Step, Vec<([u8; 16], Fact)>)>,
+    unconfirmed_steps: VecDeque<(HostTime, Step, StepFacts)>,
     used_nonces: HashSet<(bool, SessionId, Epoch, u64)>,
 }
 
@@ -144,6 +144,7 @@ impl World {
             request_hash: String::new(),
             memory_request_bytes: 0,
             is_recorded: false,
+            is_pinned: false,
             created_at: WallTime(0),
         };
         let sessions =

@@ -1,0 +1,126 @@
+//! Connects unmodified UDP and TCP clients to matches. Each source socket becomes one player.
+//!
+//! The proxy belongs on the player's side: its own traffic with local clients is not protected.
+
+mod listener;
+mod session;
+mod table;
+mod tcp;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use understudy_client::{ConnectToken, Port};
+
+use crate::listener::Listener;
+use crate::worker::Worker;
+
+/// The token with which new sessions join. Clones share it, so it can be renewed at any time.
+#[derive(Debug, Clone)]
+pub struct SharedToken(Arc<Mutex<Arc<ConnectToken>>>);
+
+impl SharedToken {
+    /// Wraps `token`.
+    pub fn new(token: ConnectToken) -> Self {
+        Self(Arc::new(Mutex::new(Arc::new(token))))
+    }
+
+    /// Makes later sessions use `token`. Running sessions are unaffected.
+    pub fn replace_token(&self, token: ConnectToken) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(token);
+    }
+
+    /// Returns the current token.
+    pub fn get_token(&self) -> Arc<ConnectToken> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// One local address and the port of a match that its clients join.
+#[derive(Debug, Clone)]
+pub struct Forwarding {
+    /// The address to listen on, with the transport of `port`. Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// The port of the match.
+    pub port: Port,
+    /// The token. Its session limit bounds the number of local clients.
+    pub token: SharedToken,
+}
+
+/// The settings of a proxy.
+#[derive(Debug, Clone, Copy)]
+pub struct ProxyOptions {
+    /// The largest number of threads. Each forwarding is served by one of them.
+    pub max_thread_count: NonZeroUsize,
+    /// A UDP player leaves its match after this time without a datagram in either direction.
+    pub udp_idle_timeout: Duration,
+}
+
+/// The reason why a proxy cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum ProxyError {
+    /// A listen address cannot be bound.
+    #[error("cannot listen on {address} for port {port} of the match")]
+    Listen {
+        /// The local address.
+        address: SocketAddr,
+        /// The port of the match.
+        port: Port,
+        /// The error of the socket.
+        source: io::Error,
+    },
+    /// A thread, its socket or its event queue cannot be created.
+    #[error("cannot start a thread of the proxy")]
+    Worker(#[from] io::Error),
+}
+
+/// A running proxy. Dropping it makes all its players leave, and waits up to 2 s for that.
+#[derive(Debug)]
+pub struct Proxy {
+    local_addresses: Vec<SocketAddr>,
+    workers: Vec<(mio::Waker, JoinHandle<()>)>,
+}
+
+impl Proxy {
+    /// Binds every address of `forwardings`, and starts the threads. The agents of all tokens must
+    /// have addresses of one family.
+    pub fn start(forwardings: Vec<Forwarding>, options: &ProxyOptions) -> Result<Self, ProxyError> {
+        let thread_count = options.max_thread_count.get().min(forwardings.len());
+        let mut groups: Vec<Vec<Listener>> = (0..thread_count).map(|_| Vec::new()).collect();
+        let mut proxy = Self { local_addresses: Vec::new(), workers: Vec::new() };
+        for (index, forwarding) in forwardings.into_iter().enumerate() {
+            let (address, port) = (forwarding.listen_address, forwarding.port);
+            let (listener, local_address) = Listener::bind(forwarding)
+                .map_err(|source| ProxyError::Listen { address, port, source })?;
+            proxy.local_addresses.push(local_address);
+            groups[index % thread_count].push(listener);
+        }
+        for (index, listeners) in groups.into_iter().enumerate() {
+            let udp_idle_timeout = options.udp_idle_timeout;
+            let (worker, waker) = Worker::new(listeners, udp_idle_timeout)?;
+            let builder = thread::Builder::new().name(format!("proxy-{index}"));
+            proxy.workers.push((waker, builder.spawn(move || worker.run_event_loop())?));
+        }
+        Ok(proxy)
+    }
+
+    /// Returns the bound address of each forwarding, in their order.
+    pub fn get_local_addresses(&self) -> &[SocketAddr] {
+        &self.local_addresses
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.workers.retain(|(waker, _)| waker.wake().is_ok());
+        for (_waker, thread) in self.workers.drain(..) {
+            // The panic of a worker has already been reported.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The sockets on which local clients reach the proxy.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+
+use socket2::{Domain, Socket, Type};
+use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
+use understudy_core::sink::PacketSink;
+use understudy_network::udp::{MAX_PACKET_BYTES, SendBatch};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::player::MAX_SESSION_COUNT;
+use understudy_protocol::time::HostTime;
+use understudy_protocol::token::generate_random_bytes;
+
+use crate::Forwarding;
+
+/// The requested size of the buffers of each UDP socket, which the kernel caps. It holds one tick
+/// of the updates of 100 matches.
+const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+
+/// Binds a non-blocking UDP socket with large buffers.
+pub(crate) fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    // Accepted sockets inherit this.
+    socket.set_tcp_nodelay(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(MAX_SESSION_COUNT as i32)?;
+    Ok(socket.into())
+}
+
+/// The socket of a UDP forwarding and its clients.
+pub(crate) struct UdpListener {
+    pub(crate) socket: UdpSocket,
+    pub(crate) batch: SendBatch,
+    /// The key of the session of each source. The session limit of the token bounds it.
+    pub(crate) sessions: HashMap<SocketAddr, usize>,
+    pub(crate) next_eviction_at: HostTime,
+}
+
+impl UdpListener {
+    /// Queues `payload`. It is dropped if the socket buffer is full, as it would be on a network.
+    pub(crate) fn send_datagram(&mut self, destination: SocketAddr, payload: &[u8]) {
+        if payload.len() <= MAX_PACKET_BYTES {
+            return self.batch.send_packet(destination, payload);
+        }
+        self.batch.flush();
+        if let Err(error) = self.socket.send_to(payload, destination) {
+            tracing::debug!(%destination, %error, "dropped a datagram for a local client");
+        }
+    }
+}
+
+pub(crate) enum ListenerSocket {
+    Udp(UdpListener),
+    Tcp(mio::net::TcpListener),
+}
+
+/// A bound forwarding.
+pub(crate) struct Listener {
+    pub(crate) forwarding: Forwarding,
+    pub(crate) socket: ListenerSocket,
+    /// The latest route that a session has learned, with which new sessions skip the locate request.
+    route: Option<(MatchId, Route)>,
+}
+
+impl Listener {
+    /// Returns the listener and its local address.
+    pub(crate) fn bind(forwarding: Forwarding) -> io::Result<(Self, SocketAddr)> {
+        let (local_address, socket) = match forwarding.port.transport {
+            Transport::Udp => {
+                let socket = bind_udp_socket(forwarding.listen_address)?;
+                let listener = UdpListener {
+                    batch: SendBatch::new(&socket)?,
+                    socket,
+                    sessions: HashMap::new(),
+                    next_eviction_at: HostTime(0),
+                };
+                (listener.socket.local_addr()?, ListenerSocket::Udp(listener))
+            }
+            Transport::Tcp => {
+                let listener = bind_tcp_listener(forwarding.listen_address)?;
+                (
+                    listener.local_addr()?,
+                    ListenerSocket::Tcp(mio::net::TcpListener::from_std(listener)),
+                )
+            }
+        };
+        Ok((Self { forwarding, socket, route: None }, local_address))
+    }
+
+    pub(crate) fn get_descriptor(&self) -> RawFd {
+        match &self.socket {
+            ListenerSocket::Udp(listener) => listener.socket.as_raw_fd(),
+            ListenerSocket::Tcp(listener) => listener.as_raw_fd(),
+        }
+    }
+
+    pub(crate) fn get_udp_listener(&mut self) -> Option<&mut UdpListener> {
+        match &mut self.socket {
+            ListenerSocket::Udp(listener) => Some(listener),
+            ListenerSocket::Tcp(_) => None,
+        }
+    }
+
+    pub(crate) fn get_session_limit(&self) -> usize {
+        MAX_SESSION_COUNT.min(self.forwarding.token.get_token().claims.session_limit as usize)
+    }
+
+    pub(crate) fn create_connection(&self, now: HostTime) -> Result<Connection, ConnectError> {
+        let token = self.forwarding.token.get_token();
+        // A renewed token may be for a later match with the same name.
+        let route = self.route.filter(|(match_id, _)| *match_id == token.match_id);
+        let options = ConnectOptions {
+            port: Some(self.forwarding.port),
+            route: route.map(|(_, route)| route),
+            ..ConnectOptions::default()
+        };
+        Connection::new(now, token, &options, generate_random_bytes())
+    }
+
+    pub(crate) fn remember_route(&mut self, connection: &Connection) {
+        let match_id = connection.get_token().match_id;
+        if let Some(route) = connection.get_route()
+            && self
+                .route
+                .is_none_or(|(known_id, known)| known_id != match_id || known.epoch < route.epoch)
+        {
+            self.route = Some((match_id, route));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! One local client and its session with a match.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
+use understudy_protocol::time::HostTime;
+
+use crate::listener::UdpListener;
+use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+
+/// The datagrams of a client whose session has failed are dropped for this long, so that they do not
+/// each cause a new join.
+const REJOIN_DELAY: Duration = Duration::from_secs(1);
+
+/// The state of a local UDP client.
+pub(crate) struct UdpPeer {
+    pub(crate) last_input_at: HostTime,
+    last_update_at: HostTime,
+    /// When the entry of an ended session is removed.
+    removal_deadline: Option<HostTime>,
+}
+
+impl UdpPeer {
+    pub(crate) fn new(now: HostTime) -> Self {
+        Self { last_input_at: now, last_update_at: now, removal_deadline: None }
+    }
+}
+
+/// The local side of a session.
+pub(crate) enum Peer {
+    Udp(UdpPeer),
+    Tcp(TcpPeer),
+    /// The local TCP connection has failed, and the player is leaving.
+    Detached,
+}
+
+/// One local client and its session with a match.
+pub(crate) struct Session {
+    pub(crate) connection: Connection,
+    pub(crate) listener_index: usize,
+    pub(crate) source: SocketAddr,
+    pub(crate) peer: Peer,
+    /// Whether the session is in the worker's queue.
+    pub(crate) is_queued: bool,
+    /// The time of the worker's timer for the session.
+    pub(crate) timer: Option<HostTime>,
+}
+
+impl Session {
+    /// Moves data between the local client and the connection. Returns whether nothing that the
+    /// connection has received is left.
+    pub(crate) fn forward_data(
+        &mut self,
+        now: HostTime,
+        udp_listener: Option<&mut UdpListener>,
+        udp_idle_timeout: Duration,
+        buffer: &mut [u8; SEGMENT_BYTES],
+    ) -> bool {
+        let connection = &mut self.connection;
+        match (&mut self.peer, udp_listener) {
+            (Peer::Udp(peer), Some(listener)) => {
+                while let Some(event) = connection.poll_event() {
+                    if let Event::Update(payload) = event {
+                        peer.last_update_at = now;
+                        listener.send_datagram(self.source, payload);
+                    }
+                }
+                // The keep-alive timer of the connection makes this run at least once a second.
+                if now - peer.last_input_at.max(peer.last_update_at) >= udp_idle_timeout {
+                    connection.close(now);
+                }
+                true
+            }
+            (Peer::Tcp(peer), _) => (peer.forward_inputs(connection, buffer))
+                .and_then(|()| peer.forward_updates(connection))
+                .unwrap_or_else(|error| {
+                    tracing::debug!(client = %self.source, %error, "the local connection failed");
+                    self.peer = Peer::Detached;
+                    self.connection.close(now);
+                    true
+                }),
+            _ => {
+                while connection.poll_event().is_some() {}
+                true
+            }
+        }
+    }
+
+    /// Handles the end of the connection, once all its updates are forwarded. Returns the time until
+    /// which the entry stays.
+    pub(crate) fn finish_session(&mut self, now: HostTime) -> HostTime {
+        if let Peer::Udp(UdpPeer { removal_deadline: Some(deadline), .. }) = self.peer {
+            return deadline;
+        }
+        let (client, match_name) = (self.source, &self.connection.get_token().match_name);
+        match self.connection.get_disconnect_reason() {
+            None
+            | Some(DisconnectReason::Closed(CloseReason::Left | CloseReason::ClosedByProgram)) => {
+                tracing::debug!(%client, match_name, "session ended");
+                now
+            }
+            Some(reason) => {
+                tracing::warn!(%client, match_name, %reason, "session ended");
+                match &mut self.peer {
+                    Peer::Udp(peer) => *peer.removal_deadline.insert(now + REJOIN_DELAY),
+                    _ => now,
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if let Peer::Tcp(peer) = &self.peer
+            && let Err(error) = peer.prepare_close(self.connection.get_disconnect_reason())
+        {
+            tracing::debug!(client = %self.source, %error, "cannot reset the local connection");
+        }
+    }
+}

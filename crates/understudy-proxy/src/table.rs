@@ -1,0 +1,101 @@
+//! The sessions of one worker.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use slab::Slab;
+use understudy_protocol::player::SessionId;
+use understudy_protocol::time::HostTime;
+
+use crate::listener::Listener;
+use crate::session::{Peer, Session, UdpPeer};
+
+/// At the session limit, a UDP client that has sent nothing for this long makes room for a new one,
+/// since a restarted game has a new source port.
+const EVICTION_SILENCE: Duration = Duration::from_secs(2);
+
+/// The shortest time between two searches for a client to evict.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The sessions of a worker, and those that have work.
+#[derive(Default)]
+pub(crate) struct SessionTable {
+    pub(crate) sessions: Slab<Session>,
+    pub(crate) keys_by_id: HashMap<SessionId, usize>,
+    /// Holds each session at most once.
+    pub(crate) queued_keys: Vec<usize>,
+}
+
+impl SessionTable {
+    /// Queues the session `key`, if it exists, and returns it.
+    pub(crate) fn queue_session(&mut self, key: usize) -> Option<&mut Session> {
+        let session = self.sessions.get_mut(key)?;
+        if !std::mem::replace(&mut session.is_queued, true) {
+            self.queued_keys.push(key);
+        }
+        Some(session)
+    }
+
+    /// Starts the session of a new client, and returns its key.
+    pub(crate) fn add_session(
+        &mut self,
+        now: HostTime,
+        (listener_index, listener): (usize, &Listener),
+        source: SocketAddr,
+        peer: Peer,
+    ) -> Option<usize> {
+        let connection = (listener.create_connection(now))
+            .inspect_err(|error| tracing::warn!(client = %source, %error, "cannot join the match"))
+            .ok()?;
+        let session_id = connection.get_session_id();
+        let session =
+            Session { connection, listener_index, source, peer, is_queued: false, timer: None };
+        let key = self.sessions.insert(session);
+        self.keys_by_id.insert(session_id, key);
+        self.queue_session(key);
+        Some(key)
+    }
+
+    /// Returns the session of the UDP client `source`. A new client gets one if the limit allows.
+    pub(crate) fn find_udp_session(
+        &mut self,
+        now: HostTime,
+        (listener_index, listener): (usize, &mut Listener),
+        source: SocketAddr,
+    ) -> Option<&mut Session> {
+        if let Some(&key) = listener.get_udp_listener()?.sessions.get(&source) {
+            return self.queue_session(key);
+        }
+        let session_limit = listener.get_session_limit();
+        let udp_listener = listener.get_udp_listener()?;
+        if udp_listener.sessions.len() >= session_limit {
+            if udp_listener.next_eviction_at <= now {
+                udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
+                self.evict_silent_client(now, udp_listener.sessions.values().copied());
+            }
+            return None;
+        }
+        let key = self.add_session(
+            now,
+            (listener_index, listener),
+            source,
+            Peer::Udp(UdpPeer::new(now)),
+        )?;
+        listener.get_udp_listener()?.sessions.insert(source, key);
+        self.sessions.get_mut(key)
+    }
+
+    fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) {
+        let input_times = keys.filter_map(|key| match &self.sessions[key].peer {
+            Peer::Udp(peer) => Some((peer.last_input_at, key)),
+            _ => None,
+        });
+        if let Some((last_input_at, key)) = input_times.min()
+            && now - last_input_at >= EVICTION_SILENCE
+            && let Some(session) = self.queue_session(key)
+        {
+            session.connection.close(now);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! The event loop of one thread. Its sessions share one socket to the agents, so that packets are
+//! received and sent in batches.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token, Waker};
+use understudy_client::{
+    Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
+};
+use understudy_core::sink::PacketSink;
+use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
+use understudy_protocol::player::get_recipient_session;
+use understudy_protocol::time::HostTime;
+
+use crate::listener::{Listener, ListenerSocket, bind_udp_socket};
+use crate::session::{Peer, Session};
+use crate::table::SessionTable;
+use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+
+/// Timers are rounded up to a multiple of this, so that sessions share wake-ups.
+const TIMER_GRANULARITY_NANOSECONDS: u64 = 5_000_000;
+
+/// How long a stopping worker waits for its players to leave.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The time until a socket is read again after an error, such as a lack of descriptors.
+const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Something that the worker waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Stop,
+    Agents,
+    Listener(usize),
+    Session(usize),
+}
+
+impl Source {
+    fn to_token(self) -> Token {
+        Token(match self {
+            Self::Stop => 0,
+            Self::Agents => 1,
+            Self::Listener(index) => index << 2 | 2,
+            Self::Session(key) => key << 2 | 3,
+        })
+    }
+
+    fn from_token(Token(value): Token) -> Self {
+        match value & 3 {
+            0 => Self::Stop,
+            1 => Self::Agents,
+            2 => Self::Listener(value >> 2),
+            _ => Self::Session(value >> 2),
+        }
+    }
+}
+
+/// The event loop of one thread.
+pub(crate) struct Worker {
+    poll: Poll,
+    clock: Clock,
+    udp_idle_timeout: Duration,
+    agent_socket: UdpSocket,
+    agent_batch: SendBatch,
+    listeners: Vec<Listener>,
+    /// The UDP listeners that may have queued datagrams in this iteration.
+    unflushed_listeners: Vec<usize>,
+    table: SessionTable,
+    /// A session's timer is never postponed: it fires and is set again. An obsolete entry leaves
+    /// within a second, which is the longest timer of a connection.
+    timers: BinaryHeap<Reverse<(HostTime, Source)>>,
+    /// Sockets that may still have packets. Each gets one batch per iteration, so none starves.
+    readable_sources: Vec<Source>,
+    agent_packets: ReceiveBatch,
+    local_datagrams: ReceiveBatch,
+    packet_buffer: Box<PacketBuffer>,
+    segment_buffer: Box<[u8; SEGMENT_BYTES]>,
+    stop_deadline: Option<HostTime>,
+}
+
+impl Worker {
+    /// Returns a worker for `listeners`, which is not empty, and the waker that stops it.
+    pub(crate) fn new(
+        listeners: Vec<Listener>,
+        udp_idle_timeout: Duration,
+    ) -> io::Result<(Self, Waker)> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), Source::Stop.to_token())?;
+        let agent_socket =
+            bind_udp_socket(get_wildcard_address(&listeners[0].forwarding.token.get_token()))?;
+        let listener_sources = (listeners.iter().enumerate())
+            .map(|(index, listener)| (listener.get_descriptor(), Source::Listener(index)));
+        for (descriptor, source) in
+            listener_sources.chain([(agent_socket.as_raw_fd(), Source::Agents)])
+        {
+            poll.registry().register(
+                &mut SourceFd(&descriptor),
+                source.to_token(),
+                Interest::READABLE,
+            )?;
+        }
+        let worker = Self {
+            poll,
+            clock: Clock::start(),
+            udp_idle_timeout,
+            agent_batch: SendBatch::new(&agent_socket)?,
+            agent_socket,
+            listeners,
+            unflushed_listeners: Vec::new(),
+            table: SessionTable::default(),
+            timers: BinaryHeap::new(),
+            readable_sources: Vec::new(),
+            agent_packets: ReceiveBatch::new(),
+            local_datagrams: ReceiveBatch::with_max_packet_bytes(MAX_MESSAGE_BYTES),
+            packet_buffer: Box::new([0; MAX_PACKET_BYTES]),
+            segment_buffer: Box::new([0; SEGMENT_BYTES]),
+            stop_deadline: None,
+        };
+        Ok((worker, waker))
+    }
+
+    pub(crate) fn run_event_loop(mut self) {
+        let mut events = Events::with_capacity(1024);
+        loop {
+            match self.poll.poll(&mut events, self.get_timeout()) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result.expect("epoll_wait has no other error for a valid descriptor"),
+            }
+            let now = self.clock.read_time();
+            for event in &events {
+                self.handle_event(now, event);
+            }
+            self.fire_timers(now);
+            let mut sources = std::mem::take(&mut self.readable_sources);
+            sources.sort_unstable();
+            sources.dedup();
+            sources.retain(|&source| self.read_source(now, source));
+            self.readable_sources = sources;
+
+            while let Some(key) = self.table.queued_keys.pop() {
+                self.drive_session(now, key);
+            }
+            self.agent_batch.flush();
+            for index in self.unflushed_listeners.drain(..) {
+                if let Some(listener) = self.listeners[index].get_udp_listener() {
+                    listener.batch.flush();
+                }
+            }
+            if self
+                .stop_deadline
+                .is_some_and(|deadline| deadline <= now || self.table.sessions.is_empty())
+            {
+                return;
+            }
+        }
+    }
+
+    fn get_timeout(&self) -> Option<Duration> {
+        if !self.readable_sources.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let timer = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
+        timer
+            .into_iter()
+            .chain(self.stop_deadline)
+            .min()
+            .map(|deadline| deadline - self.clock.read_time())
+    }
+
+    fn handle_event(&mut self, now: HostTime, event: &mio::event::Event) {
+        match Source::from_token(event.token()) {
+            Source::Stop => {
+                self.stop_deadline = Some(now + STOP_TIMEOUT);
+                for key in 0..self.table.sessions.capacity() {
+                    if let Some(session) = self.table.queue_session(key) {
+                        session.connection.close(now);
+                    }
+                }
+            }
+            Source::Session(key) => {
+                if let Some(Session { peer: Peer::Tcp(peer), .. }) = self.table.queue_session(key) {
+                    peer.note_readiness(event);
+                }
+            }
+            source => self.readable_sources.push(source),
+        }
+    }
+
+    fn fire_timers(&mut self, now: HostTime) {
+        while let Some(&Reverse((deadline, source))) = self.timers.peek()
+            && deadline <= now
+        {
+            self.timers.pop();
+            let Source::Session(key) = source else {
+                self.readable_sources.push(source);
+                continue;
+            };
+            if let Some(session) = self.table.sessions.get_mut(key)
+                && session.timer.take_if(|timer| *timer == deadline).is_some()
+            {
+                self.table.queue_session(key);
+            }
+        }
+    }
+
+    /// Takes one batch from a socket. Returns whether it may have more.
+    fn read_source(&mut self, now: HostTime, source: Source) -> bool {
+        let result = match source {
+            Source::Agents => self.receive_agent_packets(now),
+            Source::Listener(index) if self.stop_deadline.is_none() => {
+                match self.listeners[index].socket {
+                    ListenerSocket::Udp(_) => self.receive_local_datagrams(now, index),
+                    ListenerSocket::Tcp(_) => self.accept_connection(now, index),
+                }
+            }
+            _ => Ok(false),
+        };
+        result.unwrap_or_else(|error| {
+            tracing::warn!(?source, %error, "cannot read from a socket; retrying");
+            self.timers.push(Reverse((now + SOCKET_RETRY_DELAY, source)));
+            false
+        })
+    }
+
+    fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<bool> {
+        let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
+        for (source, packet) in self.agent_packets.get_packets() {
+            if let Some(&key) =
+                get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
+                && let Some(session) = self.table.queue_session(key)
+            {
+                session.connection.handle_packet(now, source, packet);
+            }
+        }
+        Ok(packet_count == BATCH_PACKET_COUNT)
+    }
+
+    fn receive_local_datagrams(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
+        let listener = &mut self.listeners[index];
+        let Some(udp_listener) = listener.get_udp_listener() else { return Ok(false) };
+        let datagram_count = self.local_datagrams.receive_packets(&udp_listener.socket)?;
+        for (source, payload) in self.local_datagrams.get_packets() {
+            if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
+                && let Peer::Udp(peer) = &mut session.peer
+            {
+                peer.last_input_at = now;
+                // A full send buffer drops the datagram, as a full socket buffer would.
+                if let Err(error) = session.connection.send_input(payload) {
+                    tracing::debug!(client = %source, %error, "dropped a datagram of a local client");
+                }
+            }
+        }
+        Ok(datagram_count == BATCH_PACKET_COUNT)
+    }
+
+    fn accept_connection(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
+        let listener = &self.listeners[index];
+        let ListenerSocket::Tcp(tcp_listener) = &listener.socket else { return Ok(false) };
+        let (mut stream, source) = match tcp_listener.accept() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return Ok(true),
+            result => result?,
+        };
+        let token = Source::Session(self.table.sessions.vacant_key()).to_token();
+        self.poll.registry().register(
+            &mut stream,
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.table.add_session(now, (index, listener), source, Peer::Tcp(TcpPeer::new(stream)));
+        Ok(true)
+    }
+
+    fn drive_session(&mut self, now: HostTime, key: usize) {
+        let session = &mut self.table.sessions[key];
+        session.is_queued = false;
+        let listener = &mut self.listeners[session.listener_index];
+        listener.remember_route(&session.connection);
+        if self.unflushed_listeners.last() != Some(&session.listener_index) {
+            self.unflushed_listeners.push(session.listener_index);
+        }
+        let is_drained = session.forward_data(
+            now,
+            listener.get_udp_listener(),
+            self.udp_idle_timeout,
+            &mut self.segment_buffer,
+        );
+        while let Some((destination, length)) =
+            session.connection.poll_transmit(now, &mut self.packet_buffer)
+        {
+            self.agent_batch.send_packet(destination, &self.packet_buffer[..length]);
+        }
+        let deadline = match session.connection.get_next_deadline() {
+            Some(deadline) => deadline,
+            // The session continues when the local socket is writable.
+            None if !is_drained => return,
+            None => match session.finish_session(now) {
+                deadline if deadline > now => deadline,
+                _ => return self.remove_session(key),
+            },
+        };
+        let deadline = HostTime(deadline.0.next_multiple_of(TIMER_GRANULARITY_NANOSECONDS));
+        if session.timer.is_none_or(|timer| deadline < timer) {
+            session.timer = Some(deadline);
+            self.timers.push(Reverse((deadline, Source::Session(key))));
+        }
+    }
+
+    fn remove_session(&mut self, key: usize) {
+        let session = self.table.sessions.remove(key);
+        self.table.keys_by_id.remove(&session.connection.get_session_id());
+        if let Some(listener) = self.listeners[session.listener_index].get_udp_listener() {
+            listener.sessions.remove(&session.source);
+        }
+    }
+}
