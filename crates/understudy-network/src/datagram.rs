@@ -200,3 +200,95 @@ fn insert_stream(
     let window = ReplayWindow { newest_word_index: 0, words: [0; _] };
     streams.entry(stream_id).or_insert(Box::new(Stream { key, window, last_use_index: 0 }))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    const AGENT: AgentId = AgentId(7);
+
+    fn create_pair() -> (ClusterKey, DatagramSealer, DatagramOpener) {
+        let key = ClusterKey::generate();
+        (key.clone(), DatagramSealer::new(&key, AGENT, 0), DatagramOpener::new(&key))
+    }
+
+    fn seal_payload(sealer: &mut DatagramSealer, payload: &[u8]) -> Vec<u8> {
+        let mut datagram = vec![0xff];
+        sealer.seal_datagram(Some(MatchId(9)), payload, &mut datagram);
+        datagram
+    }
+
+    #[test]
+    fn opens_the_largest_payload_once() {
+        let (_, mut sealer, mut opener) = create_pair();
+        let payload = [5; MAX_DATAGRAM_PAYLOAD_BYTES];
+        let mut datagram = seal_payload(&mut sealer, &payload);
+        assert_eq!(datagram.len(), 1400);
+        let expected = Some((AGENT, Some(MatchId(9)), &payload[..]));
+        assert_eq!(opener.open_datagram(&mut datagram.clone()), expected);
+        assert_eq!(opener.open_datagram(&mut datagram), None);
+    }
+
+    #[test]
+    fn rejects_every_bit_flip_and_truncation_and_a_foreign_key() {
+        let (_, mut sealer, mut opener) = create_pair();
+        let mut datagram = seal_payload(&mut sealer, b"payload");
+        for bit in 0..datagram.len() * 8 {
+            let mut corrupted = datagram.clone();
+            corrupted[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(opener.open_datagram(&mut corrupted), None);
+            assert_eq!(opener.open_datagram(&mut datagram.clone()[..bit / 8]), None);
+        }
+        assert!(opener.streams.is_empty());
+        assert_eq!(create_pair().2.open_datagram(&mut datagram.clone()), None);
+        assert!(opener.open_datagram(&mut datagram).is_some());
+    }
+
+    #[test]
+    fn second_sealer_and_rotation_use_new_keys() {
+        let (key, mut sealer, mut opener) = create_pair();
+        let first = seal_payload(&mut sealer, &[0; 32]);
+        sealer.next_sequence = DATAGRAMS_PER_STREAM;
+        let rotated = seal_payload(&mut sealer, &[0; 32]);
+        let restarted = seal_payload(&mut DatagramSealer::new(&key, AGENT, 0), &[0; 32]);
+        let mut keystreams = HashSet::new();
+        for mut datagram in [first, rotated, restarted] {
+            assert!(keystreams.insert(datagram[HEADER_BYTES..][..32].to_vec()));
+            assert!(opener.open_datagram(&mut datagram).is_some());
+        }
+    }
+
+    #[test]
+    fn replay_window_agrees_with_a_set() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut window = ReplayWindow { newest_word_index: 0, words: [0; _] };
+        let (mut accepted, mut newest) = (HashSet::new(), 0u32);
+        for _ in 0..200_000 {
+            let sequence = match random.u32(..1000) {
+                0 => newest + random.u32(..20_000),
+                1..100 => newest + random.u32(..10),
+                _ => newest.saturating_sub(random.u32(..9000)),
+            };
+            newest = newest.max(sequence);
+            let expected =
+                newest / 64 - sequence / 64 < WINDOW_WORD_COUNT && accepted.insert(sequence);
+            assert_eq!(window.insert_sequence(sequence), expected, "sequence {sequence}");
+        }
+    }
+
+    #[test]
+    fn evicts_idle_streams_and_keeps_the_window_of_an_active_one() {
+        let (key, mut sealer, mut opener) = create_pair();
+        let mut first = seal_payload(&mut sealer, b"");
+        assert!(opener.open_datagram(&mut first.clone()).is_some());
+        for _ in 0..MAX_STREAM_COUNT + 10 {
+            for sealer in [&mut DatagramSealer::new(&key, AGENT, 1), &mut sealer] {
+                assert!(opener.open_datagram(&mut seal_payload(sealer, b"")).is_some());
+            }
+        }
+        assert_eq!(opener.streams.len(), MAX_STREAM_COUNT);
+        assert_eq!(opener.open_datagram(&mut first), None);
+    }
+}
