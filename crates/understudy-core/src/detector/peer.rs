@@ -13,6 +13,10 @@ use super::{OVERDUE_SILENCE, PROBE_INTERVAL, PeerHealth, PeerReport};
 /// charged to the socket's send buffer for seconds, so they must be few.
 const FAILED_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A failed peer gets regular heartbeats up to this silence. In a one-way partition, they tell it
+/// that it is not heard.
+const RECENT_FAILURE_SILENCE: Duration = Duration::from_millis(500);
+
 /// The silence after which a watcher gets no more heartbeats and is forgotten.
 const WATCHER_EXPIRY: Duration = Duration::from_secs(1);
 
@@ -184,7 +188,8 @@ impl Peer {
         let is_probe = self.is_watched()
             && (self.latest_report.is_none() || self.get_silence(active_now) >= OVERDUE_SILENCE);
         let is_due = if self.health == PeerHealth::Failed {
-            has_elapsed(FAILED_PROBE_INTERVAL)
+            let is_recent = self.get_silence(active_now) < RECENT_FAILURE_SILENCE;
+            (is_round_due && is_recent) || has_elapsed(FAILED_PROBE_INTERVAL)
         } else {
             (is_round_due && (self.is_watched() || self.is_watcher()))
                 || (is_probe && has_elapsed(PROBE_INTERVAL))

@@ -36,10 +36,12 @@ pub struct PlacementRequest {
     pub exclude_agents: Vec<AgentId>,
 }
 
-/// A choice takes the least utilized of this many random candidates. Two keep a burst of repairs
-/// scattered; new matches come in no such bursts and have older loads to correct.
-const REPLICA_SAMPLE_COUNT: usize = 2;
-const PRIMARY_SAMPLE_COUNT: usize = 4;
+/// A choice takes the better of this many random candidates.
+const SAMPLE_COUNT: usize = 2;
+
+/// The random factor on compared utilizations. Many agents choose from the same outdated loads, and
+/// without it they would all prefer a host that is ahead by one replica.
+const UTILIZATION_JITTER: f64 = 0.2;
 
 impl Placement {
     /// Chooses a host with room, and counts the choice against it until its load reflects it.
@@ -49,11 +51,11 @@ impl Placement {
         request: &PlacementRequest,
     ) -> Option<HostIdentity> {
         let mut random = self.random.fork();
-        let (candidates, sample_count) = match request.purpose {
-            Purpose::Primary => (self.list_primary_candidates(now, request), PRIMARY_SAMPLE_COUNT),
-            _ => (self.list_replica_candidates(now, request), REPLICA_SAMPLE_COUNT),
+        let candidates = match request.purpose {
+            Purpose::Primary => self.list_primary_candidates(now, request),
+            Purpose::Backup | Purpose::Spare => self.list_replica_candidates(now, request),
         };
-        let host = sample_least_utilized(&mut random, &candidates, sample_count, request.purpose)?;
+        let host = sample_host(&mut random, &candidates, request.purpose)?;
         let identity = host.record.identity.clone();
         self.hosts.get_mut(&identity.agent)?.record_choice(
             now,
@@ -64,9 +66,9 @@ impl Placement {
     }
 
     fn list_primary_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
-        let mut classes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        let mut classes: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (host, health) in self.list_available_hosts(self.hosts.values()) {
-            classes.entry(&host.record.compatibility_class).or_default().push((host, health));
+            classes.entry(host.class_key).or_default().push((host, health));
         }
         let candidates = classes
             .into_values()
@@ -86,32 +88,48 @@ impl Placement {
         })
     }
 
+    /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.
     fn list_replica_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
+        let partners = self.select_replica_hosts(now, request, self.list_partner_hosts());
+        if partners.first().is_some_and(|host| self.list_drawbacks(host, request) == [false; _]) {
+            return partners;
+        }
+        self.select_replica_hosts(now, request, self.list_compatible_hosts())
+    }
+
+    fn select_replica_hosts<'a>(
+        &'a self,
+        now: HostTime,
+        request: &PlacementRequest,
+        hosts: impl Iterator<Item = &'a Host>,
+    ) -> Vec<&'a Host> {
         let PlacementRequest { purpose, memory_bytes, .. } = *request;
-        let local_rack = self.get_local_host().get_rack();
-        let mut hosts = self.list_available_hosts(self.list_compatible_hosts());
+        let local_rack = self.get_local_host().rack_key;
+        let mut hosts = self.list_available_hosts(hosts);
         hosts.retain(|(host, _)| {
             let agent = host.record.identity.agent;
             agent != self.local_agent && !request.exclude_agents.contains(&agent)
         });
-        if purpose == Purpose::Backup && hosts.iter().any(|(host, _)| host.get_rack() != local_rack)
-        {
-            hosts.retain(|(host, _)| host.get_rack() != local_rack);
+        if purpose == Purpose::Backup && hosts.iter().any(|(host, _)| host.rack_key != local_rack) {
+            hosts.retain(|(host, _)| host.rack_key != local_rack);
         }
-        // A repair must not wait for abandoned choices to expire, so they only lower the tier.
         let candidates = hosts.into_iter().filter(|&(host, health)| {
             health == PeerHealth::Alive
                 && host.has_room(host.get_reported_load(), purpose, memory_bytes)
         });
         select_best_tier(candidates.map(|(host, _)| host), |host| {
-            (
-                !host.has_room(host.get_expected_load(), purpose, memory_bytes),
-                request.avoid_racks.contains(&host.record.identity.rack),
-                host.get_rack() == local_rack,
-                !host.is_partner,
-                host.is_avoided(now),
-            )
+            (self.list_drawbacks(host, request), !host.is_partner, host.is_avoided(now))
         })
+    }
+
+    /// Returns the reasons to prefer even a host outside the cell, most serious first. A repair must
+    /// not wait for abandoned choices to expire, so they never exclude a host.
+    fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> [bool; 3] {
+        [
+            !host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes),
+            request.avoid_racks.contains(&host.record.identity.rack),
+            host.rack_key == self.get_local_host().rack_key,
+        ]
     }
 
     /// Returns those of `hosts` that are neither cordoned nor failed, with their health.
@@ -125,14 +143,14 @@ impl Placement {
         let mut rack_health = BTreeMap::new();
         for host in self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent)) {
             if let Some(report) = host.report.filter(|_| host.has_liveness) {
-                let health = rack_health.entry(host.get_rack()).or_insert(report.health);
+                let health = rack_health.entry(host.rack_key).or_insert(report.health);
                 *health = report.health.min(*health);
             }
         }
         let get_health = |host: &Host| match host.report {
             Some(report) => report.health,
             None if !host.has_liveness => PeerHealth::Failed,
-            None => rack_health.get(host.get_rack()).copied().unwrap_or(PeerHealth::Alive),
+            None => rack_health.get(&host.rack_key).copied().unwrap_or(PeerHealth::Alive),
         };
         hosts
             .map(|host| (host, get_health(host)))
@@ -161,14 +179,13 @@ impl Capacity {
 /// of any one host if there is only one rack. Nothing is reserved for a loss that leaves fewer than
 /// two hosts, since no match can be repaired then.
 fn admits_match(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
-    let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.get_rack() == pair[1].0.get_rack());
+    let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.rack_key == pair[1].0.rack_key);
     let mut total = Capacity::default();
-    let mut failure_domains: BTreeMap<&str, Capacity> = BTreeMap::new();
+    let mut failure_domains: BTreeMap<u64, Capacity> = BTreeMap::new();
     let (mut primary_count, mut replica_count) = (1, 2);
     let mut used_bytes = u128::from(memory_bytes) * hosts.len().min(3) as u128;
     for (host, _) in hosts {
-        let identity = &host.record.identity;
-        let domain = if has_one_rack { &identity.name } else { &identity.rack };
+        let domain = if has_one_rack { host.record.identity.agent.0 } else { host.rack_key };
         failure_domains.entry(domain).or_default().add_host(host);
         total.add_host(host);
         let load = host.get_expected_load();
@@ -198,11 +215,12 @@ fn select_best_tier<'a, Tier: Ord + Copy>(
     tiers.into_iter().filter(|&(tier, _)| Some(tier) == best_tier).map(|(_, host)| host).collect()
 }
 
-/// Draws `sample_count` of `hosts` in proportion to their free room, and returns the least utilized.
-pub(super) fn sample_least_utilized<'a>(
+/// Draws from `hosts` in proportion to their free room, and returns the less utilized. For a backup
+/// or a spare, fewer recent choices count first, which spreads a burst of transfers.
+pub(super) fn sample_host<'a>(
     random: &mut fastrand::Rng,
     hosts: &[&'a Host],
-    sample_count: usize,
+
     purpose: Purpose,
 ) -> Option<&'a Host> {
     let cumulative_weights: Vec<u64> = (hosts.iter())
@@ -212,12 +230,13 @@ pub(super) fn sample_least_utilized<'a>(
         })
         .collect();
     let total_weight = *cumulative_weights.last()?;
-    (0..sample_count)
-        .map(|_| {
-            let point = random.u64(..total_weight);
-            hosts[cumulative_weights.partition_point(|&weight| weight <= point)]
-        })
-        .min_by(|left, right| {
-            left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose))
-        })
+    let samples = (0..SAMPLE_COUNT).map(|_| {
+        let point = random.u64(..total_weight);
+        let host = hosts[cumulative_weights.partition_point(|&weight| weight <= point)];
+        let choice_count = if purpose == Purpose::Primary { 0 } else { host.get_choice_count() };
+        let utilization = host.get_utilization(purpose) * (1.0 + UTILIZATION_JITTER * random.f64());
+        (choice_count, utilization, host)
+    });
+    let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    best.map(|(.., host)| host)
 }

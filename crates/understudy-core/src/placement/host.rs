@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use twox_hash::XxHash3_64;
 use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
@@ -27,6 +28,9 @@ struct Choice {
 #[derive(Debug)]
 pub(super) struct Host {
     pub(super) record: Arc<HostRecord>,
+    /// Hashes of the rack and the compatibility class, which group a fleet faster than the names.
+    pub(super) rack_key: u64,
+    pub(super) class_key: u64,
     pub(super) is_partner: bool,
     /// Whether the arbiter had its liveness record, or it has announced itself since.
     pub(super) has_liveness: bool,
@@ -66,6 +70,8 @@ pub(super) fn count_replicas(load: HostLoad) -> u64 {
 impl Host {
     pub(super) fn new(record: Arc<HostRecord>, avoided_until: HostTime) -> Self {
         Self {
+            rack_key: XxHash3_64::oneshot(record.identity.rack.as_bytes()),
+            class_key: XxHash3_64::oneshot(record.compatibility_class.as_bytes()),
             record,
             is_partner: false,
             has_liveness: true,
@@ -102,6 +108,10 @@ impl Host {
         let choice = Choice { chosen_at: now, purpose, memory_bytes };
         choice.add_to_load(&mut self.expected_load);
         self.choices.push_back(choice);
+    }
+
+    pub(super) fn get_choice_count(&self) -> usize {
+        self.choices.len()
     }
 
     pub(super) fn get_reported_load(&self) -> HostLoad {

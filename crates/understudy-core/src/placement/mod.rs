@@ -257,7 +257,7 @@ impl Placement {
     }
 
     fn list_compatible_hosts(&self) -> impl Iterator<Item = &Host> {
-        let class = &self.get_local_host().record.compatibility_class;
-        self.hosts.values().filter(move |host| host.record.compatibility_class == *class)
+        let class_key = self.get_local_host().class_key;
+        self.hosts.values().filter(move |host| host.class_key == class_key)
     }
 }

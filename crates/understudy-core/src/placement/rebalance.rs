@@ -6,7 +6,7 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad};
 use understudy_protocol::time::HostTime;
 
-use super::choice::sample_least_utilized;
+use super::choice::sample_host;
 use super::host::{Host, count_replicas};
 use super::{Placement, Purpose};
 
@@ -23,20 +23,18 @@ const TOLERANCE: f64 = 0.05;
 /// The smallest difference between two hosts, in replicas, that is worth the freeze of a move.
 const MIN_REPLICA_DIFFERENCE: f64 = 4.0;
 
-const TARGET_SAMPLE_COUNT: usize = 2;
-
-/// One move. The caller picks a match whose other member is outside the rack of `target`, and
-/// ignores the advice if it has none.
+/// One move. The caller ignores the advice if none of its matches fits.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RebalanceAdvice {
     /// Hand a primary over to its backup, which then seeds a new backup on `target`.
     ShedPrimary {
-        /// The agents with too few primaries. The backup of the match must be on one of them.
+        /// Agents with too few primaries, outside the rack of `target`. The backup of the match must
+        /// be on one of them.
         successors: Vec<AgentId>,
         /// The host for the new backup.
         target: HostIdentity,
     },
-    /// Have a backup on this host replaced by one on `target`.
+    /// Have a backup on this host, whose primary is outside the rack of `target`, replaced.
     ShedBackup {
         /// The host for the new backup.
         target: HostIdentity,
@@ -68,7 +66,7 @@ impl Placement {
             hosts.retain(|host| {
                 host.has_room(host.get_expected_load(), Purpose::Backup, mean_memory_bytes)
             });
-            sample_least_utilized(&mut random, &hosts, TARGET_SAMPLE_COUNT, Purpose::Backup)
+            sample_host(&mut random, &hosts, Purpose::Backup)
                 .map(|host| host.record.identity.clone())
         };
 
@@ -78,8 +76,15 @@ impl Placement {
         // kinds of move are mixed when both apply.
         let is_primary_turn = targets.is_empty() || local_load.backup_count == 0 || prefers_primary;
         if !successors.is_empty() && is_primary_turn {
-            let target = choose_target(if targets.is_empty() { &partners } else { &targets })?;
-            let successors = successors.iter().map(|host| host.record.identity.agent).collect();
+            let list_successors = |rack: &str| -> Vec<_> {
+                let hosts = successors.iter().filter(|host| host.get_rack() != rack);
+                hosts.map(|host| host.record.identity.agent).collect()
+            };
+            let target = [targets, partners].into_iter().find_map(|mut hosts| {
+                hosts.retain(|host| !list_successors(host.get_rack()).is_empty());
+                choose_target(&hosts)
+            })?;
+            let successors = list_successors(&target.rack);
             Some(RebalanceAdvice::ShedPrimary { successors, target })
         } else if local_load.backup_count > 0 {
             Some(RebalanceAdvice::ShedBackup { target: choose_target(&targets)? })

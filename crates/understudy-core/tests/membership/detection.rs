@@ -1,0 +1,275 @@
+//! Verdicts and their delays, in simulated milliseconds.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use understudy_core::detector::PeerHealth::{Alive, Failed, Suspected};
+use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector};
+use understudy_core::placement::Placement;
+use understudy_protocol::ids::AgentId;
+
+use crate::network::{Network, PathConditions};
+
+const SEED_COUNT: u64 = 20;
+
+/// The timeout, less the age of the last heartbeat, plus the polling delays.
+const PROMPT_DETECTION: RangeInclusive<u64> = 80..=112;
+
+fn create_lossy_path(loss_probability: f64) -> PathConditions {
+    PathConditions { loss_probability, ..PathConditions::default() }
+}
+
+#[track_caller]
+fn assert_failed(network: &Network, observer: usize, subject: usize, range: RangeInclusive<u64>) {
+    let delay = network.find_verdict(observer, subject, Failed);
+    assert!(
+        delay.is_some_and(|delay| range.contains(&delay)),
+        "host {observer} failed host {subject} after {delay:?} ms; expected {range:?}"
+    );
+}
+
+#[track_caller]
+fn assert_no_failure(network: &Network) {
+    let failures = network.list_failures();
+    assert!(failures.is_empty(), "{} failures, first {:?}", failures.len(), failures[0]);
+}
+
+#[test]
+fn suspects_and_then_fails_a_dead_host() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(25, 20, seed);
+        network.kill_host(0);
+        network.run_for(300);
+        for observer in 1..25 {
+            assert!((40..=72).contains(&network.find_verdict(observer, 0, Suspected).unwrap()));
+            assert_failed(&network, observer, 0, PROMPT_DETECTION);
+        }
+        assert_eq!(network.verdicts.len(), 2 * 24, "seed {seed}");
+    }
+}
+
+#[test]
+fn detects_a_rack_loss_without_self_doubt() {
+    for (host_count, rack_count) in [(40, 20), (24, 2)] {
+        let mut network = Network::create_cell(host_count, rack_count, 1);
+        (0..host_count).step_by(rack_count).for_each(|host| network.kill_host(host));
+        network.run_for(300);
+        for subject in (0..host_count).step_by(rack_count) {
+            assert_failed(&network, 1, subject, PROMPT_DETECTION);
+        }
+    }
+}
+
+#[test]
+fn tolerates_ten_minutes_of_five_percent_loss() {
+    let mut network = Network::create_cell(25, 20, 1);
+    let path = PathConditions { jitter_milliseconds: 10, ..create_lossy_path(0.05) };
+    (0..25).for_each(|host| network.set_host_paths(host, path));
+    network.run_for(600_000);
+    println!("{} verdicts in {} heartbeats", network.verdicts.len(), network.sent_count);
+    assert_no_failure(&network);
+}
+
+#[test]
+fn tolerates_stalls_of_fifty_milliseconds() {
+    for seed in 0..SEED_COUNT * 10 {
+        let delayed_path = PathConditions { delay_milliseconds: 50, ..PathConditions::default() };
+        for path in [delayed_path, create_lossy_path(1.0)] {
+            let mut network = Network::create_cell(4, 4, seed);
+            network.set_host_paths(0, path);
+            network.run_for(50);
+            assert_no_failure(&network);
+            if path.delay_milliseconds == 0 {
+                network.set_host_paths(0, PathConditions::default());
+            }
+            network.run_for(500);
+            assert_no_failure(&network);
+        }
+        let mut network = Network::create_cell(4, 4, seed);
+        network.pause_host(0, 50);
+        network.run_for(500);
+        assert_no_failure(&network);
+    }
+}
+
+#[test]
+fn paused_host_fails_nobody_and_leaves_the_timeout_unchanged() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(4, 4, seed);
+        for _ in 0..3 {
+            network.pause_host(0, 2000);
+            network.run_for(2500);
+            assert_failed(&network, 1, 0, PROMPT_DETECTION);
+            assert!((2000..2030).contains(&network.find_verdict(1, 0, Alive).unwrap()));
+            assert!(network.verdicts.iter().all(|verdict| verdict.subject == 0), "seed {seed}");
+        }
+        network.kill_host(1);
+        network.run_for(300);
+        assert_failed(&network, 0, 1, PROMPT_DETECTION);
+    }
+}
+
+#[test]
+fn pause_of_all_hosts_fails_nobody() {
+    let mut network = Network::create_cell(25, 20, 1);
+    for host in 0..25 {
+        let milliseconds = network.random.u64(2000..2100);
+        network.pause_host(host, milliseconds);
+    }
+    network.run_for(3000);
+    assert_no_failure(&network);
+}
+
+#[test]
+fn noise_raises_the_timeout_until_it_decays() {
+    let mut network = Network::create_cell(4, 4, 1);
+    network.pause_host(0, 110);
+    network.run_for(1000);
+    assert!(network.find_verdict(1, 0, Failed).is_some());
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), DEFAULT_FAILURE_TIMEOUT * 2);
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(2)), DEFAULT_FAILURE_TIMEOUT);
+    network.pause_host(0, 110);
+    network.run_for(90_000);
+    assert_no_failure(&network);
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), DEFAULT_FAILURE_TIMEOUT);
+}
+
+#[test]
+fn both_ends_see_a_one_way_partition() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(4, 4, seed);
+        network.paths[0][1] = create_lossy_path(1.0);
+        network.run_for(2000);
+        assert_failed(&network, 1, 0, PROMPT_DETECTION);
+        assert_failed(&network, 0, 1, 80..=125);
+        assert_eq!(network.verdicts.len(), 4, "seed {seed}");
+        network.paths[0][1] = PathConditions::default();
+        network.run_for(150);
+        assert!(network.find_verdict(0, 1, Alive).and(network.find_verdict(1, 0, Alive)).is_some());
+        assert_eq!(network.detectors[0].get_failure_timeout(AgentId(1)), DEFAULT_FAILURE_TIMEOUT);
+    }
+}
+
+#[test]
+fn isolated_host_reaches_its_verdicts_last() {
+    for (host_count, rack_count) in [(3, 3), (4, 1), (25, 20)] {
+        for seed in 0..SEED_COUNT {
+            let mut network = Network::create_cell(host_count, rack_count, seed);
+            network.set_host_paths(0, create_lossy_path(1.0));
+            network.run_for(1500);
+            for other in 1..host_count {
+                assert_failed(&network, other, 0, PROMPT_DETECTION);
+                assert_failed(&network, 0, other, 880..=950);
+            }
+        }
+    }
+}
+
+#[test]
+fn briefly_isolated_host_fails_nobody() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(25, 20, seed);
+        network.set_host_paths(0, create_lossy_path(1.0));
+        network.run_for(500);
+        network.set_host_paths(0, PathConditions::default());
+        network.run_for(1000);
+        assert_no_failure(&network);
+    }
+}
+
+#[test]
+fn detects_two_simultaneous_failures_within_a_second() {
+    for (host_count, range) in [(3, 880..=950), (4, 880..=950), (25, 180..=215)] {
+        let mut network = Network::create_cell(host_count, host_count, 1);
+        network.kill_host(0);
+        network.kill_host(1);
+        network.run_for(1000);
+        assert_failed(&network, 2, 0, range.clone());
+        assert_failed(&network, 2, 1, range);
+    }
+}
+
+#[test]
+fn earlier_failure_does_not_delay_the_next_detection() {
+    let mut network = Network::create_cell(4, 4, 1);
+    for subject in 0..3 {
+        network.kill_host(subject);
+        network.run_for(200);
+        assert_failed(&network, 3, subject, PROMPT_DETECTION);
+    }
+}
+
+#[test]
+fn lossy_host_evicts_no_healthy_host() {
+    for (host_count, rack_count) in [(4, 4), (25, 20)] {
+        for loss_probability in [0.1, 0.2, 0.3, 0.5, 0.7] {
+            let mut network = Network::create_cell(host_count, rack_count, 1);
+            network.set_host_paths(0, create_lossy_path(loss_probability));
+            network.run_for(60_000);
+            let failures = network.list_failures();
+            println!("{host_count} hosts, loss {loss_probability}: {} failures", failures.len());
+            let eviction = failures.iter().find(|verdict| verdict.subject != 0);
+            assert!(
+                eviction.is_none(),
+                "{host_count} hosts, loss {loss_probability}: {eviction:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn restart_fails_the_previous_agent_at_once() {
+    let mut network = Network::create_cell(4, 4, 1);
+    let mut record = network.records[0].clone();
+    record.identity.agent = AgentId(99);
+    network.detectors[0] = Detector::new(network.get_time(), record, DEFAULT_FAILURE_TIMEOUT);
+    let now = network.get_time();
+    network.detectors[0].watch_host(now, &network.records[0].identity);
+    network.run_for(1000);
+    (0..4).for_each(|observer| assert_failed(&network, observer, 0, 0..=32));
+}
+
+#[test]
+fn answers_a_watcher_until_it_stops_watching() {
+    let mut network = Network::create_idle(2, 2, 1);
+    let now = network.get_time();
+    for _ in 0..2 {
+        network.detectors[0].watch_host(now, &network.records[1].identity);
+    }
+    network.detectors[0].unwatch_host(AgentId(1));
+    network.run_for(5000);
+    assert!(network.verdicts.is_empty());
+    assert!((490..520).contains(&network.sent_count), "{}", network.sent_count);
+
+    network.detectors[0].unwatch_host(AgentId(1));
+    network.run_for(3000);
+    let sent_count = network.sent_count;
+    network.run_for(1000);
+    assert_eq!(network.sent_count, sent_count);
+    assert_eq!(network.detectors[0].get_last_heard(AgentId(1)), None);
+    assert_eq!(network.detectors[1].get_last_heard(AgentId(0)), None);
+}
+
+#[test]
+fn avoids_a_flapping_host_for_longer_each_time() {
+    let mut network = Network::create_cell(4, 4, 1);
+    for avoidance in [2000, 4000, 8000] {
+        network.pause_host(0, 1000);
+        network.run_for(1000 + avoidance - 100);
+        assert!(network.detectors[1].list_reports().next().unwrap().1.is_unstable);
+        network.run_for(200);
+        assert!(!network.detectors[1].list_reports().next().unwrap().1.is_unstable);
+    }
+}
+
+#[test]
+fn first_heartbeat_makes_an_unlisted_host_a_partner() {
+    let mut network = Network::create_idle(2, 2, 1);
+    let now = network.get_time();
+    network.detectors[1].watch_host(now, &network.records[0].identity);
+    let mut placement = Placement::new(now, Arc::new(network.records[0].clone()), 1);
+    network.run_for(20);
+    placement.synchronize_detector(network.get_time(), &mut network.detectors[0]);
+    assert!(placement.list_partners().eq([&network.records[1].identity]));
+    assert_eq!(network.detectors[0].list_reports().count(), 1);
+}

@@ -1,0 +1,185 @@
+//! The placement states of a fleet, with ideal failure detection and periodically refreshed loads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use understudy_core::detector::{PeerHealth, PeerReport};
+use understudy_core::placement::{Placement, PlacementRequest, Purpose};
+use understudy_protocol::heartbeat::HostStatus;
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+
+pub const MATCH_MEMORY_BYTES: u64 = 32 << 20;
+
+/// The host indexes of one match.
+#[derive(Debug, Clone, Copy)]
+pub struct Match {
+    pub primary: usize,
+    pub backup: usize,
+    pub spare: Option<usize>,
+}
+
+pub struct Fleet {
+    pub records: Vec<Arc<HostRecord>>,
+    pub placements: Vec<Placement>,
+    pub matches: Vec<Match>,
+    pub health: Vec<PeerHealth>,
+    pub unstable_hosts: Vec<usize>,
+    pub now: HostTime,
+}
+
+impl Fleet {
+    pub fn new(records: Vec<HostRecord>, seed: u64) -> Self {
+        let records: Vec<_> = records.into_iter().map(Arc::new).collect();
+        let mut random = fastrand::Rng::with_seed(seed);
+        let create_placement = |record: &Arc<HostRecord>| {
+            let mut placement = Placement::new(HostTime(0), record.clone(), random.u64(..));
+            placement.update_hosts(HostTime(0), records.iter().cloned());
+            placement.update_partners();
+            placement
+        };
+        let mut fleet = Self {
+            placements: records.iter().map(create_placement).collect(),
+            matches: Vec::new(),
+            health: vec![PeerHealth::Alive; records.len()],
+            unstable_hosts: Vec::new(),
+            now: HostTime(0),
+            records,
+        };
+        fleet.exchange_heartbeats(Duration::ZERO);
+        fleet
+    }
+
+    pub fn get_rack(&self, host: usize) -> &str {
+        &self.records[host].identity.rack
+    }
+
+    pub fn is_partner(&self, host: usize, other: usize) -> bool {
+        self.placements[host].list_partners().any(|partner| partner.agent.0 == other as u64)
+    }
+
+    pub fn compute_loads(&self) -> Vec<HostLoad> {
+        let mut loads = vec![HostLoad::default(); self.records.len()];
+        for placed in &self.matches {
+            loads[placed.primary].primary_count += 1;
+            loads[placed.backup].backup_count += 1;
+            placed.spare.into_iter().for_each(|spare| loads[spare].spare_count += 1);
+        }
+        for load in &mut loads {
+            let count = load.primary_count + load.backup_count + load.spare_count;
+            load.memory_bytes = u64::from(count) * MATCH_MEMORY_BYTES;
+        }
+        loads
+    }
+
+    /// Lets `elapsed` pass, and gives each host the health and load of its partners.
+    pub fn exchange_heartbeats(&mut self, elapsed: Duration) {
+        self.now = self.now + elapsed;
+        let loads = self.compute_loads();
+        let get_status = |host: usize| HostStatus {
+            load: loads[host],
+            is_cordoned: self.records[host].is_cordoned,
+        };
+        for (host, placement) in self.placements.iter_mut().enumerate() {
+            let build_report = |partner: usize| PeerReport {
+                health: self.health[partner],
+                status: Some(get_status(partner)),
+                is_unstable: self.unstable_hosts.contains(&partner),
+            };
+            let reports: Vec<_> = (placement.list_partners())
+                .map(|partner| (partner.agent, build_report(partner.agent.0 as usize)))
+                .collect();
+            placement.observe_hosts(self.now, get_status(host), reports);
+        }
+    }
+
+    /// Chooses a host from `host`, away from the hosts and racks of `members`.
+    pub fn choose_host(
+        &mut self,
+        host: usize,
+        purpose: Purpose,
+        members: &[usize],
+    ) -> Option<usize> {
+        let request = PlacementRequest {
+            purpose,
+            memory_bytes: MATCH_MEMORY_BYTES,
+            avoid_racks: members.iter().map(|&member| self.get_rack(member).to_owned()).collect(),
+            exclude_agents: members.iter().map(|&member| AgentId(member as u64)).collect(),
+        };
+        self.placements[host].choose_host(self.now, &request).map(|host| host.agent.0 as usize)
+    }
+
+    /// Starts a match through the API of `entry_host`. Returns false if it is refused.
+    pub fn start_match(&mut self, entry_host: usize) -> bool {
+        let Some(primary) = self.choose_host(entry_host, Purpose::Primary, &[]) else {
+            return false;
+        };
+        let backup = self.choose_host(primary, Purpose::Backup, &[primary]).unwrap();
+        let spare = self.choose_host(primary, Purpose::Spare, &[primary, backup]);
+        self.matches.push(Match { primary, backup, spare });
+        true
+    }
+
+    /// Starts matches through the first `entry_count` hosts, at one per host and second. An entry
+    /// host reads the liveness records, which are up to 3 s old, as often as the agent does.
+    pub fn start_matches(&mut self, matches_per_host: usize, entry_count: usize) {
+        let host_count = self.records.len();
+        let scan_interval_seconds = (entry_count / 4).clamp(1, host_count.div_ceil(10));
+        let mut liveness = Vec::new();
+        for second in 0..matches_per_host {
+            if second % 3 == 0 {
+                liveness = (self.compute_loads().into_iter().zip(0..))
+                    .map(|(load, index)| HostLiveness { agent: AgentId(index), load })
+                    .collect();
+            }
+            for host in (second % scan_interval_seconds..entry_count).step_by(scan_interval_seconds)
+            {
+                self.placements[host].replace_liveness(self.now, &liveness);
+            }
+            for index in 0..host_count {
+                assert!(self.start_match(index % entry_count), "refused in second {second}");
+            }
+            self.exchange_heartbeats(Duration::from_secs(1));
+        }
+    }
+
+    /// Fails `hosts`, and repairs all their matches in one burst, onto the spare if there is one.
+    /// Returns the number of new backups per host.
+    pub fn fail_hosts(&mut self, hosts: &[usize]) -> Vec<u32> {
+        hosts.iter().for_each(|&host| self.health[host] = PeerHealth::Failed);
+        self.exchange_heartbeats(Duration::from_millis(100));
+        let mut seeded_counts = vec![0; self.records.len()];
+        for index in 0..self.matches.len() {
+            let Match { mut primary, mut backup, mut spare } = self.matches[index];
+            let had_spare = spare.is_some();
+            spare = spare.filter(|spare| !hosts.contains(spare));
+            if hosts.contains(&primary) {
+                std::mem::swap(&mut primary, &mut backup);
+            }
+            assert!(!hosts.contains(&primary), "match {index} lost both members");
+            if hosts.contains(&backup) {
+                backup = (spare.take()).unwrap_or_else(|| {
+                    self.choose_host(primary, Purpose::Backup, &[primary]).unwrap()
+                });
+                seeded_counts[backup] += 1;
+            }
+            if had_spare && spare.is_none() {
+                spare = self.choose_host(primary, Purpose::Spare, &[primary, backup]);
+            }
+            self.matches[index] = Match { primary, backup, spare };
+        }
+        self.exchange_heartbeats(Duration::from_secs(2));
+        seeded_counts
+    }
+
+    /// Returns the largest relative difference from the mean of `get_count` among live hosts.
+    pub fn measure_imbalance(&self, get_count: impl Fn(HostLoad) -> u32) -> f64 {
+        let counts: Vec<f64> = (self.compute_loads().into_iter().zip(&self.health))
+            .filter(|(_, health)| **health == PeerHealth::Alive)
+            .map(|(load, _)| get_count(load).into())
+            .collect();
+        let mean = counts.iter().sum::<f64>() / counts.len() as f64;
+        counts.iter().map(|count| (count / mean - 1.0).abs()).fold(0.0, f64::max)
+    }
+}

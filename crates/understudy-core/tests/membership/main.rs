@@ -1,0 +1,36 @@
+//! Seeded simulations of the failure detector and of placement.
+
+mod cells;
+mod detection;
+mod fleet;
+mod network;
+mod placement;
+
+use std::net::SocketAddr;
+
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostIdentity, HostRecord};
+
+const REPLICA_CAPACITY: u32 = 400;
+
+/// Returns `host_count` hosts, of which host `i` has agent id `i` and is in rack `i % rack_count`.
+fn create_records(host_count: usize, rack_count: usize) -> Vec<HostRecord> {
+    let create_record = |index: usize| {
+        let address = SocketAddr::from(([192, 0, 2, 1], index as u16));
+        HostRecord {
+            identity: HostIdentity {
+                agent: AgentId(index as u64),
+                name: format!("host-{index}"),
+                rack: format!("rack-{}", index % rack_count),
+                peer_address: address,
+                player_address: address,
+            },
+            api_address: address,
+            compatibility_class: "default".into(),
+            replica_capacity: REPLICA_CAPACITY,
+            memory_capacity_bytes: 1 << 40,
+            is_cordoned: false,
+        }
+    };
+    (0..host_count).map(create_record).collect()
+}

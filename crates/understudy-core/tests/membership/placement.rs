@@ -1,0 +1,237 @@
+//! The choice of hosts, admission and rebalancing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::{Purpose, RebalanceAdvice};
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::HostLoad;
+
+use crate::fleet::{Fleet, MATCH_MEMORY_BYTES, Match};
+use crate::{REPLICA_CAPACITY, create_records};
+
+fn count_replicas(load: HostLoad) -> u32 {
+    load.primary_count + load.backup_count
+}
+
+fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<usize> {
+    fleet.exchange_heartbeats(Duration::from_secs(5));
+    let choices: BTreeSet<_> =
+        (0..100).filter_map(|_| fleet.choose_host(0, purpose, members)).collect();
+    choices.into_iter().collect()
+}
+
+#[track_caller]
+fn assert_balanced(fleet: &Fleet, label: &str) {
+    let replicas = fleet.measure_imbalance(count_replicas);
+    let primaries = fleet.measure_imbalance(|load| load.primary_count);
+    println!("{label}: imbalance of replicas {replicas:.3}, of primaries {primaries:.3}");
+    assert!(replicas <= 0.1, "{label}: a host differs from the mean by {replicas}");
+}
+
+fn assert_members_are_partners_in_distinct_racks(fleet: &Fleet) {
+    for &Match { primary, backup, spare } in &fleet.matches {
+        let spare = spare.unwrap();
+        for (host, other) in [(primary, backup), (backup, spare), (spare, primary)] {
+            assert!(fleet.is_partner(host, other), "hosts {host} and {other}");
+            assert_ne!(fleet.get_rack(host), fleet.get_rack(other));
+            assert_eq!(fleet.health[host], PeerHealth::Alive);
+        }
+    }
+}
+
+fn check_fleet(host_count: usize, rack_count: usize, entry_count: usize) {
+    let label = format!("{host_count} hosts, {entry_count} entry hosts");
+    let mut fleet = Fleet::new(create_records(host_count, rack_count), 1);
+    fleet.start_matches(150, entry_count);
+    assert_balanced(&fleet, &label);
+    assert!(fleet.measure_imbalance(|load| load.spare_count) <= 0.1);
+    assert_members_are_partners_in_distinct_racks(&fleet);
+
+    let rack: Vec<_> = (1..host_count).step_by(rack_count).collect();
+    let seeded_counts = fleet.fail_hosts(&rack);
+    let partner_count = fleet.placements[1].list_partners().count();
+    let largest_count = *seeded_counts.iter().max().unwrap() as usize;
+    println!("{label}: at most {largest_count} new backups on one host after a rack loss");
+    assert!(largest_count <= 4 * 300 * 2 / partner_count, "{label}: {largest_count}");
+    assert_members_are_partners_in_distinct_racks(&fleet);
+}
+
+#[test]
+fn balances_and_repairs_4_hosts() {
+    check_fleet(4, 4, 1);
+    check_fleet(4, 4, 4);
+}
+
+#[test]
+fn balances_and_repairs_25_hosts() {
+    check_fleet(25, 20, 1);
+    check_fleet(25, 20, 25);
+}
+
+#[test]
+fn balances_and_repairs_400_hosts_with_one_entry_host() {
+    check_fleet(400, 20, 1);
+}
+
+#[test]
+fn balances_and_repairs_400_hosts_with_all_as_entry_hosts() {
+    check_fleet(400, 20, 400);
+}
+
+#[test]
+fn balances_and_repairs_1000_hosts() {
+    check_fleet(1000, 50, 10);
+}
+
+#[test]
+fn scatters_a_burst_of_repairs_without_spares() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::new(create_records(25, 25), seed);
+        fleet.start_matches(150, 1);
+        fleet.matches.iter_mut().for_each(|placed| placed.spare = None);
+        let seeded_counts = fleet.fail_hosts(&[0]);
+        println!("largest burst {:?}", seeded_counts.iter().max());
+        assert!(seeded_counts.iter().all(|&count| count <= 25), "seed {seed}: {seeded_counts:?}");
+    }
+}
+
+#[test]
+fn refuses_matches_beyond_the_reserve_and_repairs_into_it() {
+    for (host_count, rack_count, usable_host_count) in [(4, 4, 3), (8, 4, 6), (4, 1, 3), (2, 2, 2)]
+    {
+        let mut fleet = Fleet::new(create_records(host_count, rack_count), 1);
+        while fleet.start_match(0) {
+            fleet.exchange_heartbeats(Duration::from_millis(20));
+        }
+        assert_eq!(fleet.matches.len() * 2, usable_host_count * REPLICA_CAPACITY as usize);
+        if host_count > 2 {
+            assert!(fleet.choose_host(0, Purpose::Backup, &[0]).is_some());
+        }
+    }
+}
+
+#[test]
+fn counts_its_own_choices_until_they_expire() {
+    let mut fleet = Fleet::new(create_records(4, 4), 1);
+    let accepted_count =
+        (0..1000).filter_map(|_| fleet.choose_host(0, Purpose::Primary, &[])).count();
+    assert_eq!(accepted_count, 600);
+    fleet.exchange_heartbeats(Duration::from_secs(1));
+    assert!(fleet.choose_host(0, Purpose::Primary, &[]).is_some());
+}
+
+#[test]
+fn refuses_a_match_without_a_second_host_or_memory() {
+    assert!(!Fleet::new(create_records(1, 1), 1).start_match(0));
+    let mut records = create_records(4, 4);
+    records.iter_mut().for_each(|record| record.memory_capacity_bytes = MATCH_MEMORY_BYTES - 1);
+    let mut fleet = Fleet::new(records, 1);
+    assert!(!fleet.start_match(0));
+    assert_eq!(fleet.choose_host(0, Purpose::Spare, &[]), None);
+}
+
+#[test]
+fn backup_uses_its_own_rack_only_when_no_other_is_alive() {
+    let mut fleet = Fleet::new(create_records(4, 2), 1);
+    assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0]), [1, 3]);
+    fleet.health[1] = PeerHealth::Failed;
+    fleet.health[3] = PeerHealth::Suspected;
+    assert!(list_choices(&mut fleet, Purpose::Backup, &[0]).is_empty());
+    fleet.health[3] = PeerHealth::Failed;
+    assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0]), [2]);
+}
+
+#[test]
+fn presumes_unwatched_hosts_of_a_failed_rack_dead() {
+    let mut fleet = Fleet::new(create_records(200, 2), 1);
+    (1..200).step_by(2).for_each(|host| fleet.health[host] = PeerHealth::Failed);
+    for purpose in [Purpose::Primary, Purpose::Backup] {
+        let choices = list_choices(&mut fleet, purpose, &[]);
+        assert!(!choices.is_empty() && choices.iter().all(|host| host % 2 == 0), "{choices:?}");
+    }
+}
+
+#[test]
+fn spare_prefers_a_third_rack_and_accepts_any_third_host() {
+    let mut fleet = Fleet::new(create_records(4, 3), 1);
+    assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [2]);
+    fleet.health[2] = PeerHealth::Failed;
+    assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [3]);
+}
+
+#[test]
+fn skips_cordoned_incompatible_and_unstable_hosts() {
+    let mut records = create_records(5, 5);
+    records[1].is_cordoned = true;
+    records[2].compatibility_class = "other".into();
+    let mut fleet = Fleet::new(records, 1);
+    fleet.unstable_hosts.push(3);
+    assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [0, 4]);
+    assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0]), [4]);
+    assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0, 4]), [3]);
+}
+
+#[test]
+fn leaves_the_cell_only_when_it_has_no_room() {
+    let mut records = create_records(100, 20);
+    let fleet = Fleet::new(records.clone(), 1);
+    for partner in fleet.placements[0].list_partners() {
+        records[partner.agent.0 as usize].replica_capacity = 0;
+    }
+    let mut fleet = Fleet::new(records, 1);
+    let choices = list_choices(&mut fleet, Purpose::Backup, &[0]);
+    assert!(!choices.is_empty());
+    assert!(choices.iter().all(|&host| !fleet.is_partner(0, host) && host % 20 != 0));
+}
+
+/// Follows the advice of every host for `second_count` seconds, and returns the number of moves.
+fn rebalance_fleet(fleet: &mut Fleet, second_count: u64) -> usize {
+    let mut move_count = 0;
+    for _ in 0..second_count {
+        fleet.exchange_heartbeats(Duration::from_secs(1));
+        for host in 0..fleet.records.len() {
+            let (successors, target) = match fleet.placements[host].advise_rebalance(fleet.now) {
+                Some(RebalanceAdvice::ShedPrimary { successors, target }) => {
+                    (Some(successors), target)
+                }
+                Some(RebalanceAdvice::ShedBackup { target }) => (None, target),
+                None => continue,
+            };
+            let find_remaining_member = |placed: &Match| match &successors {
+                Some(agents) => (placed.primary == host
+                    && agents.contains(&AgentId(placed.backup as u64)))
+                .then_some(placed.backup),
+                None => (placed.backup == host).then_some(placed.primary),
+            };
+            let selection = fleet.matches.iter().enumerate().find_map(|(index, placed)| {
+                let primary = find_remaining_member(placed)?;
+                (fleet.get_rack(primary) != target.rack).then_some((index, primary))
+            });
+            if let Some((index, primary)) = selection {
+                fleet.matches[index] =
+                    Match { primary, backup: target.agent.0 as usize, spare: None };
+                move_count += 1;
+            }
+        }
+    }
+    move_count
+}
+
+#[test]
+fn refills_a_returned_host_slowly_and_then_stops() {
+    for host_count in [4, 25] {
+        let mut fleet = Fleet::new(create_records(host_count, host_count), 1);
+        fleet.start_matches(100, 1);
+        assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
+        fleet.fail_hosts(&[0]);
+        fleet.health[0] = PeerHealth::Alive;
+        assert_eq!(rebalance_fleet(&mut fleet, 25), 0);
+        let move_count = rebalance_fleet(&mut fleet, 300);
+        assert_balanced(&fleet, &format!("{host_count} hosts after {move_count} moves"));
+        assert!(fleet.measure_imbalance(|load| load.primary_count) <= 0.1);
+        assert!(move_count < 450, "{move_count}");
+        assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
+    }
+}
