@@ -1,0 +1,113 @@
+//! Membership over real sockets and the built-in arbiter.
+
+mod cluster;
+
+use std::net::{TcpListener, UdpSocket};
+use std::time::Duration;
+
+use understudy_agent::membership::MembershipError;
+use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, PeerHealth};
+use understudy_core::placement::{PlacementRequest, Purpose};
+use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+
+use self::cluster::{Cluster, Host, wait_until};
+
+/// A timeout that no test waits out, so that a busy machine causes no verdict.
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn choose_backup(host: &Host) -> Option<HostIdentity> {
+    host.membership.choose_host(&PlacementRequest {
+        purpose: Purpose::Backup,
+        memory_bytes: 1,
+        avoid_racks: vec![host.identity.rack.clone()],
+        exclude_agents: Vec::new(),
+    })
+}
+
+async fn wait_for_host_record(cluster: &Cluster, name: &str, condition: fn(&HostRecord) -> bool) {
+    let poll_record = async {
+        while !(cluster.arbiter.get_record::<HostRecord>(name).await.unwrap())
+            .is_some_and(|record| condition(&record.value))
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), poll_record).await.unwrap();
+}
+
+#[tokio::test]
+async fn registers_hosts_and_opens_links_to_partners() {
+    let cluster = Cluster::start().await;
+    let hosts = cluster.start_hosts(3, LONG_TIMEOUT).await;
+    for host in &hosts {
+        let liveness = cluster.arbiter.get_record::<HostLiveness>(&host.identity.name).await;
+        assert_eq!(liveness.unwrap().unwrap().value.agent, host.identity.agent);
+        assert_ne!(choose_backup(host).unwrap(), host.identity);
+        wait_until(|| host.link_pool.get_idle_link_count() == 2).await;
+    }
+}
+
+#[tokio::test]
+async fn detects_a_silent_host_and_places_elsewhere_while_the_arbiter_is_down() {
+    let cluster = Cluster::start().await;
+    let mut hosts = cluster.start_hosts(3, DEFAULT_FAILURE_TIMEOUT).await;
+    cluster.arbiter_server.abort();
+    let failed_agent = hosts.pop().unwrap().identity.agent;
+    wait_until(|| {
+        matches!(hosts[0].health_changes.try_recv(), Ok((_, agent, PeerHealth::Failed)) if agent == failed_agent)
+    })
+    .await;
+    wait_until(|| choose_backup(&hosts[0]).as_ref() == Some(&hosts[1].identity)).await;
+    assert!(hosts[0].link_pool.get_idle_link_count() <= 1);
+}
+
+#[tokio::test]
+async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
+    let cluster = Cluster::start().await;
+    let mut hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
+    let previous = hosts.pop().unwrap().identity.clone();
+    let _guard = hosts[0].membership.watch_host(&previous);
+    let address = previous.peer_address;
+    wait_until(|| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()).await;
+    let restarted = cluster.start_host(1, address.port(), LONG_TIMEOUT).await.unwrap();
+    wait_until(|| hosts[0].membership.get_health(previous.agent) == PeerHealth::Failed).await;
+    wait_until(|| choose_backup(&hosts[0]).as_ref() == Some(&restarted.identity)).await;
+    assert_eq!(hosts[0].membership.list_hosts().len(), 2);
+}
+
+#[tokio::test]
+async fn publishes_load_and_cordon_state() {
+    let cluster = Cluster::start().await;
+    let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
+    let load = HostLoad { primary_count: 3, backup_count: 4, spare_count: 5, memory_bytes: 6 };
+    hosts[1].membership.set_load(load);
+    wait_until(|| hosts[0].membership.list_hosts()[1].load == load).await;
+
+    hosts[1].membership.set_cordoned(true);
+    wait_until(|| choose_backup(&hosts[0]).is_none()).await;
+    wait_for_host_record(&cluster, "host-1", |record| record.is_cordoned).await;
+    hosts[1].membership.set_cordoned(false);
+    wait_until(|| choose_backup(&hosts[0]).is_some()).await;
+}
+
+#[tokio::test]
+async fn restores_a_deleted_host_record() {
+    let cluster = Cluster::start().await;
+    let _hosts = cluster.start_hosts(1, LONG_TIMEOUT).await;
+    assert!(cluster.arbiter.delete_record::<HostRecord>("host-0", None).await.unwrap());
+    wait_for_host_record(&cluster, "host-0", |record| !record.is_cordoned).await;
+}
+
+#[tokio::test]
+async fn rejects_an_invalid_failure_timeout() {
+    let error = Cluster::start().await.start_host(0, 0, Duration::ZERO).await.err().unwrap();
+    assert_eq!(error.to_string(), "failure_timeout is 0ns; expected a value in 50ms..=60s");
+}
+
+#[tokio::test]
+async fn reports_a_dead_arbiter_at_start() {
+    let cluster = Cluster::start().await;
+    cluster.arbiter_server.abort();
+    let result = cluster.start_host(0, 0, LONG_TIMEOUT).await;
+    assert!(matches!(result, Err(MembershipError::Registration(_))));
+}
