@@ -1,5 +1,5 @@
-// The image of the guest's vDSO: a shared object without relocations or symbol versions. The
-// operands in braces are defined in vdso.rs.
+// The image of the guest's vDSO: a shared object without relocations. The operands in braces are
+// defined in vdso.rs.
 
 .pushsection .rodata.understudy_vdso, "a"
 .p2align 4
@@ -34,6 +34,9 @@ understudy_vdso_start:
     .quad 10, .Lstrings_end - .Lstrings // DT_STRSZ
     .quad 11, 24 // DT_SYMENT
     .quad 14, .Lsoname - .Lstrings // DT_SONAME
+    .quad 0x6ffffff0, .Lsymbol_versions - .Lvdso // DT_VERSYM
+    .quad 0x6ffffffc, .Lversions - .Lvdso // DT_VERDEF
+    .quad 0x6ffffffd, 2 // DT_VERDEFNUM
     .quad 0, 0
 
 .Lsymbols:
@@ -49,10 +52,21 @@ understudy_vdso_start:
 .Lhash:
     .long 1, 6, 1, 0, 2, 3, 4, 5, 0
 
+// The base version, then the version of all symbols. Each has the ELF hash of its name.
+.Lversions:
+    .short 1, 1, 1, 1
+    .long 0x0deebfa1, 20, 28, .Lsoname - .Lstrings, 0
+    .short 1, 0, 2, 1
+    .long 0x03ae75f6, 20, 0, .Lversion_name - .Lstrings, 0
+.Lsymbol_versions:
+    .short 0, 2, 2, 2, 2, 2
+
 .Lstrings:
     .byte 0
 .Lsoname:
     .asciz "linux-vdso.so.1"
+.Lversion_name:
+    .asciz "LINUX_2.6"
 .irp name, clock_gettime, gettimeofday, time, clock_getres, getcpu
 .Lname_\name:
     .asciz "__vdso_\name"
