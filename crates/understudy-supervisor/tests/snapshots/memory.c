@@ -44,7 +44,7 @@ static void run_remapping(const char *executable_path) {
     require(file >= 0, "open");
     uint64_t *slots = map_pages(NULL, SLOT_COUNT * SLOT_PAGES, -1, 0);
     // -1 marks an unmapped slot.
-    int protections[SLOT_COUNT];
+    int protections[SLOT_COUNT], is_file[SLOT_COUNT] = {0};
     for (int index = 0; index < SLOT_COUNT; index++) protections[index] = PROT_READ | PROT_WRITE;
 
     for (;; usleep(10000)) {
@@ -55,17 +55,19 @@ static void run_remapping(const char *executable_path) {
             int operation = protections[index] < 0 ? draw_random() % 2 : draw_random() % 24;
             if (operation < 2) {
                 map_pages(slot, SLOT_PAGES, operation ? file : -1, 0);
+                is_file[index] = operation;
                 protections[index] = PROT_READ | PROT_WRITE;
             } else if (operation == 2) {
                 require(munmap(slot, SLOT_BYTES) == 0, "munmap");
                 protections[index] = -1;
             } else if (operation == 3) {
                 require(madvise(page, PAGE_BYTES, MADV_DONTNEED) == 0, "madvise");
-            } else if (operation == 4 && other != index) {
+            } else if (operation == 4 && other != index && !is_file[index]) {
                 void *target = slots + other * SLOT_WORDS;
                 int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
                 require(mremap(slot, SLOT_BYTES, SLOT_BYTES, flags, target) == target, "mremap");
                 protections[other] = protections[index];
+                is_file[other] = 0;
                 protections[index] = -1;
             } else if (operation < 9) {
                 int choices[] = {PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE, PROT_READ | PROT_WRITE};
