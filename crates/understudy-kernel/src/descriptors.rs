@@ -77,7 +77,9 @@ impl Context<'_> {
 
     pub fn handle_close(&mut self, descriptor: i32) -> SyscallResult {
         let file = self.kernel.descriptors.remove(descriptor as u32).ok_or(EBADF)?.file;
-        self.kernel.release_process_locks(file);
+        if self.kernel.files[file].flags & libc::O_PATH == 0 {
+            self.kernel.release_process_locks(file);
+        }
         self.release_file(file);
         Ok(0)
     }

@@ -182,7 +182,10 @@ impl Context<'_> {
             is_queued: previous.is_some_and(|item| item.is_queued),
         };
         kernel.get_epoll(id).items.insert(key, item);
-        kernel.queue_epoll_item(id, key, kernel.get_readiness(self.guest, file));
+        let readiness = kernel.get_readiness(self.guest, file);
+        if !previous.is_some_and(|item| item.is_queued && item.events & readiness != 0) {
+            kernel.queue_epoll_item(id, key, readiness);
+        }
         Ok(0)
     }
 

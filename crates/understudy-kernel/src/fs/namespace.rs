@@ -186,8 +186,16 @@ impl Context<'_> {
             }
             Some(other) => {
                 self.prepare_removal(&new, other, is_directory(self, id))?;
-                self.check_no_children(other)?;
             }
+        }
+        for moved in new.node.filter(|_| is_exchange).into_iter().chain([id]) {
+            // A directory that moves to another parent has its `..` entry rewritten.
+            if old.parent != new.parent && is_directory(self, moved) {
+                self.kernel.file_system.nodes[moved].check_access(libc::W_OK)?;
+            }
+        }
+        if let Some(other) = new.node.filter(|_| !is_exchange) {
+            self.check_no_children(other)?;
         }
         let file_system = &mut self.kernel.file_system;
         file_system.load_content(old.parent, &old.name, id)?;

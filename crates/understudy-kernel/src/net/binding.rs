@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::ByteBuf;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::{Port, Transport};
 
@@ -34,8 +34,14 @@ impl Socket {
         ip.is_ipv6() == is_ipv6 || ip == Ipv6Addr::UNSPECIFIED && !self.options.is_ipv6_only()
     }
 
+    /// Returns the local address, which connecting narrows from a wildcard to the source address.
+    pub(super) fn get_effective_address(&self) -> SocketAddr {
+        self.get_remote_ip_address()
+            .map_or(self.get_local_ip_address(), |remote| self.select_source(remote.ip()))
+    }
+
     fn accepts_destination(&self, ip: IpAddr) -> bool {
-        let local_ip = self.get_local_ip_address().ip();
+        let local_ip = self.get_effective_address().ip();
         local_ip == ip || local_ip.is_unspecified() && self.accepts_family(ip.is_ipv6())
     }
 
@@ -63,7 +69,10 @@ impl Socket {
 
     fn conflicts_with_socket(&self, other: &Self) -> bool {
         let covers_socket = |first: &Self, second: &Self| {
-            first.accepts_destination(second.get_local_ip_address().ip())
+            first.accepts_destination(second.get_effective_address().ip())
+                || first.get_effective_address().ip().is_unspecified()
+                    && first.accepts_family(false)
+                    && second.accepts_family(false)
         };
         let do_both_set = |name| {
             [self, other].iter().all(|socket| socket.options.is_enabled((libc::SOL_SOCKET, name)))
@@ -131,14 +140,9 @@ impl Kernel {
             source.port().into(),
             |socket| {
                 let remote = socket.get_remote_ip_address();
-                let local_ip = remote
-                    .map_or(socket.get_local_ip_address(), |remote| {
-                        socket.select_source(remote.ip())
-                    })
-                    .ip();
-                let is_exact = local_ip == destination.ip();
+                let is_exact = socket.get_effective_address().ip() == destination.ip();
                 let is_match = socket.accepts_destination(destination.ip())
-                    && remote.is_none_or(|remote| is_exact && remote == source);
+                    && remote.is_none_or(|remote| remote == source);
                 is_match.then_some(
                     u8::from(is_exact) << 2
                         | u8::from(remote.is_some()) << 1
@@ -255,8 +259,9 @@ impl Context<'_> {
             name => ByteBuf::from(name),
         };
         if name[0] == 0 {
-            check_condition(!self.kernel.network.abstract_names.contains_key(&name), EADDRINUSE)?;
-            self.kernel.network.abstract_names.insert(name.clone(), id);
+            let key = (self.kernel.get_socket(id).kind, name.clone());
+            check_condition(!self.kernel.network.abstract_names.contains_key(&key), EADDRINUSE)?;
+            self.kernel.network.abstract_names.insert(key, id);
         } else {
             let location = self.resolve_path(libc::AT_FDCWD, &name, LastComponent::Entry)?;
             check_condition(location.node.is_none(), EADDRINUSE)?;
@@ -270,9 +275,9 @@ impl Context<'_> {
 
     /// Returns the Unix socket that is bound to `name` and has the same type as socket `id`.
     pub(super) fn find_unix_receiver(&mut self, id: FileId, name: &[u8]) -> SyscallResult<FileId> {
-        let is_abstract = *name.first().ok_or(EINVAL)? == 0;
-        let receiver = if is_abstract {
-            self.kernel.network.abstract_names.get(Bytes::new(name)).copied()
+        let kind = self.kernel.get_socket(id).kind;
+        let receiver = if *name.first().ok_or(EINVAL)? == 0 {
+            self.kernel.network.abstract_names.get(&(kind, ByteBuf::from(name))).copied()
         } else {
             let node = self
                 .resolve_path(libc::AT_FDCWD, name, LastComponent::Follow)?
@@ -283,16 +288,14 @@ impl Context<'_> {
             if let NodeKind::Socket(socket) = node.kind { socket } else { None }
         };
         let receiver = receiver.ok_or(ECONNREFUSED)?;
-        let has_same_kind =
-            self.kernel.get_socket(receiver).kind == self.kernel.get_socket(id).kind;
-        check_condition(has_same_kind, if is_abstract { ECONNREFUSED } else { EPROTOTYPE })
+        check_condition(self.kernel.get_socket(receiver).kind == kind, EPROTOTYPE)
             .map(|()| receiver)
     }
 
     pub(super) fn unbind_socket(&mut self, id: FileId) {
         let socket = self.kernel.get_socket_mut(id);
-        let (port, local, bound_node) =
-            (socket.get_port(), socket.local.clone(), socket.bound_node.take());
+        let (port, domain, bound_node) =
+            (socket.get_port(), socket.domain, socket.bound_node.take());
         let network = &mut self.kernel.network;
         if let Some(port) = port
             && let Some(sockets) = network.bindings.get_mut(&port)
@@ -302,10 +305,8 @@ impl Context<'_> {
                 network.bindings.remove(&port);
             }
         }
-        if let Address::Unix(name) = local
-            && network.abstract_names.get(&name) == Some(&id)
-        {
-            network.abstract_names.remove(&name);
+        if domain == Domain::Unix {
+            network.abstract_names.retain(|_, other| *other != id);
         }
         if let Some(node) = bound_node {
             self.kernel.file_system.nodes[node].kind = NodeKind::Socket(None);

@@ -235,6 +235,7 @@ impl Context<'_> {
         let is_connected =
             socket.domain == Domain::Unix || socket.remote.is_some() && !socket.is_finished();
         let ends_stream = shuts_write && !socket.is_write_shut;
+        socket.is_connecting &= !is_connected;
         socket.is_read_shut |= shuts_read;
         socket.is_write_shut |= shuts_write;
         match socket.peer {

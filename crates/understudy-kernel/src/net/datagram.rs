@@ -106,11 +106,12 @@ impl Context<'_> {
                 let receiver = self.find_unix_receiver(id, raw.decode_unix_name()?)?;
                 (Some(self.kernel.get_socket(receiver).local.clone()), Peer::Local(receiver))
             }
-            _ => (Some(Address::Ip(socket.decode_destination(raw)?)), Peer::None),
+            _ => {
+                self.kernel.bind_implicitly(id)?;
+                (Some(Address::Ip(self.kernel.get_socket(id).decode_destination(raw)?)), Peer::None)
+            }
         };
-        if remote.is_some() {
-            self.kernel.bind_implicitly(id)?;
-        }
+
         let socket = self.kernel.get_socket_mut(id);
         (socket.remote, socket.peer) = (remote, peer);
         Ok(())

@@ -29,8 +29,8 @@ pub(crate) struct Network {
     declared_ports: BTreeMap<Port, bool>,
     /// The bound IP sockets of each port. Accepted connections are not among them.
     bindings: BTreeMap<Port, Vec<FileId>>,
-    /// The Unix sockets with abstract names.
-    abstract_names: BTreeMap<ByteBuf, FileId>,
+    /// The Unix sockets with abstract names. Each socket type has its own namespace.
+    abstract_names: BTreeMap<(socket::Kind, ByteBuf), FileId>,
     /// Selects the next ephemeral port or automatic Unix name.
     allocation_count: u32,
     /// The present players. A departed one is removed.

@@ -28,7 +28,7 @@ pub(crate) enum Domain {
     Netlink,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Kind {
     Stream,
     Datagram,
@@ -248,10 +248,10 @@ impl Context<'_> {
         length_address: u64,
     ) -> SyscallResult {
         let socket = self.kernel.get_socket(self.kernel.get_socket_file(descriptor)?);
-        let raw = match socket.get_remote_ip_address() {
-            Some(remote) => RawAddress::encode_address(
+        let raw = match socket.get_transport() {
+            Some(_) => RawAddress::encode_address(
                 socket.domain,
-                &Address::Ip(socket.select_source(remote.ip())),
+                &Address::Ip(socket.get_effective_address()),
             ),
             None => RawAddress::encode_address(socket.domain, &socket.local),
         };

@@ -105,6 +105,10 @@ impl Context<'_> {
         let total_count = earlier_count + count;
         let socket = self.kernel.get_socket_mut(id);
         let is_complete = has_data && (count == missing_count || flags & libc::MSG_WAITALL == 0);
+        if !is_complete && total_count > 0 && !socket.is_tcp() {
+            // On Linux, a short read of a Unix stream consumes the pending error.
+            socket.error = None;
+        }
         if is_complete || socket.has_received_end || total_count > 0 && socket.is_read_shut {
             return Ok(total_count);
         }

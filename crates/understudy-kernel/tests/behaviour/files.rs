@@ -1,0 +1,186 @@
+//! The overlay over host files, mappings, and the virtual directories.
+
+use libc::*;
+use understudy_kernel::{Errno, FileError, WrittenKind};
+use understudy_protocol::files::FileKind;
+use understudy_protocol::output::ConsoleStream;
+
+use crate::*;
+
+fn read_whole_file(machine: &mut Machine, path: &str) -> String {
+    let descriptor = machine.open_path(path, O_RDONLY);
+    let content = machine.read_bytes(descriptor, 1 << 16).unwrap();
+    run_syscall!(machine, SYS_close, descriptor);
+    String::from_utf8(content).unwrap()
+}
+
+#[test]
+fn writes_over_declared_paths_only_and_lists_what_was_written() {
+    let mut machine = create_machine();
+    for path in ["/game/config", "/game/map", "/usr/lib/library"] {
+        machine.add_host_file(path, FileKind::Regular, b"host");
+    }
+    assert_eq!(machine.open_path("/usr/lib/library", O_WRONLY), negate_errno(EACCES));
+    assert_eq!(machine.open_path("/usr/lib/new", O_WRONLY | O_CREAT), negate_errno(EACCES));
+    assert_eq!(read_whole_file(&mut machine, "/game/map"), "host");
+    for path in ["/game/config", "log", "/tmp/scratch"] {
+        let descriptor = machine.open_path(path, O_WRONLY | O_CREAT | O_APPEND);
+        assert_eq!(machine.write_bytes(descriptor, b"+new"), 4);
+    }
+    machine.restore_kernel();
+    let mut written = Vec::new();
+    for entry in machine.kernel.list_written_files() {
+        if let WrittenKind::Regular { handle, size } = entry.kind {
+            let mut content = vec![0; size as usize];
+            machine.kernel.read_file(&mut machine.guest, handle, 0, &mut content);
+            written.push(format!("{} {}", entry.path.escape_ascii(), content.escape_ascii()));
+        }
+    }
+    assert_eq!(written, ["/game/config host+new", "/home/match/log +new", "/tmp/scratch +new"]);
+}
+
+#[test]
+fn asks_the_host_once_and_ignores_later_changes() {
+    let mut machine = create_machine();
+    machine.add_host_file("/game/map", FileKind::Regular, b"old");
+    for _ in 0..2 {
+        assert_eq!(read_whole_file(&mut machine, "/game/map"), "old");
+        assert_eq!(machine.open_path("/game/missing", O_RDONLY), negate_errno(ENOENT));
+        assert!(
+            machine.open_path("/tmp/file", O_CREAT) >= 0 && machine.open_path("file", O_CREAT) >= 0
+        );
+        assert_eq!(machine.request_count, 4);
+        machine.add_host_file("/game/map", FileKind::Regular, b"replaced");
+    }
+}
+
+#[test]
+fn shows_a_declared_path_inside_a_writable_directory() {
+    let mut machine = Machine::new(&ProgramSpec::new("/tmp/build/server", Vec::new()));
+    machine.add_host_file("/tmp/build/server", FileKind::Regular, b"elf");
+    assert!(machine.open_path("/tmp/new", O_CREAT) >= 0);
+    assert_eq!(read_whole_file(&mut machine, "/tmp/build/server"), "elf");
+    let result =
+        machine.kernel.open_executable(&mut machine.guest, AT_FDCWD, b"/tmp/build/server", 0);
+    assert_eq!(result, Err(FileError::Errno(Errno(EACCES))));
+}
+
+#[test]
+fn keeps_a_shared_mapping_coherent_with_reads_and_writes() {
+    let mut machine = create_machine();
+    let descriptor = machine.open_path("shared", O_CREAT | O_RDWR);
+    run_syscall!(machine, SYS_ftruncate, descriptor, 8192);
+    let file = machine
+        .kernel
+        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_READ | PROT_WRITE, true)
+        .unwrap()
+        .unwrap();
+    let mut memory = vec![0u8; 8192];
+    let address = memory.as_mut_ptr() as u64;
+    machine.kernel.add_shared_mapping(&mut machine.guest, file.handle, address, 8192, 0);
+    machine.write_bytes(descriptor, b"ab");
+    assert_eq!(&memory[..2], b"ab");
+    (memory[1], memory[5000]) = (b'c', b'd');
+    assert_eq!(machine.read_with_syscall(SYS_pread64, descriptor, 2, 0).unwrap(), b"ac");
+    machine.kernel.remove_shared_mappings(&mut machine.guest, address, 4096);
+    (memory[1], memory[5001]) = (b'x', b'e');
+    machine.kernel.remove_shared_mappings(&mut machine.guest, address + 4096, 4096);
+    memory.fill(0xff);
+    let content = machine.read_with_syscall(SYS_pread64, descriptor, 8192, 0).unwrap();
+    assert_eq!([&content[..2], &content[5000..5002]], [b"ac", b"de"]);
+}
+
+#[test]
+fn fails_a_write_at_the_memory_limit_and_frees_removed_data() {
+    let mut machine = create_machine();
+    let descriptor = machine.open_path("data", O_CREAT | O_RDWR);
+    machine.write_bytes(descriptor, b"kept");
+    machine.guest.is_store_full = true;
+    assert_eq!(machine.write_bytes(descriptor, &[1; 20_000]), negate_errno(ENOSPC));
+    assert_eq!(read_whole_file(&mut machine, "data"), "kept");
+    run_syscall!(machine, SYS_unlink, c"data".as_ptr());
+    assert_eq!(read_whole_file(&mut machine, &format!("/proc/self/fd/{descriptor}")), "kept");
+    run_syscall!(machine, SYS_close, descriptor);
+    assert!(machine.guest.store.is_empty());
+}
+
+#[test]
+fn provides_the_virtual_files() {
+    let mut machine = create_machine();
+    machine.add_host_file("/etc/passwd", FileKind::Regular, b"host");
+    machine.kernel.commit_exec(&mut machine.guest, b"/game/server");
+    assert!(
+        read_whole_file(&mut machine, "/etc/passwd")
+            .contains("\nmatch:x:1000:1000:match:/home/match:")
+    );
+    assert_eq!(machine.read_link("/proc/self/exe").unwrap(), b"/game/server");
+    assert_eq!(machine.read_link("/proc/self/cwd").unwrap(), b"/home/match");
+    assert_eq!(read_whole_file(&mut machine, "/proc/self/task/101/maps"), "Maps");
+    let statistics = read_whole_file(&mut machine, "/proc/self/stat");
+    let fields: Vec<&str> = statistics.split_whitespace().collect();
+    assert_eq!((fields.len(), fields[1], fields[19], fields[23]), (52, "(server)", "2", "2"));
+    let names: Vec<String> =
+        machine.list_directory("/dev/fd").unwrap().into_iter().map(|(name, _)| name).collect();
+    assert_eq!(names, [".", "..", "0", "1", "2", "3"]);
+    assert_eq!(machine.list_directory(".").unwrap().len(), 2);
+    let random = machine.open_path("/dev/urandom", O_RDONLY);
+    assert_eq!(machine.read_bytes(random, 3).unwrap(), [1, 2, 3]);
+}
+
+#[test]
+fn sends_a_file_to_a_reopened_standard_stream() {
+    let mut machine = create_machine();
+    machine.add_host_file("/game/banner", FileKind::Regular, b"hello");
+    let input = machine.open_path("/game/banner", O_RDONLY);
+    let output = machine.open_path("/dev/stderr", O_WRONLY | O_CREAT | O_APPEND);
+    assert_eq!(run_syscall!(machine, SYS_sendfile, output, input, 0, 100), 5);
+    assert_eq!(run_syscall!(machine, SYS_sendfile, output, input, 0, 100), 0);
+    assert_eq!(run_syscall!(machine, SYS_write, 1, 0, 1), negate_errno(EFAULT));
+    machine.assert_outputs(&[Output::Console { stream: ConsoleStream::Stderr, bytes: b"hello" }]);
+}
+
+#[test]
+fn reports_changes_to_a_watched_directory() {
+    let mut machine = create_machine();
+    let inotify = run_syscall!(machine, SYS_inotify_init1, IN_NONBLOCK);
+    assert_eq!(
+        run_syscall!(machine, SYS_inotify_add_watch, inotify, c".".as_ptr(), IN_ALL_EVENTS),
+        1
+    );
+    let descriptor = machine.open_path("a", O_CREAT | O_WRONLY);
+    machine.write_bytes(descriptor, b"x");
+    run_syscall!(machine, SYS_close, descriptor);
+    run_syscall!(machine, SYS_rename, c"a".as_ptr(), c"b".as_ptr());
+    run_syscall!(machine, SYS_unlink, c"b".as_ptr());
+    let records = machine.read_bytes(inotify, 4096).unwrap();
+    let events: Vec<_> = records
+        .chunks(32)
+        .map(|record| (u32::from_ne_bytes(record[4..8].try_into().unwrap()), record[16]))
+        .collect();
+    assert_eq!(
+        events,
+        [
+            (IN_CREATE, b'a'),
+            (IN_MODIFY, b'a'),
+            (IN_CLOSE_WRITE, b'a'),
+            (IN_MOVED_FROM, b'a'),
+            (IN_MOVED_TO, b'b'),
+            (IN_DELETE, b'b')
+        ]
+    );
+}
+
+#[test]
+fn closes_only_marked_descriptors_on_exec_and_enforces_the_limit() {
+    let mut machine = create_machine();
+    machine.kernel.set_descriptor_limit(5);
+    assert_eq!(
+        [O_CLOEXEC, 0, 0].map(|flags| machine.open_path("/dev/null", flags)),
+        [3, 4, negate_errno(EMFILE)]
+    );
+    machine.kernel.commit_exec(&mut machine.guest, b"/game/server");
+    assert_eq!(
+        [3, 4].map(|descriptor| run_syscall!(machine, SYS_fcntl, descriptor, F_GETFD)),
+        [negate_errno(EBADF), 0]
+    );
+}

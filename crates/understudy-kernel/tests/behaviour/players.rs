@@ -1,0 +1,244 @@
+//! Players as UDP and TCP clients, and the edge of the virtual network.
+
+use libc::*;
+use understudy_kernel::get_player_address;
+use zerocopy::IntoBytes;
+
+use crate::*;
+
+fn describe_consumption(input_count: u64) -> Output<'static> {
+    Output::InputsConsumed { player: PLAYER, input_count }
+}
+
+#[test]
+fn exchanges_datagrams_whichever_address_is_bound() {
+    for (ip, expected_source) in [
+        ("0.0.0.0", "100.64.0.1:40000"),
+        ("127.0.0.1", "100.64.0.1:40000"),
+        ("192.0.2.7", "100.64.0.1:40000"),
+        ("::", "[::ffff:100.64.0.1]:40000"),
+        ("::1", "[2001:db8:0:1::1]:40000"),
+    ] {
+        let mut machine = create_machine();
+        let socket = machine.open_server(ip, UDP_PORT, 0);
+        machine.join_player(PLAYER, UDP_PORT);
+        machine.send_input(PLAYER, b"ping");
+        machine.restore_kernel();
+        let source = expected_source.parse().unwrap();
+        assert_eq!(machine.receive_from(socket, 16, MSG_PEEK), (4, b"ping".to_vec(), Some(source)));
+        machine.assert_outputs(&[]);
+        assert_eq!(machine.receive_from(socket, 2, 0), (2, b"pi".to_vec(), Some(source)));
+        assert_eq!(machine.send_to(socket, b"pong", source), 4);
+        machine.assert_outputs(&[
+            Output::Update { player: PLAYER, payload: b"pong" },
+            describe_consumption(1),
+        ]);
+        machine.apply_event(Event::Leave { player: PLAYER });
+        assert_eq!(machine.send_to(socket, b"late", source), 4);
+        machine.assert_outputs(&[]);
+    }
+}
+
+#[test]
+fn keeps_unread_datagrams_while_the_port_is_rebound() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
+    machine.join_player(PLAYER, UDP_PORT);
+    machine.send_input(PLAYER, b"first");
+    run_syscall!(machine, SYS_close, socket);
+    machine.send_input(PLAYER, b"");
+    let socket = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM, 0);
+    assert_eq!(machine.apply_address(SYS_bind, socket, "0.0.0.0:7777".parse().unwrap()), 0);
+    assert_eq!(machine.receive_from(socket, 16, 0).1, b"first");
+    assert_eq!(machine.receive_from(socket, 16, 0).0, 0);
+    machine.assert_outputs(&[describe_consumption(2)]);
+}
+
+#[test]
+fn spreads_players_over_a_port_group_and_prefers_a_connected_socket() {
+    let mut machine = create_machine();
+    let sockets = [(); 3].map(|()| {
+        let socket = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+        machine.set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+        assert_eq!(machine.apply_address(SYS_bind, socket, "0.0.0.0:7777".parse().unwrap()), 0);
+        socket
+    });
+    assert_eq!(
+        machine.apply_address(SYS_connect, sockets[2], get_player_address(PlayerIndex(2), false)),
+        0
+    );
+    for index in 0..3 {
+        machine.join_player(PlayerIndex(index), UDP_PORT);
+        machine.send_input(PlayerIndex(index), &[index as u8]);
+    }
+    assert_eq!(sockets.map(|socket| machine.receive_from(socket, 1, 0).1), [[0], [1], [2]]);
+}
+
+#[test]
+fn transfers_batches_with_packet_information() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
+    machine.set_option(socket, IPPROTO_IP, IP_PKTINFO, 1);
+    machine.join_player(PLAYER, UDP_PORT);
+    machine.send_input(PLAYER, b"abcd");
+    machine.send_input(PLAYER, b"truncated");
+    let (mut payloads, mut names, mut controls) = ([[0u8; 4]; 3], [[0u8; 16]; 3], [[0u32; 8]; 3]);
+    let vectors = payloads.each_mut().map(|payload| [payload.as_mut_ptr() as u64, 4]);
+    // Each row is a `struct mmsghdr`.
+    let mut headers: [[u64; 8]; 3] = std::array::from_fn(|index| {
+        [
+            names[index].as_mut_ptr() as u64,
+            16,
+            vectors[index].as_ptr() as u64,
+            1,
+            controls[index].as_mut_ptr() as u64,
+            32,
+            0,
+            0,
+        ]
+    });
+    assert_eq!(
+        run_syscall!(machine, SYS_recvmmsg, socket, headers.as_mut_ptr(), 3, MSG_WAITFORONE),
+        2
+    );
+    assert_eq!(
+        headers.map(|header| (header[6] as i32, header[7])),
+        [(0, 4), (MSG_TRUNC, 4), (0, 0)]
+    );
+    assert_eq!(controls[0][..5], [28, 0, IPPROTO_IP as u32, IP_PKTINFO as u32, 2]);
+    assert_eq!(controls[0][6].as_bytes(), [10, 0, 0, 2]);
+    assert_eq!(run_syscall!(machine, SYS_sendmmsg, socket, headers.as_mut_ptr(), 2, 0), 2);
+    let describe_update = |payload| Output::Update { player: PLAYER, payload };
+    machine.assert_outputs(&[
+        describe_update(b"abcd"),
+        describe_update(b"trun"),
+        describe_consumption(2),
+    ]);
+}
+
+#[test]
+fn counts_stream_inputs_only_when_completely_read() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(0);
+    assert_eq!(
+        machine.query_address(SYS_getpeername, connection).1,
+        Some(get_player_address(PLAYER, false))
+    );
+    machine.send_input(PLAYER, b"abc");
+    machine.send_input(PLAYER, b"def");
+    machine.apply_event(Event::InputEnd { player: PLAYER });
+    assert_eq!(machine.read_bytes(connection, 2).unwrap(), b"ab");
+    machine.assert_outputs(&[]);
+    assert_eq!(machine.read_bytes(connection, 2).unwrap(), b"cd");
+    machine.assert_outputs(&[describe_consumption(1)]);
+    machine.restore_kernel();
+    assert_eq!(machine.read_bytes(connection, 9).unwrap(), b"ef");
+    assert_eq!(machine.read_bytes(connection, 9).unwrap(), b"");
+    assert_eq!(machine.write_bytes(connection, b"bye"), 3);
+    assert_eq!(run_syscall!(machine, SYS_shutdown, connection, SHUT_WR), 0);
+    run_syscall!(machine, SYS_close, connection);
+    let player = PLAYER;
+    machine.assert_outputs(&[
+        Output::Update { player, payload: b"bye" },
+        Output::UpdateEnd { player },
+        describe_consumption(3),
+        Output::Closed { player },
+    ]);
+}
+
+#[test]
+fn resets_the_connection_of_a_departed_player_after_its_inputs() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(0);
+    machine.send_input(PLAYER, b"last");
+    machine.apply_event(Event::Leave { player: PLAYER });
+    assert_eq!(machine.poll_descriptor(connection), POLLIN | POLLOUT);
+    assert_eq!(machine.write_bytes(connection, b"discarded"), 9);
+    assert_eq!(machine.read_bytes(connection, 9).unwrap(), b"last");
+    assert_eq!(machine.read_bytes(connection, 9), Err(negate_errno(ECONNRESET)));
+    assert_eq!(machine.write_bytes(connection, b"x"), negate_errno(EPIPE));
+    assert_eq!(machine.guest.pending_signals, 1 << (SIGPIPE - 1));
+    run_syscall!(machine, SYS_close, connection);
+    machine.assert_outputs(&[]);
+}
+
+#[test]
+fn reports_an_edge_for_each_input_and_for_freed_send_space() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    machine.control_epoll(epoll, EPOLL_CTL_ADD, connection, EPOLLIN | EPOLLOUT | EPOLLET);
+    let capacity = machine.write_bytes(connection, &[0; 1 << 19]);
+    assert_eq!(capacity, 212_992);
+    assert_eq!(machine.write_bytes(connection, b"x"), negate_errno(EAGAIN));
+    for _ in 0..2 {
+        assert_eq!(machine.poll_epoll(epoll).unwrap(), []);
+        machine.send_input(PLAYER, b"x");
+        assert_eq!(machine.poll_epoll(epoll).unwrap(), [(connection, EPOLLIN)]);
+    }
+    for (byte_count, expected) in
+        [(1000, &[][..]), (100_000, &[(connection, EPOLLIN | EPOLLOUT)]), (100_001, &[])]
+    {
+        machine.apply_event(Event::UpdatesAcknowledged {
+            player: PLAYER,
+            update_count: 1,
+            byte_count,
+        });
+        assert_eq!(machine.poll_epoll(epoll).unwrap(), expected);
+    }
+    assert_eq!(machine.write_bytes(connection, &[0; 1 << 19]), 100_001);
+}
+
+#[test]
+fn closes_players_that_nothing_accepts() {
+    let mut machine = create_machine();
+    let listener = machine.open_server("::", TCP_PORT, 0);
+    machine.join_player(PlayerIndex(0), TCP_PORT);
+    run_syscall!(machine, SYS_close, listener);
+    machine.join_player(PlayerIndex(1), TCP_PORT);
+    machine.assert_outputs(&[0, 1].map(|index| Output::Closed { player: PlayerIndex(index) }));
+}
+
+#[test]
+fn refuses_outbound_traffic_and_reports_it_once() {
+    let mut machine = create_machine();
+    let destination = "192.0.2.1:80".parse().unwrap();
+    let stream = run_syscall!(machine, SYS_socket, AF_INET, SOCK_STREAM, 0);
+    let datagram = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM, 0);
+    for _ in 0..2 {
+        assert_eq!(
+            machine.apply_address(SYS_connect, stream, destination),
+            negate_errno(ENETUNREACH)
+        );
+        assert_eq!(machine.send_to(datagram, b"x", destination), negate_errno(ENETUNREACH));
+    }
+    assert_eq!(machine.apply_address(SYS_connect, datagram, destination), 0);
+    assert_eq!(
+        machine.query_address(SYS_getsockname, datagram).1.unwrap().ip().to_string(),
+        "10.0.0.2"
+    );
+    machine.assert_outputs(
+        &["outbound TCP connection", "outbound UDP datagram"].map(Output::Unsupported),
+    );
+}
+
+#[test]
+fn lists_interface_addresses_over_netlink() {
+    let mut machine = create_machine();
+    let socket = run_syscall!(machine, SYS_socket, AF_NETLINK, SOCK_RAW, NETLINK_ROUTE);
+    let request = [
+        20,
+        u32::from(RTM_GETADDR) | ((NLM_F_REQUEST | NLM_F_DUMP) as u32) << 16,
+        7,
+        0,
+        AF_INET as u32,
+    ];
+    assert_eq!(machine.write_bytes(socket, request.as_bytes()), 20);
+    let entries = machine.read_bytes(socket, 4096).unwrap();
+    let first_length = usize::from(entries[0]);
+    assert_eq!(
+        [&entries[28..32], &entries[first_length + 28..][..4]],
+        [[127, 0, 0, 1], [10, 0, 0, 2]]
+    );
+    assert_eq!(machine.read_bytes(socket, 4096).unwrap()[4], NLMSG_DONE as u8);
+}

@@ -1,0 +1,146 @@
+//! The size of the state, and allocation on the hot path.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+
+use libc::*;
+use understudy_kernel::Outcome;
+
+use crate::*;
+
+thread_local! {
+    static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+struct CountingAllocator;
+
+// SAFETY: Both methods forward to the system allocator, and the counter does not allocate.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        // SAFETY: The caller upholds the contract of `alloc`.
+        unsafe { std::alloc::System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: `pointer` came from `alloc` with `layout`.
+        unsafe { std::alloc::System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+#[test]
+fn serves_players_without_allocating() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, SOCK_NONBLOCK);
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    (1..=64).for_each(|index| machine.join_player(PlayerIndex(index), UDP_PORT));
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    machine.control_epoll(epoll, EPOLL_CTL_ADD, socket, EPOLLIN);
+    let (mut buffer, mut address, mut length) = ([0u8; 400], [0u8; 16], 16);
+    let mut run_tick = |tick: u64| {
+        let mut set = 1u64 << socket;
+        let waits = [
+            (101, SYS_epoll_wait, pack_arguments!(epoll, buffer.as_mut_ptr(), 8, 30)),
+            (102, SYS_pselect6, pack_arguments!(socket + 1, &raw mut set, 0, 0, 0)),
+        ];
+        for (thread, number, arguments) in waits {
+            assert!(matches!(
+                machine.attempt_syscall(thread, number, arguments),
+                Outcome::Blocked { .. }
+            ));
+        }
+        (0..=64).for_each(|index| machine.send_input(PlayerIndex(index), &[1; 32]));
+        for (thread, number, arguments) in waits {
+            assert_eq!(machine.attempt_syscall(thread, number, arguments), Outcome::Done(1));
+        }
+        while run_syscall!(
+            machine,
+            SYS_recvfrom,
+            socket,
+            buffer.as_mut_ptr(),
+            400,
+            0,
+            address.as_mut_ptr(),
+            &raw mut length
+        ) > 0
+        {
+            assert_eq!(
+                run_syscall!(
+                    machine,
+                    SYS_sendto,
+                    socket,
+                    buffer.as_ptr(),
+                    400,
+                    0,
+                    address.as_ptr(),
+                    16
+                ),
+                400
+            );
+        }
+        assert_eq!(run_syscall!(machine, SYS_read, connection, buffer.as_mut_ptr(), 400), 32);
+        assert_eq!(machine.write_bytes(connection, &buffer), 400);
+        machine.apply_event(Event::UpdatesAcknowledged {
+            player: PLAYER,
+            update_count: tick,
+            byte_count: tick * 400,
+        });
+        machine.kernel.finish_step(&mut machine.guest);
+        machine.guest.encoded_outputs.clear();
+    };
+    run_tick(1);
+    let initial_count = ALLOCATION_COUNT.get();
+    (2..1000).for_each(run_tick);
+    assert_eq!(ALLOCATION_COUNT.get(), initial_count);
+}
+
+#[test]
+fn keeps_the_state_small_as_the_match_ages() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
+    let listener = machine.open_server("0.0.0.0", TCP_PORT, 0);
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    let log = machine.open_path("log", O_CREAT | O_WRONLY);
+    let initial_length = machine.restore_kernel();
+    for index in 0..10_000 {
+        let players = [PlayerIndex(2 * index), PlayerIndex(2 * index + 1)];
+        for (player, port) in players.into_iter().zip([UDP_PORT, TCP_PORT]) {
+            machine.join_player(player, port);
+            machine.send_input(player, b"hello");
+        }
+        machine.read_bytes(socket, 16).unwrap();
+        let connection = run_syscall!(machine, SYS_accept, listener, 0, 0);
+        machine.control_epoll(epoll, EPOLL_CTL_ADD, connection, EPOLLIN);
+        machine.write_bytes(log, &[0; 1000]);
+        let file = machine.open_path("save.new", O_CREAT | O_WRONLY);
+        machine.write_bytes(file, b"state");
+        run_syscall!(machine, SYS_rename, c"save.new".as_ptr(), c"save".as_ptr());
+        run_syscall!(machine, SYS_close_range, connection, file, 0);
+        players.into_iter().for_each(|player| machine.apply_event(Event::Leave { player }));
+        machine.kernel.finish_step(&mut machine.guest);
+    }
+    let final_length = machine.restore_kernel();
+    assert!(
+        initial_length < 4096 && final_length < initial_length + 256,
+        "{initial_length}, then {final_length}"
+    );
+}
+
+#[test]
+fn bounds_what_departed_players_leave_in_queues_that_are_never_read() {
+    let mut machine = create_machine();
+    machine.open_server("0.0.0.0", UDP_PORT, 0);
+    machine.open_server("0.0.0.0", TCP_PORT, 0);
+    let [early_length, late_length] = [20_000..30_000, 30_000..40_000].map(|indexes| {
+        for player in indexes.map(PlayerIndex) {
+            machine.join_player(player, [UDP_PORT, TCP_PORT][player.0 as usize % 2]);
+            machine.send_input(player, &[0; 1000]);
+            machine.apply_event(Event::Leave { player });
+        }
+        machine.restore_kernel()
+    });
+    assert_eq!(early_length, late_length);
+}

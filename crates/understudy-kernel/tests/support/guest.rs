@@ -1,0 +1,117 @@
+//! A guest whose memory is that of the test process, so that tests pass ordinary pointers.
+
+use std::collections::BTreeMap;
+
+use understudy_kernel::{Errno, Guest, ProcessFile, ProcessStatistics, SignalInformation};
+use understudy_protocol::codec::encode_into;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::ContentHash;
+use understudy_protocol::output::Output;
+use understudy_protocol::time::{GuestTime, WallTime};
+
+/// Addresses below this one give `EFAULT`. Tests pass no other invalid address.
+const FIRST_VALID_ADDRESS: u64 = 4096;
+
+const BOOT_WALL_TIME: u64 = 1_800_000_000_000_000_000;
+
+#[derive(Default)]
+pub struct TestGuest {
+    pub time: GuestTime,
+    pub encoded_outputs: Vec<u8>,
+    pub pending_signals: u64,
+    pub contents: BTreeMap<ContentHash, Vec<u8>>,
+    pub store: BTreeMap<u64, Vec<u8>>,
+    pub is_store_full: bool,
+    random_state: u8,
+}
+
+fn check_address(address: u64, length: usize) -> Result<(), Errno> {
+    if length > 0 && address < FIRST_VALID_ADDRESS { Err(Errno(libc::EFAULT)) } else { Ok(()) }
+}
+
+impl Guest for TestGuest {
+    fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
+        check_address(address, buffer.len())?;
+        // A path is read in aligned chunks, which may extend beyond its allocation but not its page.
+        for (byte, address) in buffer.iter_mut().zip(address..) {
+            // SAFETY: Tests pass the addresses of live buffers, so the page is mapped and readable.
+            *byte = unsafe { (address as *const u8).read_volatile() };
+        }
+        Ok(())
+    }
+
+    fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        check_address(address, bytes.len())?;
+        // SAFETY: Tests pass live, exclusively borrowed buffers with their true lengths.
+        unsafe { std::ptr::copy(bytes.as_ptr(), address as *mut u8, bytes.len()) };
+        Ok(())
+    }
+
+    fn read_mapping(&mut self, address: u64, buffer: &mut [u8]) {
+        self.read_memory(address, buffer).unwrap();
+    }
+
+    fn write_mapping(&mut self, address: u64, bytes: &[u8]) {
+        self.write_memory(address, bytes).unwrap();
+    }
+
+    fn allocate_store(&mut self, length: u64) -> Option<u64> {
+        let mut allocation = (!self.is_store_full).then(|| vec![0; length as usize])?;
+        let address = allocation.as_mut_ptr() as u64;
+        self.store.insert(address, allocation);
+        Some(address)
+    }
+
+    fn free_store(&mut self, address: u64, length: u64) {
+        assert_eq!(self.store.remove(&address).unwrap().len() as u64, length);
+    }
+
+    fn read_content(&mut self, content: &ContentReference, offset: u64, buffer: &mut [u8]) {
+        buffer.copy_from_slice(&self.contents[&content.hash][offset as usize..][..buffer.len()]);
+    }
+
+    fn get_time(&self) -> GuestTime {
+        self.time
+    }
+
+    fn get_wall_time(&self) -> WallTime {
+        WallTime(BOOT_WALL_TIME + self.time.0)
+    }
+
+    fn fill_random(&mut self, buffer: &mut [u8]) {
+        buffer.fill_with(|| {
+            self.random_state = self.random_state.wrapping_add(1);
+            self.random_state
+        });
+    }
+
+    fn emit_output(&mut self, output: &Output<'_>) {
+        encode_into(output, &mut self.encoded_outputs);
+    }
+
+    fn raise_signal(&mut self, signal: i32) {
+        self.pending_signals |= 1 << (signal - 1);
+    }
+
+    fn get_pending_signals(&self) -> u64 {
+        self.pending_signals
+    }
+
+    fn dequeue_signal(&mut self, mask: u64) -> Option<SignalInformation> {
+        let index = (0..64).find(|index| self.pending_signals & mask & 1 << index != 0)?;
+        self.pending_signals &= !(1 << index);
+        Some(SignalInformation { number: index + 1, ..SignalInformation::default() })
+    }
+
+    fn get_process_statistics(&self) -> ProcessStatistics {
+        ProcessStatistics {
+            thread_ids: vec![100, 101],
+            resident_bytes: 8192,
+            ..ProcessStatistics::default()
+        }
+    }
+
+    fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {
+        format!("{file:?}").into()
+    }
+}

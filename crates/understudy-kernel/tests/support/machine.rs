@@ -1,0 +1,130 @@
+//! The virtual kernel with a guest and an in-memory host.
+
+use std::collections::BTreeMap;
+
+use understudy_kernel::{Guest, Kernel, Outcome, ThreadId};
+use understudy_protocol::codec::{decode_value, encode_value};
+use understudy_protocol::files::{
+    ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+};
+use understudy_protocol::ids::ContentHash;
+use understudy_protocol::log::Event;
+use understudy_protocol::program::ProgramSpec;
+
+use super::guest::TestGuest;
+use super::system::System;
+
+pub const MAIN_THREAD: ThreadId = 100;
+
+pub struct Machine {
+    pub kernel: Kernel,
+    pub guest: TestGuest,
+    /// The kind and content of each host file, by absolute path.
+    pub host_files: BTreeMap<String, (FileKind, Vec<u8>)>,
+    pub request_count: usize,
+}
+
+impl Machine {
+    pub fn new(program: &ProgramSpec) -> Self {
+        let guest = TestGuest::default();
+        Self {
+            kernel: Kernel::new(program, guest.get_wall_time()),
+            guest,
+            host_files: BTreeMap::new(),
+            request_count: 0,
+        }
+    }
+
+    /// Adds a host file with its ancestors.
+    pub fn add_host_file(&mut self, path: &str, kind: FileKind, content: &[u8]) {
+        for (length, _) in path.match_indices('/').skip(1) {
+            self.host_files.insert(path[..length].to_owned(), (FileKind::Directory, Vec::new()));
+        }
+        self.host_files.insert(path.to_owned(), (kind, content.to_vec()));
+    }
+
+    pub fn apply_event(&mut self, event: Event<'_>) {
+        self.kernel.apply_event(&mut self.guest, &event);
+    }
+
+    /// Replaces the kernel with its decoded encoding, and returns the length of that.
+    pub fn restore_kernel(&mut self) -> usize {
+        let encoding = encode_value(&self.kernel);
+        self.kernel = decode_value(&encoding).unwrap();
+        encoding.len()
+    }
+
+    fn get_metadata(&self, path: &str) -> Option<FileMetadata> {
+        let (kind, content) = self.host_files.get(path)?;
+        let permissions = match kind {
+            FileKind::Regular => 0o644,
+            FileKind::Directory => 0o755,
+            FileKind::Symlink(_) => 0o777,
+        };
+        Some(FileMetadata {
+            kind: kind.clone(),
+            permissions,
+            size: content.len() as u64,
+            modified_seconds: 1,
+        })
+    }
+
+    pub fn answer_request(&mut self, request: FileRequest) {
+        self.request_count += 1;
+        let (FileRequest::Metadata(path) | FileRequest::Listing(path) | FileRequest::Content(path)) =
+            &request;
+        let path = str::from_utf8(path).unwrap();
+        let result = match request {
+            FileRequest::Metadata(_) => self
+                .get_metadata(path)
+                .map_or(FileResult::Error(libc::ENOENT), FileResult::Metadata),
+            FileRequest::Listing(_) => {
+                let describe_child = |child: &String| {
+                    let (parent, name) = child.rsplit_once('/')?;
+                    (parent == path.trim_end_matches('/')).then_some(DirectoryEntry {
+                        name: name.into(),
+                        metadata: self.get_metadata(child)?,
+                    })
+                };
+                FileResult::Listing(self.host_files.keys().filter_map(describe_child).collect())
+            }
+            FileRequest::Content(_) => {
+                let (hash, content) =
+                    (ContentHash([self.guest.contents.len() as u8; 32]), &self.host_files[path].1);
+                self.guest.contents.insert(hash, content.clone());
+                FileResult::Content(ContentReference {
+                    hash,
+                    size: content.len() as u64,
+                    path: path.into(),
+                })
+            }
+        };
+        self.apply_event(Event::FileResult(result));
+    }
+
+    /// Attempts a syscall, answering its file requests.
+    pub fn attempt_syscall(
+        &mut self,
+        thread: ThreadId,
+        number: i64,
+        arguments: [u64; 6],
+    ) -> Outcome {
+        loop {
+            match self.kernel.handle_syscall(&mut self.guest, thread, number, arguments).unwrap() {
+                Outcome::NeedsFile(request) => self.answer_request(request),
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl System for Machine {
+    fn run_syscall(&mut self, number: i64, arguments: [u64; 6]) -> i64 {
+        match self.attempt_syscall(MAIN_THREAD, number, arguments) {
+            Outcome::Done(value) | Outcome::EmptyPoll(value) => value,
+            outcome => {
+                panic!("syscall {number} with arguments {arguments:?} did not return: {outcome:?}")
+            }
+        }
+    }
+}
