@@ -9,6 +9,9 @@ use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 /// The largest lateness of a timer that later steps make up. Beyond it the clocks have stood still.
 const MAX_RECOVERED_LATENESS: Duration = Duration::from_millis(50);
 
+/// The lateness of a timer that waking up explains.
+const MAX_WAKE_UP_LATENCY: Duration = Duration::from_millis(1);
+
 /// The wall clock corrects its error by one part in this many of the elapsed guest time.
 const WALL_SLEW_DIVISOR: u64 = 50;
 
@@ -26,7 +29,10 @@ pub struct MatchClock {
 impl MatchClock {
     /// Creates the clocks of a match that has no record yet.
     pub fn new(now: HostTime, wall_time: WallTime) -> Self {
-        Self::resume(now, RecordHeader { step: Step(0), time: INITIAL_TIME, wall_time })
+        Self::resume(
+            now,
+            RecordHeader { step: Step(0), time: INITIAL_TIME, wall_time, is_late: false },
+        )
     }
 
     /// Creates clocks that continue from the record `latest`, which another replica appended.
@@ -64,7 +70,8 @@ impl MatchClock {
         let wall_time =
             WallTime(actual.clamp(unslewed - max_slew, unslewed.saturating_add(max_slew)));
 
-        self.latest = RecordHeader { step: self.latest.step.get_next(), time, wall_time };
+        let is_late = lateness > MAX_WAKE_UP_LATENCY;
+        self.latest = RecordHeader { step: self.latest.step.get_next(), time, wall_time, is_late };
         self.latest
     }
 }
@@ -86,6 +93,7 @@ mod tests {
         let header = sample_at(&mut clock, TICK + Duration::from_millis(10), INITIAL_TIME + TICK);
         assert_eq!(header.time, INITIAL_TIME + TICK);
         assert_eq!(header.wall_time, WALL_START + TICK);
+        assert!(header.is_late);
         assert_eq!(clock.get_due_time(header.time + TICK), HostTime(0) + 2 * TICK);
     }
 

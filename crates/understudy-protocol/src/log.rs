@@ -23,6 +23,8 @@ pub struct RecordHeader {
     pub time: GuestTime,
     /// The wall clock at `time`.
     pub wall_time: WallTime,
+    /// Whether `time` lags real time noticeably. A busy-wait then advances the clock faster.
+    pub is_late: bool,
 }
 
 /// One nondeterministic fact that enters a match.

@@ -3,7 +3,8 @@
 //! A thread that waits in a loop must see time pass at least as fast as the loop really runs, or its
 //! next tick is late. A thread that works must not be charged more than a tick, or it skips one. So
 //! the costs start below the native ones, and rise, up to a small bound, only while the thread
-//! neither blocks nor transfers data. journal/busy-waits.md has the derivation.
+//! neither blocks nor transfers data. If the loop is slower still, the records say that they are late,
+//! and the costs are scaled up. journal/busy-waits.md has the derivation.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +20,15 @@ const WAITING_THRESHOLD_NANOSECONDS: u64 = 1_024 * WORKING_READ_NANOSECONDS;
 const ROUND_GROWTH_NANOSECONDS: u64 = 250;
 const MAX_ROUND_NANOSECONDS: u64 = 16_000;
 
+/// The bound on the scale: a round costs 2 ms at most.
+const MAX_SCALE_EXPONENT: u32 = 7;
+/// The tighter bound on the scale of clock reads, which a tick that follows the wait also pays.
+const MAX_READ_SCALE_EXPONENT: u32 = 4;
+
 /// A syscall number and its first argument.
 pub type PollKey = (u64, u64);
 
-/// What one thread has done since it last made progress.
+/// What one thread has done since it last blocked or transferred data.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BusyWait {
     read_nanoseconds: u64,
@@ -32,6 +38,8 @@ pub struct BusyWait {
     polls_since_anchor: u32,
     anchor_interval: u32,
     round_count: u64,
+    /// The costs of waiting are multiplied by 2 to this power.
+    scale_exponent: u32,
 }
 
 impl BusyWait {
@@ -43,7 +51,7 @@ impl BusyWait {
     /// Returns the cost of the next clock read.
     pub fn get_read_cost(&self) -> u64 {
         if self.is_waiting_for_clock() {
-            WAITING_READ_NANOSECONDS
+            WAITING_READ_NANOSECONDS << self.scale_exponent.min(MAX_READ_SCALE_EXPONENT)
         } else {
             WORKING_READ_NANOSECONDS
         }
@@ -59,7 +67,8 @@ impl BusyWait {
         if self.anchor == Some(key) {
             self.polls_since_anchor = 0;
             self.round_count += 1;
-            return Some((self.round_count * ROUND_GROWTH_NANOSECONDS).min(MAX_ROUND_NANOSECONDS));
+            let cost = (self.round_count * ROUND_GROWTH_NANOSECONDS).min(MAX_ROUND_NANOSECONDS);
+            return Some(cost << self.scale_exponent);
         }
         self.polls_since_anchor += 1;
         if self.polls_since_anchor >= self.anchor_interval {
@@ -70,9 +79,16 @@ impl BusyWait {
         None
     }
 
-    /// Records that the thread blocked or transferred data.
-    pub fn record_progress(&mut self) {
-        *self = Self::default();
+    /// Records that the thread transferred data.
+    pub fn record_transfer(&mut self) {
+        *self = Self { scale_exponent: self.scale_exponent, ..Self::default() };
+    }
+
+    /// Adapts the costs of a thread that is still runnable at the start of a step.
+    pub fn adapt_scale(&mut self, is_late: bool) {
+        let change = if is_late { 1 } else { -1 };
+        self.scale_exponent =
+            self.scale_exponent.saturating_add_signed(change).min(MAX_SCALE_EXPONENT);
     }
 }
 

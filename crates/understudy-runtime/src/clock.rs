@@ -137,7 +137,7 @@ mod tests {
 
     fn begin_step(clock: &mut Clock, time: u64, wall_time: u64) {
         let (time, wall_time) = (GuestTime(time), WallTime(wall_time));
-        clock.begin_step(&RecordHeader { step: Step(1), time, wall_time });
+        clock.begin_step(&RecordHeader { step: Step(1), time, wall_time, is_late: false });
     }
 
     #[test]

@@ -69,6 +69,9 @@ impl<'a> Executor<'a> {
         let mut wants_memory_digest = false;
         if self.task.exit_status.is_none() {
             self.task.clock.begin_step(&record.header);
+            if std::mem::take(&mut self.task.is_waiting_for_real_time) {
+                self.task.threads.adapt_busy_waits(record.header.is_late);
+            }
             let now = self.task.clock.get_time();
             self.get_kernel().advance_time(now);
             for event in record.iterate_events() {
@@ -114,6 +117,7 @@ impl<'a> Executor<'a> {
             let next_timer = self.wake_threads();
             if self.task.threads.can_progress() {
                 if self.task.clock.get_lead(now) > MAX_LEAD_NANOSECONDS {
+                    self.task.is_waiting_for_real_time = true;
                     return (Some(now), false);
                 }
                 self.run_current_thread();

@@ -58,6 +58,8 @@ pub struct Task {
     /// Whether the kernel has yet to learn of a signal that only a signal descriptor can take.
     pub has_new_blocked_signal: bool,
     pub clock: Clock,
+    /// Whether the last step ended because the clock had run ahead of its sample.
+    pub is_waiting_for_real_time: bool,
     pub timers: Timers,
     pub random: ChaCha20Rng,
     pub attributes: Attributes,
@@ -123,6 +125,7 @@ impl Process {
             signals: ProcessSignals::default(),
             has_new_blocked_signal: false,
             clock: Clock::default(),
+            is_waiting_for_real_time: false,
             timers: Timers::default(),
             random: ChaCha20Rng::from_seed(seed),
             attributes: Attributes::default(),

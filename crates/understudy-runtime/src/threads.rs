@@ -171,6 +171,15 @@ impl Scheduler {
         !self.run_queue.is_empty()
     }
 
+    /// Adapts the busy-wait costs of the threads that the last step left runnable.
+    pub fn adapt_busy_waits(&mut self, is_late: bool) {
+        for id in &self.run_queue {
+            if let Some(thread) = self.threads.get_mut(id) {
+                thread.busy_wait.adapt_scale(is_late);
+            }
+        }
+    }
+
     /// Records a change that a spinning thread may be waiting for.
     pub fn record_progress(&mut self) {
         self.spinning_count = 0;

@@ -10,8 +10,11 @@ use crate::memory::{
     AddressSpace, ContentSource, PAGE_BYTES, Protection, Region, RegionKind, VDSO_START,
 };
 
-/// The reads after which the vDSO enters the runtime, which fires timers and switches threads.
-const READ_BUDGET: u64 = 128;
+/// The cost of reads after which the vDSO enters the runtime, which fires timers and switches threads.
+const READ_BUDGET_NANOSECONDS: u64 = 128_000;
+
+/// The reads after which it does so in any case, since their cost may be due to rise.
+const MAX_READ_COUNT: u64 = 256;
 
 const WALL_CLOCKS: u32 = 1 << libc::CLOCK_REALTIME | 1 << libc::CLOCK_REALTIME_COARSE;
 const MONOTONIC_CLOCKS: u32 = 1 << libc::CLOCK_MONOTONIC
@@ -55,7 +58,7 @@ pub struct PublishedClock {
 /// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read.
 pub fn publish_clock(clock: &Clock, read_cost: u64) -> PublishedClock {
     let time = clock.get_time().0;
-    let limit = time.saturating_add(READ_BUDGET * read_cost);
+    let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(read_cost * MAX_READ_COUNT));
     // SAFETY: A thread exists only after `map_vdso`, and the guest cannot unmap or protect the page.
     unsafe { CLOCK_DATA.write([time, limit, read_cost, clock.get_wall_offset()]) };
     PublishedClock { time, limit }

@@ -72,6 +72,19 @@ impl Executor<'_> {
         thread.signals.pending.get_mask() | self.task.signals.pending.get_mask()
     }
 
+    /// Returns the pending signals that the current thread must act on. As on Linux, a signal of the
+    /// process belongs to the first thread that accepts it, so the main thread gets it if it can.
+    fn get_deliverable_mask(&self) -> u64 {
+        let thread = self.task.threads.get_current();
+        let mut shared = self.task.signals.pending.get_mask();
+        if shared != 0 {
+            let earlier =
+                self.task.threads.iterate_threads().take_while(|other| other.id != thread.id);
+            shared &= !earlier.fold(0, |mask, other| mask | get_accepted_signals(other));
+        }
+        (shared | thread.signals.pending.get_mask()) & !thread.signals.mask
+    }
+
     /// Removes the first signal in `mask` that is pending for the process or the current thread.
     pub fn pop_signal(&mut self, mask: u64) -> Option<SignalRecord> {
         let thread = self.task.threads.get_current_mut();
@@ -96,7 +109,7 @@ impl Executor<'_> {
     /// Returns the action of a pending signal that must interrupt the current thread.
     pub fn find_interrupting_action(&mut self) -> Option<SignalAction> {
         loop {
-            let unblocked = self.get_pending_mask() & !self.task.threads.get_current().signals.mask;
+            let unblocked = self.get_deliverable_mask();
             if unblocked == 0 {
                 return None;
             }
@@ -112,8 +125,8 @@ impl Executor<'_> {
     /// Acts on every signal that is pending and unblocked for the current thread.
     pub fn deliver_signals(&mut self) {
         while self.task.exit_status.is_none() {
-            let mask = self.task.threads.get_current().signals.mask;
-            match self.pop_signal(!mask) {
+            let mask = self.get_deliverable_mask();
+            match (mask != 0).then(|| self.pop_signal(mask)).flatten() {
                 Some(record) => self.deliver_signal(record, None),
                 None if self.task.threads.get_current_mut().signals.restore_mask() => {}
                 None => return,
@@ -137,6 +150,7 @@ impl Executor<'_> {
         if frame::pop_frame(self.task.threads.get_current_mut(), self.memory).is_err() {
             self.report_bad_frame();
         }
+        self.forward_process_signals();
     }
 
     fn deliver_signal(&mut self, record: SignalRecord, fault: Option<&Fault>) {

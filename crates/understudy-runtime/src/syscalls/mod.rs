@@ -185,9 +185,16 @@ impl Executor<'_> {
         {
             Some(Outcome::Done(result)) => {
                 if result > 0 {
-                    self.task.threads.get_current_mut().busy_wait.record_progress();
+                    self.task.threads.get_current_mut().busy_wait.record_transfer();
                 }
                 Ok(Action::Return(result as u64))
+            }
+            // The temporary mask may be the only one under which the signal is ever delivered.
+            Some(Outcome::EmptyPoll(_))
+                if self.task.threads.get_current().signals.saved_mask.is_some()
+                    && self.find_interrupting_action().is_some() =>
+            {
+                signals::wait_for_handler()
             }
             Some(Outcome::EmptyPoll(result)) => Ok(Action::ReturnFromEmptyPoll(result as u64)),
             Some(Outcome::Blocked { deadline }) => Ok(Action::Block(Wait {

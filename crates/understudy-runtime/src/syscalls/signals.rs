@@ -76,6 +76,7 @@ impl Executor<'_> {
         if let Some(mask) = self.memory.read_optional(address)? {
             check_set_size(set_size)?;
             self.task.threads.get_current_mut().signals.set_temporary_mask(mask);
+            self.forward_process_signals();
         }
         Ok(())
     }

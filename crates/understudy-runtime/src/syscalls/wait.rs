@@ -4,7 +4,7 @@ use understudy_kernel::{Errno, Interruption};
 
 use super::Action;
 use super::time::encode_timespec;
-use crate::busy_wait::{PollKey, SYSCALL_NANOSECONDS};
+use crate::busy_wait::{BusyWait, PollKey, SYSCALL_NANOSECONDS};
 use crate::executor::Executor;
 use crate::signals::SignalAction;
 use crate::threads::{Wait, WaitKind};
@@ -55,7 +55,9 @@ impl Executor<'_> {
     fn finish_syscall(&mut self, result: u64) {
         let thread = self.task.threads.get_current_mut();
         thread.context.registers.rax = result;
-        thread.signals.restore_mask();
+        if thread.signals.restore_mask() {
+            self.forward_process_signals();
+        }
     }
 
     /// Charges a round of a polling loop of the current thread, and lets the other threads run.
@@ -76,7 +78,7 @@ impl Executor<'_> {
         }
         let thread = self.task.threads.get_current_mut();
         thread.wait = Some(wait);
-        thread.busy_wait.record_progress();
+        thread.busy_wait = BusyWait::default();
         let wake_time = wait.deadline.and_then(|deadline| self.task.clock.get_expiry(deadline));
         self.task.threads.block_current(wake_time);
     }

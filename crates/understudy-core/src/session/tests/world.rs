@@ -380,6 +380,7 @@ impl World {
         {
             let mut record = Vec::new();
             let header = RecordHeader {
+                is_late: false,
                 step: primary.step.get_next(),
                 time: GuestTime(now.0),
                 wall_time: WallTime(now.0),

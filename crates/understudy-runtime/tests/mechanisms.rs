@@ -1,0 +1,89 @@
+//! The runtime's own mechanisms, which a program cannot test by comparing itself with Linux.
+
+mod support;
+
+use std::time::Duration;
+
+use support::compile_program;
+use understudy_protocol::program::{ExitStatus, ProgramSpec};
+use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn run_program(program: &ProgramSpec, options: RunnerOptions) -> (ExitStatus, LocalRunner) {
+    let mut runner = LocalRunner::new(program.clone(), options).unwrap();
+    (runner.run_to_exit(TIMEOUT).unwrap(), runner)
+}
+
+/// Checks that restores change neither outputs nor memory, and returns the standard output.
+fn run_repeatably(name: &str, arguments: &[&str], restore_interval: u64) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile_program(directory.path(), name, arguments);
+    let [first, second] = [None, Some(restore_interval)].map(|restore_interval| {
+        let options = RunnerOptions {
+            restore_interval,
+            digest_interval: Some(1),
+            ..RunnerOptions::default()
+        };
+        let (status, runner) = run_program(&program, options);
+        let transcript = runner.get_transcript();
+        assert_eq!(
+            status,
+            ExitStatus::Exited(0),
+            "{}",
+            String::from_utf8_lossy(&transcript.stderr)
+        );
+        assert_eq!(transcript.preemption_count, 0);
+        (transcript.stdout.clone(), transcript.digest, transcript.memory_digests.clone())
+    });
+    assert_eq!(first, second);
+    String::from_utf8(first.0).unwrap()
+}
+
+#[test]
+fn a_patched_site_keeps_registers_branches_and_restarts() {
+    run_repeatably("patched_sites", &[], 1);
+}
+
+#[test]
+fn cpuid_and_rdtsc_are_virtual_in_files_and_generated_code() {
+    run_repeatably("trapped_instructions", &[], 1);
+}
+
+#[test]
+fn xsave_stores_the_same_bytes_in_every_replica() {
+    run_repeatably("xsave_residue", &[], 1);
+}
+
+#[test]
+fn threads_that_spin_on_memory_switch_at_the_same_point_in_every_replica() {
+    assert_eq!(run_repeatably("memory_spin", &[], 1), "6\n");
+}
+
+#[test]
+fn a_busy_wait_ends_within_a_tenth_of_a_millisecond_of_its_deadline() {
+    for kind in ["clock", "poll", "yield", "sleep"] {
+        let lateness_microseconds: u64 = run_repeatably("busy_wait", &[kind], 100).parse().unwrap();
+        assert!(lateness_microseconds <= 100, "{kind}: {lateness_microseconds} µs late");
+    }
+}
+
+#[test]
+fn a_spin_that_changes_memory_is_preempted_and_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile_program(directory.path(), "counting_spin", &[]);
+    let (status, runner) = run_program(&program, RunnerOptions::default());
+    assert_eq!((status, runner.get_transcript().preemption_count), (ExitStatus::Exited(0), 1));
+}
+
+#[test]
+fn an_endless_loop_ends_the_match_with_a_reason() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut program = compile_program(directory.path(), "counting_spin", &["alone"]);
+    program.hang_timeout_seconds = 1;
+    let reason = "the program hung: a thread used 1 s of CPU without a syscall";
+    assert_eq!(
+        run_program(&program, RunnerOptions::default()).0,
+        ExitStatus::Aborted(reason.into())
+    );
+}

@@ -1,0 +1,22 @@
+// What XSAVE stores does not depend on when the CPU timer or a restore interrupted the thread. The
+// in-use bit of registers that are dirty but zero varies even natively (journal/xsave-residue.md).
+#include <stdint.h>
+#include <stdio.h>
+#include <time.h>
+
+static _Alignas(64) unsigned char area[16384];
+
+int main(void) {
+    uint64_t digest = 0;
+    for (int round = 0; round < 40; round++) {
+        for (int index = 0; index < 20000; index++) {
+            if (index % 5000 == 1000) asm volatile("vpcmpeqd %%ymm3, %%ymm3, %%ymm3" ::: "xmm3");
+            if (index % 5000 == 3000) asm volatile("vzeroupper");
+            // The components that the lazy-binding resolver of glibc saves on the stack.
+            asm volatile("xsave64 %0" : "+m"(area) : "a"(0xee), "d"(0));
+            digest = digest * 31 + area[512] + area[576 + 3 * 16];
+        }
+        nanosleep(&(struct timespec){.tv_nsec = 1000000}, NULL);
+    }
+    printf("%lx\n", digest);
+}
