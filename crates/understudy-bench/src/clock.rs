@@ -6,5 +6,10 @@ use understudy_protocol::time::WallTime;
 
 /// Returns the current wall-clock time.
 pub fn read_wall_time() -> WallTime {
-    WallTime(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    convert_system_time(SystemTime::now())
+}
+
+/// Returns `time` as a [`WallTime`].
+pub fn convert_system_time(time: SystemTime) -> WallTime {
+    WallTime(0) + time.duration_since(UNIX_EPOCH).unwrap_or_default()
 }

@@ -1,9 +1,13 @@
 //! Bots, history checker, fault runner and benchmarks.
 
+pub mod bots;
 pub mod clock;
 pub mod history;
+pub mod load;
 pub mod recording;
 pub mod report;
+pub mod testbed;
+pub mod wait;
 
 /// Returns the number of cores that this process may use.
 pub fn count_cores() -> usize {

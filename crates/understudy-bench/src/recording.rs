@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Epoch;
-use understudy_protocol::records::ReconfigurationReport;
+use understudy_operator::api::Failover;
 use understudy_protocol::time::WallTime;
 
 use crate::history::latency::Measurements;
@@ -26,7 +26,7 @@ pub struct MatchRecording {
     /// The violations that its players saw.
     pub violations: ViolationLog,
     /// The reconfigurations that its agents reported during the run.
-    pub reconfigurations: Vec<ReconfigurationReport>,
+    pub reconfigurations: Vec<Failover>,
     /// The number of times that its replicas drifted, in output or in memory.
     pub drift_count: u32,
 }
@@ -72,6 +72,10 @@ pub struct Recording {
     pub measurements: Measurements,
     /// The faults, in order.
     pub faults: Vec<FaultRecord>,
+    /// The intervals in which some match of the cluster was listed as not protected or not staged.
+    pub unstaged_intervals: Vec<(WallTime, WallTime)>,
+    /// Errors that cut the run short or left it incomplete.
+    pub problems: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +105,8 @@ impl Recording {
         self.matches.extend(other.matches);
         self.measurements.merge_measurements(&other.measurements);
         self.faults.extend(other.faults);
+ self.unstaged_intervals.extend(other.unstaged_intervals);
+ self.problems.extend(other.problems);
         Ok(())
     }
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use serde::Serialize;
-use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
+use understudy_operator::api::Failover;
+use understudy_protocol::records::ReconfigurationCause;
 
 use super::distribution::{Distribution, Milliseconds};
 use crate::recording::{FaultRecord, Recording};
@@ -65,17 +66,16 @@ pub struct Breakdown {
 }
 
 impl Breakdown {
-    fn summarize_reports(reports: &[&ReconfigurationReport]) -> Self {
+    fn summarize_reports(reports: &[&Failover]) -> Self {
         let summarize_stage = |index: usize| {
             Distribution::summarize_samples(reports.iter().map(|report| {
-                let times = [
-                    0,
-                    report.detected_microseconds,
-                    report.seeded_microseconds,
-                    report.claimed_microseconds,
-                    report.resumed_microseconds,
+                let times = [0.0,
+                    report.detected_seconds,
+                    report.seeded_seconds,
+                    report.claimed_seconds,
+                    report.resumed_seconds,
                 ];
-                times[index + 1].saturating_sub(times[index]) as f64 / 1e3
+                (times[index + 1] - times[index]).max(0.0) * 1e3
             }))
         };
         let [detection, seeding, claim, resumption] = [0, 1, 2, 3].map(summarize_stage);
@@ -131,9 +131,9 @@ impl FreezeReport {
 
         let affected_matches = recording.faults.iter().flat_map(|fault| &fault.affected_matches);
         let failed_epochs: HashSet<_> = affected_matches
-            .map(|affected| (affected.name.as_str(), affected.epoch.get_next()))
+            .map(|affected| (affected.name.as_str(), affected.epoch.get_next().0))
             .collect();
-        let mut reports_by_cause: BTreeMap<String, Vec<&ReconfigurationReport>> = BTreeMap::new();
+        let mut reports_by_cause: BTreeMap<String, Vec<&Failover>> = BTreeMap::new();
         let mut unexplained_reconfiguration_count = 0;
         for recorded in &recording.matches {
             for report in &recorded.reconfigurations {

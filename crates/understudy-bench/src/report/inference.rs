@@ -8,6 +8,7 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
+use crate::clock::convert_system_time;
 use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
 
 /// Losses of members that are at most this far apart belong to one failure.
@@ -44,6 +45,11 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
             ..FaultRecord::default()
         });
     }
+    for fault in &mut faults {
+        let intervals = recording.unstaged_intervals.iter().filter(|(start, _)| *start < fault.ended_at);
+        let restaged_at = intervals.map(|&(_, end)| end).max().filter(|&end| end > fault.started_at);
+        fault.restaging_time = restaged_at.map(|end| end - fault.started_at);
+    }
     faults
 }
 
@@ -74,16 +80,13 @@ fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
     let mut losses: BTreeMap<Epoch, WallTime> =
         spans.windows(2).map(|pair| (pair[0].epoch, pair[0].last_received_at)).collect();
     for report in &recorded.reconfigurations {
-        let previous_epoch = Epoch(report.epoch.0.saturating_sub(1));
+        let previous_epoch = Epoch(report.epoch.saturating_sub(1));
         if matches!(
             report.cause,
             ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
         ) {
-            let lost_at = report
-                .completed_at
-                .0
-                .saturating_sub(report.resumed_microseconds.saturating_mul(1000));
-            losses.entry(previous_epoch).or_insert(WallTime(lost_at));
+            let lost_at = convert_system_time(report.completed_at).0.saturating_sub((report.resumed_seconds * 1e9) as u64);
+ losses.entry(previous_epoch).or_insert(WallTime(lost_at));
         } else {
             losses.remove(&previous_epoch);
         }

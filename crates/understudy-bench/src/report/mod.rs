@@ -82,9 +82,15 @@ impl Default for Report {
 }
 
 impl Report {
+    /// Checks `recording` against the promises.
+    pub fn check_recording(&mut self, recording: &Recording) {
+        self.verdict.check_recording(recording);
+        self.problems.extend(recording.problems.iter().cloned());
+    }
+
     /// Checks `recording` and summarizes its faults.
     pub fn add_recording(&mut self, recording: Recording) -> FreezeReport {
-        self.verdict.check_recording(&recording);
+        self.check_recording(&recording);
         let freeze = FreezeReport::summarize_recording(&recording);
         self.recording = Some(recording);
         self.freeze.insert(freeze).clone()
