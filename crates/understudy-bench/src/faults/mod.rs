@@ -1,0 +1,220 @@
+//! The fault runner: seeded faults on real processes under load, then a check for leaks.
+
+mod host;
+mod leaks;
+mod partition;
+mod replica;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use arena::profile::{Profile, TICK_INTERVAL, TICK_RATE};
+use clap::ValueEnum;
+use fastrand::Rng;
+use tokio::time::sleep;
+
+pub(crate) use self::host::fail_with_etcd_leader;
+use crate::experiment::Experiment;
+use crate::load::plan::{LoadOptions, MatchPlan, format_choice};
+use crate::report::Report;
+use crate::scenario::{ClusterArguments, Environment, parse_seconds};
+use crate::testbed::network::Isolation;
+use crate::testbed::{ArbiterKind, DiskContent};
+
+/// One match in this many has players with bad networks and one that stops reading.
+const BAD_PLAYER_MATCH_INTERVAL: usize = 3;
+/// The length of the match that exits during a fault.
+const EXITING_MATCH_TICKS: u32 = 3 * TICK_RATE;
+/// The length of the match that starts during a fault. It exits during some later one.
+const STARTING_MATCH_TICKS: u32 = 30 * TICK_RATE;
+
+/// A kind of fault. Each one is repaired before the next begins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    /// A host stops, is killed later, and returns with an empty disk.
+    HostDeath,
+    /// The same, but it returns with the disk that it had earlier.
+    HostDeathOldDisk,
+    /// All hosts of a rack die at once.
+    RackDeath,
+    /// A second host dies as soon as the matches are protected again, before they are staged.
+    DoubleDeath,
+    /// An agent gets SIGKILL.
+    AgentKill,
+    /// A host stops for 20 ms to 2.5 s.
+    HostPause,
+    /// Random hosts stop for 2 s, one after another, for --fault-duration.
+    PauseStorm,
+    /// Two threads for each core spin for --fault-duration.
+    CpuSaturation,
+    /// The disk of one host is full while another host dies.
+    FullDisk,
+    /// The process of a primary or backup gets SIGKILL.
+    ReplicaKill,
+    /// The process of a primary or backup stops until it has been replaced.
+    ReplicaStop,
+    /// The process of a spare gets SIGKILL, and the primary's host dies.
+    DeadSpare,
+    /// The process of a spare stops for 2 s and stays stopped while the primary's host dies.
+    StaleSpare,
+    /// The memory of a spare is overwritten in places, and the primary's host dies.
+    CorruptSpare,
+    /// The etcd leader and a host die at once.
+    EtcdLeaderLoss,
+    /// All of etcd stops for --fault-duration.
+    EtcdOutage,
+    /// A host dies while all of etcd is stopped.
+    EtcdOutageTakeover,
+    /// A host loses all its packets until it has been replaced, then returns.
+    HostIsolation,
+    /// A host cannot reach other hosts, but reaches players and etcd.
+    PeerPartition,
+    /// The two members of a match cannot reach each other.
+    PairPartition,
+    /// A host only sends to other hosts, or only receives from them.
+    OneWayPartition,
+    /// A host cannot reach the players.
+    PlayerPartition,
+    /// A host cannot reach etcd.
+    ArbiterPartition,
+    /// A host loses 1% to 30% of its packets to and from other hosts.
+    PacketLoss,
+}
+
+impl FaultKind {
+    fn needs_etcd(self) -> bool {
+        matches!(self, Self::EtcdLeaderLoss | Self::EtcdOutage | Self::EtcdOutageTakeover | Self::ArbiterPartition)
+    }
+}
+
+/// The options of the fault runner.
+#[derive(Debug, Clone, clap::Args)]
+pub struct FaultArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    load: LoadOptions,
+    /// The kinds of fault, separated by commas [default: all that the arbiter allows]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    kinds: Vec<FaultKind>,
+    /// The number of faults [default: one of each kind]
+    #[arg(long = "faults", value_name = "N")]
+    fault_count: Option<usize>,
+    /// The length of an etcd outage, a pause storm and CPU saturation
+    #[arg(long, value_name = "SECONDS", default_value = "6", value_parser = parse_seconds)]
+    fault_duration: Duration,
+}
+
+/// One fault and its parameters.
+struct Fault {
+    kind: FaultKind,
+    /// The host that a fault of one host hits.
+    host_index: usize,
+    duration: Duration,
+    /// The source of all other choices.
+    random: Rng,
+}
+
+/// Runs the faults in a private network, on etcd unless the arguments say otherwise.
+pub async fn run_faults(environment: &Environment, isolation: Isolation, arguments: &FaultArguments, report: &mut Report) -> Result<()> {
+    let mut options = arguments.cluster.create_options(environment, 6, ArbiterKind::Etcd)?;
+    options.isolation = Some(isolation);
+    let has_etcd = options.arbiter == ArbiterKind::Etcd;
+    let mut kinds = arguments.kinds.clone();
+    if kinds.is_empty() {
+        kinds.extend(FaultKind::value_variants().iter().filter(|kind| has_etcd || !kind.needs_etcd()));
+    }
+    ensure!(has_etcd || !kinds.iter().any(|kind| kind.needs_etcd()), "a fault in --kinds needs --arbiter etcd");
+    let rack_count = options.cluster.rack_count.unwrap_or(options.cluster.host_count);
+    ensure!(rack_count >= 4, "the fault runner needs at least 4 racks, but the cluster has {rack_count}");
+    let mut testbed = environment.start_testbed(options).await?;
+    let idle_footprints = leaks::measure_idle_footprints(&testbed).await?;
+
+    let load = LoadOptions { profile: arguments.load.profile.or(Some(Profile::Skewed)), ..arguments.load.clone() };
+    let mut plans = load.plan_matches("match", (2 * crate::count_cores()).clamp(6, 24));
+    plans.iter_mut().skip(1).step_by(BAD_PLAYER_MATCH_INTERVAL).for_each(|plan| plan.has_bad_players = true);
+    eprintln!("Starting {} matches; the seed is {}", plans.len(), load.seed);
+    let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
+    let starter = experiment.load.starter.clone();
+
+    let inject_faults = async {
+        let mut random = Rng::with_seed(load.seed);
+        let fault_count = arguments.fault_count.unwrap_or(kinds.len());
+        for index in 0..fault_count {
+            if index % kinds.len() == 0 {
+                random.shuffle(&mut kinds);
+            }
+            let fault = Fault {
+                kind: kinds[index % kinds.len()],
+                host_index: random.usize(..experiment.testbed.list_hosts().len()),
+                duration: arguments.fault_duration,
+                random: random.fork(),
+            };
+            let label = format!("fault {} of {fault_count}, {}", index + 1, format_choice(&fault.kind));
+            eprintln!("Injecting {label}");
+            inject_with_turnover(&mut experiment, fault, index).await.context(label)?;
+        }
+        Ok(())
+    };
+    let outcome = inject_faults.await;
+    let has_completed = outcome.is_ok();
+    report.add_recording(experiment.load.finish_load(outcome).await?);
+    if has_completed {
+        report.problems.extend(leaks::check_leaks(&testbed, &starter, idle_footprints).await.err().map(|error| format!("{error:#}")));
+    }
+    Ok(())
+}
+
+/// Injects `fault`. During one fault in three, a match exits and another starts.
+async fn inject_with_turnover(experiment: &mut Experiment<'_>, mut fault: Fault, index: usize) -> Result<()> {
+    sleep(Duration::from_millis(fault.random.u64(200..1500))).await;
+    if fault.random.u32(..3) > 0 {
+        return inject_fault(experiment, fault).await;
+    }
+    let plan_match = |name_prefix, tick_limit| MatchPlan {
+        tick_limit: Some(tick_limit),
+        ..LoadOptions::new(1, Profile::Small).plan_match(name_prefix, index)
+    };
+    let mut exiting_plan = plan_match("exiting", EXITING_MATCH_TICKS);
+    exiting_plan.primary_host = Some(experiment.testbed.list_hosts()[fault.host_index].name.clone());
+    let starter = experiment.load.starter.clone();
+    experiment.load.add_match(starter.start_match(&exiting_plan).await?).await?;
+    experiment.load.bots.wait_until_joined().await?;
+    let recordings = experiment.load.bots.list_recordings().await?;
+    let tick = recordings.iter().find(|recorded| recorded.name == exiting_plan.name).and_then(|recorded| recorded.timeline.get_last_tick());
+    let lead_ticks = fault.random.u32(..8);
+    sleep(TICK_INTERVAL * tick.map_or(0, |tick| EXITING_MATCH_TICKS.saturating_sub(tick + lead_ticks))).await;
+
+    let start_delay = Duration::from_millis(fault.random.u64(..150));
+    let start_match = async {
+        sleep(start_delay).await;
+        starter.start_match(&plan_match("starting", STARTING_MATCH_TICKS)).await
+    };
+    let (started, ()) = tokio::try_join!(start_match, inject_fault(experiment, fault))?;
+    experiment.load.add_match(started).await
+}
+
+async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault) -> Result<()> {
+    use FaultKind::*;
+    experiment.refresh_matches().await?;
+    match fault.kind {
+        HostDeath => experiment.fail_hosts(&[fault.host_index], DiskContent::Empty).await,
+        HostDeathOldDisk => experiment.fail_hosts(&[fault.host_index], DiskContent::Old).await,
+        RackDeath => experiment.fail_hosts(&experiment.testbed.list_rack(fault.host_index), DiskContent::Empty).await,
+        DoubleDeath => host::fail_two_hosts(experiment, &mut fault).await,
+        AgentKill => host::kill_agent(experiment, &fault).await,
+        HostPause => host::pause_host_once(experiment, &mut fault).await,
+        PauseStorm => host::pause_hosts_repeatedly(experiment, &mut fault).await,
+        CpuSaturation => host::saturate_cpu(experiment, &fault).await,
+        FullDisk => host::fail_host_with_full_disk(experiment, &mut fault).await,
+        EtcdLeaderLoss => host::fail_with_etcd_leader(experiment, &[fault.host_index]).await,
+        EtcdOutage | EtcdOutageTakeover => host::stop_etcd(experiment, &mut fault).await,
+        ReplicaKill | ReplicaStop => replica::fail_member(experiment, &mut fault).await,
+        DeadSpare | StaleSpare | CorruptSpare => replica::fail_spare_and_primary(experiment, &mut fault).await,
+        HostIsolation => partition::isolate_host(experiment, &fault).await,
+        PeerPartition | PairPartition | OneWayPartition | PlayerPartition | ArbiterPartition | PacketLoss => {
+            partition::drop_packets(experiment, &mut fault).await
+        }
+    }
+}
+

@@ -1,0 +1,240 @@
+//! The freeze when hosts or racks die, and when a host is drained.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use arena::profile::Profile;
+use tokio::time::{Instant, sleep};
+
+use super::{ClusterArguments, Environment, get_default_match_count, parse_seconds};
+use crate::experiment::Experiment;
+use crate::faults::fail_with_etcd_leader;
+use crate::load::plan::{LoadOptions, MatchPlan};
+use crate::recording::Recording;
+use crate::report::Report;
+use crate::report::freeze::FreezeReport;
+use crate::testbed::{ArbiterKind, DiskContent, Testbed};
+
+/// The host that holds a member of every match of a concentrated load.
+const VICTIM_INDEX: usize = 0;
+const CONCENTRATED_HOST_COUNT: usize = 25;
+
+/// The options of the failover benchmark.
+#[derive(Debug, Clone, clap::Args)]
+pub struct FailoverArguments {
+    /// The cluster.
+    #[command(flatten)]
+    pub cluster: ClusterArguments,
+    /// The load.
+    #[command(flatten)]
+    pub load: LoadOptions,
+    /// The number of failures, one after another
+    #[arg(long = "failures", value_name = "N", default_value = "5")]
+    pub failure_count: NonZeroUsize,
+    /// Fail whole racks instead of single hosts
+    #[arg(long = "rack")]
+    pub fails_racks: bool,
+    /// Fail the etcd leader at the same time
+    #[arg(long = "with-etcd-leader", requires = "arbiter")]
+    pub fails_etcd_leader: bool,
+    /// Before each failure start new matches, half with their primary on the failing host and half with their backup
+    #[arg(long = "concentrate", conflicts_with = "fails_racks")]
+    pub is_concentrated: bool,
+    /// With --concentrate, the number of further matches that avoid the failing host
+    #[arg(long = "bystanders", value_name = "N", default_value_t = 0, requires = "is_concentrated")]
+    pub bystander_count: usize,
+    /// How long the matches are played before the first failure
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
+    pub match_age: Duration,
+    /// How long they are played between a recovery and the next failure
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
+    pub interval: Duration,
+}
+
+impl FailoverArguments {
+    /// Returns the defaults for five host failures.
+    pub fn new(cluster: ClusterArguments, load: LoadOptions) -> Self {
+        Self {
+            cluster,
+            load,
+            failure_count: const { NonZeroUsize::new(5).unwrap() },
+            fails_racks: false,
+            fails_etcd_leader: false,
+            is_concentrated: false,
+            bystander_count: 0,
+            match_age: Duration::from_secs(2),
+            interval: Duration::from_secs(2),
+        }
+    }
+
+    async fn inject_failure(&self, experiment: &mut Experiment<'_>, host_index: usize) -> Result<()> {
+        let host_indexes = if self.fails_racks { experiment.testbed.list_rack(host_index) } else { vec![host_index] };
+        if self.fails_etcd_leader {
+            fail_with_etcd_leader(experiment, &host_indexes).await?;
+        } else {
+            experiment.fail_hosts(&host_indexes, DiskContent::Empty).await?;
+        }
+        let fault = experiment.get_fault()?;
+        eprintln!("Recovered {} matches from {}", fault.affected_matches.len(), fault.description);
+        Ok(())
+    }
+}
+
+/// Measures the freeze when hosts or racks die silently and come back empty.
+pub async fn run_failover(environment: &Environment, arguments: &FailoverArguments, report: &mut Report) -> Result<()> {
+    let default_host_count = if arguments.is_concentrated { CONCENTRATED_HOST_COUNT } else { 4 };
+    let options = arguments.cluster.create_options(environment, default_host_count, ArbiterKind::Builtin)?;
+    ensure!(!arguments.fails_etcd_leader || options.arbiter == ArbiterKind::Etcd, "--with-etcd-leader needs --arbiter etcd");
+    let mut testbed = environment.start_testbed(options).await?;
+
+    let recording = if arguments.is_concentrated {
+        let rounds = Rounds {
+            cluster: &arguments.cluster,
+            load: &arguments.load,
+            round_count: arguments.failure_count.get(),
+            bystander_count: arguments.bystander_count,
+            match_age: arguments.match_age,
+        };
+        rounds.run_rounds(&mut testbed, async |experiment| arguments.inject_failure(experiment, VICTIM_INDEX).await).await?
+    } else {
+        let plans = arguments.load.plan_matches("match", get_default_match_count());
+        eprintln!("Starting {} matches", plans.len());
+        let mut experiment = Experiment::start_experiment(&mut testbed, &arguments.load, &plans).await?;
+        let inject_failures = async {
+            for index in 0..arguments.failure_count.get() {
+                sleep(if index == 0 { arguments.match_age } else { arguments.interval }).await;
+                let host_index = index % experiment.testbed.list_hosts().len();
+                arguments.inject_failure(&mut experiment, host_index).await?;
+            }
+            Ok(())
+        };
+        let outcome = inject_failures.await;
+        experiment.load.finish_load(outcome).await?
+    };
+    let freeze = report.add_recording(recording);
+    add_freeze_targets(report, &freeze, arguments.load.profile, arguments.fails_racks);
+    Ok(())
+}
+
+/// Compares `freeze` with the targets for failures of hosts or of racks.
+pub fn add_freeze_targets(report: &mut Report, freeze: &FreezeReport, profile: Option<Profile>, fails_racks: bool) {
+    let (name, p99_limit, max_limit) = match profile {
+        _ if fails_racks => ("T4", 1000.0, Some(3000.0)),
+        Some(Profile::Large | Profile::Skewed) => ("T3", 500.0, None),
+        _ => ("T2", 300.0, Some(500.0)),
+    };
+    if freeze.affected.count > 0 {
+        report.add_target(&format!("{name} freeze p99 (ms)"), freeze.affected.p99_ms.0, p99_limit);
+        if let Some(limit) = max_limit {
+            report.add_target(&format!("{name} freeze max (ms)"), freeze.affected.max_ms.0, limit);
+        }
+    }
+    if freeze.unaffected.count > 0 {
+        report.add_target("T5 freeze of unaffected matches p99 (ms)", freeze.unaffected.p99_ms.0, 100.0);
+    }
+    if let Some(restaging) = freeze.get_longest_restaging() {
+        report.add_target("T6 time until staged again (s)", restaging.0 / 1e3, if fails_racks { 120.0 } else { 30.0 });
+    }
+}
+
+/// The options of the drain benchmark.
+#[derive(Debug, Clone, clap::Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    load: LoadOptions,
+    /// The number of drains, each with new matches
+    #[arg(long = "drains", value_name = "N", default_value = "3")]
+    drain_count: NonZeroUsize,
+}
+
+/// Measures the time and the freeze of draining a host that holds a member of every match.
+pub async fn run_drain(environment: &Environment, arguments: &DrainArguments, report: &mut Report) -> Result<()> {
+    let mut testbed = environment.start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?).await?;
+    let name = testbed.list_hosts()[VICTIM_INDEX].name.clone();
+    let mut longest_drain = Duration::ZERO;
+    let drain_victim = async |experiment: &mut Experiment<'_>| {
+        experiment.refresh_matches().await?;
+        experiment.record_host_fault("drain", &[VICTIM_INDEX]);
+        let (client, started_at) = (experiment.testbed.get_client().clone(), Instant::now());
+        client.drain_host(&name).await?;
+        longest_drain = longest_drain.max(started_at.elapsed());
+        eprintln!("Drained {name} in {:.1?}", started_at.elapsed());
+        experiment.testbed.mark_host_down(VICTIM_INDEX);
+        experiment.await_recovery().await?;
+        client.set_cordoned(&name, false).await?;
+        experiment.testbed.restart_hosts().await
+    };
+    let rounds = Rounds {
+        cluster: &arguments.cluster,
+        load: &arguments.load,
+        round_count: arguments.drain_count.get(),
+        bystander_count: 0,
+        match_age: Duration::from_secs(2),
+    };
+    let freeze = report.add_recording(rounds.run_rounds(&mut testbed, drain_victim).await?);
+    if report.problems.is_empty() {
+        report.add_target("T5 freeze during a drain p99 (ms)", freeze.affected.p99_ms.0, 100.0);
+        report.add_target("longest drain (s)", longest_drain.as_secs_f64(), 20.0);
+    }
+    Ok(())
+}
+
+/// Rounds of new matches that are concentrated on one host.
+struct Rounds<'a> {
+    cluster: &'a ClusterArguments,
+    load: &'a LoadOptions,
+    round_count: usize,
+    bystander_count: usize,
+    match_age: Duration,
+}
+
+impl Rounds<'_> {
+    async fn run_rounds(&self, testbed: &mut Testbed, mut disrupt_victim: impl AsyncFnMut(&mut Experiment<'_>) -> Result<()>) -> Result<Recording> {
+        // The victim carries the load of a whole machine, so it gets the shards of one.
+        if self.cluster.shard_count.is_none() {
+            testbed.set_shard_count(NonZeroUsize::new(crate::count_cores().div_ceil(4)));
+            testbed.kill_host(VICTIM_INDEX, DiskContent::Empty)?;
+            testbed.restart_hosts().await?;
+        }
+        let mut recording = Recording::default();
+        for round_index in 0..self.round_count {
+            let plans = self.plan_round(testbed, round_index);
+            eprintln!("Starting {} matches", plans.len());
+            let mut experiment = Experiment::start_experiment(testbed, self.load, &plans).await?;
+            sleep(self.match_age).await;
+            let outcome = disrupt_victim(&mut experiment).await;
+            let starter = experiment.load.starter.clone();
+            recording.merge_recording(experiment.load.finish_load(outcome).await?)?;
+            if !recording.problems.is_empty() {
+                break;
+            }
+            starter.remove_matches(plans.iter().map(|plan| plan.name.as_str())).await?;
+        }
+        Ok(recording)
+    }
+
+    fn plan_round(&self, testbed: &Testbed, round_index: usize) -> Vec<MatchPlan> {
+        let hosts = testbed.list_hosts();
+        let victim = &hosts[VICTIM_INDEX];
+        let partners: Vec<_> = hosts.iter().filter(|host| host.rack != victim.rack).collect();
+        let name_prefix = format!("round{}", round_index + 1);
+        let mut plans = self.load.plan_matches(&name_prefix, get_default_match_count());
+        for (index, plan) in plans.iter_mut().enumerate() {
+            let partner = partners[index / 2 % partners.len()];
+            let (primary, backup) = if index % 2 == 0 { (victim, None) } else { (partner, Some(victim)) };
+            plan.primary_host = Some(primary.name.clone());
+            plan.backup_host = backup.map(|host| host.name.clone());
+        }
+        for index in plans.len()..plans.len() + self.bystander_count {
+            let mut rotation = partners.iter().cycle().skip(index % partners.len()).take(partners.len());
+            let primary = rotation.next();
+            let backup = rotation.find(|host| Some(&host.rack) != primary.map(|primary| &primary.rack));
+            let [primary_host, backup_host] = [primary, backup].map(|host| host.map(|host| host.name.clone()));
+            plans.push(MatchPlan { primary_host, backup_host, ..self.load.plan_match(&name_prefix, index) });
+        }
+        plans
+    }
+}

@@ -1,0 +1,122 @@
+//! `understudy bench`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use understudy_bench::faults::{FaultArguments, run_faults};
+use understudy_bench::report::Report;
+use understudy_bench::scenario::Environment;
+use understudy_bench::scenario::failover::{DrainArguments, FailoverArguments, run_drain, run_failover};
+use understudy_bench::scenario::fleet::{LoadArguments, MergeArguments, run_load, run_merge};
+use understudy_bench::scenario::latency::{LatencyArguments, run_latency};
+use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
+use understudy_bench::scenario::usage::{UsageArguments, run_usage};
+use understudy_bench::testbed::Executables;
+use understudy_bench::testbed::network::Isolation;
+
+use super::run_async;
+use crate::output::{print_json, print_line};
+
+/// The options of all benchmarks.
+#[derive(clap::Args)]
+pub struct BenchArguments {
+    #[command(subcommand)]
+    scenario: Scenario,
+    /// Print the report as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Also write the report as text and JSON, its plots, its recording and the agents' logs here
+    #[arg(long, value_name = "DIR", global = true)]
+    output_dir: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Scenario {
+    /// Freeze, added latency, CPU and memory, against the unprotected binary
+    All(UsageArguments),
+    /// The freeze when hosts or racks die silently
+    Failover(FailoverArguments),
+    /// The added latency, in normal play and with replication stalls
+    Latency(LatencyArguments),
+    /// The added CPU and memory
+    Cpu(UsageArguments),
+    /// The time and the freeze of a drain
+    Drain(DrainArguments),
+    /// Reconfigurations without a fault on a busy machine
+    Steady(SteadyArguments),
+    /// Long matches through periodic failures, with their memory
+    Soak(SoakArguments),
+    /// Seeded faults of every kind in a private network, then a check for leaks
+    Faults(FaultArguments),
+    /// Play a share of the matches on an existing cluster, and record what happens
+    Load(LoadArguments),
+    /// Merge the recordings of `load` into one report
+    Merge(MergeArguments),
+}
+
+/// Runs a benchmark. The exit code is 0 if the promises held, whether or not the targets were met.
+pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
+    if let Some(directory) = &arguments.output_dir {
+        std::fs::create_dir_all(directory).with_context(|| format!("create {}", directory.display()))?;
+    }
+    let mut report = Report::default();
+    match run_scenario(arguments, &mut report) {
+        // What was measured before the error is still worth a report.
+        Err(error) if report.verdict.update_count > 0 => report.problems.push(format!("{error:#}")),
+        result => result?,
+    }
+    if let Some(directory) = &arguments.output_dir {
+        report.write_files(directory)?;
+    }
+    if arguments.json { print_json(&report)? } else { print_line(report.to_string().trim_end())? }
+    Ok(if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The namespaces of a private network are entered before the runtime starts any thread.
+fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
+    let find_environment = || {
+        let log_directory = arguments.output_dir.as_ref().map(|directory| directory.join("logs"));
+        Executables::find_installed().map(|executables| Environment { executables, log_directory })
+    };
+    match &arguments.scenario {
+        Scenario::All(arguments) => run_until_signal(run_all(&find_environment()?, arguments, report)),
+        Scenario::Failover(arguments) => run_until_signal(run_failover(&find_environment()?, arguments, report)),
+        Scenario::Latency(arguments) => {
+            let isolation = arguments.loss_percent.map(|_| Isolation::isolate_process()).transpose()?;
+            run_until_signal(run_latency(&find_environment()?, isolation, arguments, report))
+        }
+        Scenario::Cpu(arguments) => run_until_signal(run_usage(&find_environment()?, arguments, report)),
+        Scenario::Drain(arguments) => run_until_signal(run_drain(&find_environment()?, arguments, report)),
+        Scenario::Steady(arguments) => run_until_signal(run_steady(&find_environment()?, arguments, report)),
+        Scenario::Soak(arguments) => run_until_signal(run_soak(&find_environment()?, arguments, report)),
+        Scenario::Faults(arguments) => {
+            run_until_signal(run_faults(&find_environment()?, Isolation::isolate_process()?, arguments, report))
+        }
+        Scenario::Load(arguments) => run_until_signal(run_load(arguments, report)),
+        Scenario::Merge(arguments) => run_merge(arguments, report),
+    }
+}
+
+async fn run_all(environment: &Environment, arguments: &UsageArguments, report: &mut Report) -> Result<()> {
+    let UsageArguments { cluster, load, runs } = arguments.clone();
+    run_failover(environment, &FailoverArguments::new(cluster.clone(), load.clone()), report).await?;
+    run_latency(environment, None, &LatencyArguments { cluster, load, runs, loss_percent: None }, report).await?;
+    run_usage(environment, arguments, report).await
+}
+
+/// Runs `future`. A termination signal drops it, which ends its processes and removes its files.
+pub(super) fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    run_async(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut hangup = signal(SignalKind::hangup())?;
+        tokio::select! {
+            result = future => result,
+            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+            _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+        }
+    })
+}
