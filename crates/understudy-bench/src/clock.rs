@@ -4,6 +4,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use understudy_protocol::time::WallTime;
 
+/// A time that is never reached.
+pub const NEVER: WallTime = WallTime(u64::MAX);
+
 /// Returns the current wall-clock time.
 pub fn read_wall_time() -> WallTime {
     convert_system_time(SystemTime::now())

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::Signal;
 use tokio::time::sleep;
 use understudy_operator::api::MatchInfo;
 use understudy_protocol::ids::Epoch;
-use understudy_protocol::time::WallTime;
 
-use crate::clock::read_wall_time;
+use crate::clock::{NEVER, read_wall_time};
 use crate::load::Load;
 use crate::load::plan::{LoadOptions, MatchPlan};
 use crate::load::starter::MatchStarter;
@@ -18,8 +18,6 @@ use crate::testbed::{DiskContent, Testbed};
 /// The time after a fault in which the operator API is left alone, so that polling does not
 /// lengthen the freeze.
 const QUIET_PERIOD: Duration = Duration::from_millis(600);
-/// A time that is never reached.
-pub const NEVER: WallTime = WallTime(u64::MAX);
 
 /// A testbed under load.
 pub struct Experiment<'a> {
@@ -33,8 +31,13 @@ pub struct Experiment<'a> {
 
 impl<'a> Experiment<'a> {
     /// Starts the matches of `plans`, and returns once they are staged and played.
-    pub async fn start_experiment(testbed: &'a mut Testbed, options: &LoadOptions, plans: &[MatchPlan]) -> Result<Self> {
-        let load = Load::start_load(MatchStarter::connect_testbed(testbed)?, options, plans).await?;
+    pub async fn start_experiment(
+        testbed: &'a mut Testbed,
+        options: &LoadOptions,
+        plans: &[MatchPlan],
+    ) -> Result<Self> {
+        let load =
+            Load::start_load(MatchStarter::connect_testbed(testbed)?, options, plans).await?;
         let mut experiment = Self { testbed, load, matches: Vec::new() };
         experiment.refresh_matches().await?;
         experiment.load.begin_measurement().await?;
@@ -50,24 +53,45 @@ impl<'a> Experiment<'a> {
     /// Returns the matches that have their primary or their backup on one of `host_indexes`.
     pub fn list_affected_matches(&self, host_indexes: &[usize]) -> Vec<AffectedMatch> {
         let hosts = self.testbed.list_hosts();
-        let is_failed = |name: &Option<String>| host_indexes.iter().any(|&index| Some(&hosts[index].name) == name.as_ref());
-        let affected = self.matches.iter().filter(|info| is_failed(&info.primary) || is_failed(&info.backup));
-        affected.map(|info| AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }).collect()
+        let is_failed = |name: &Option<String>| {
+            host_indexes.iter().any(|&index| Some(&hosts[index].name) == name.as_ref())
+        };
+        let affected =
+            self.matches.iter().filter(|info| is_failed(&info.primary) || is_failed(&info.backup));
+        affected
+            .map(|info| AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) })
+            .collect()
     }
 
     /// Records a fault that has just taken effect, and closes the window of the preceding one.
-    pub fn record_fault(&mut self, description: String, affected_matches: Vec<AffectedMatch>) -> &mut FaultRecord {
+    pub fn record_fault(
+        &mut self,
+        description: String,
+        affected_matches: Vec<AffectedMatch>,
+    ) -> &mut FaultRecord {
         let started_at = read_wall_time();
         if let Some(previous) = self.load.faults.last_mut() {
             previous.ended_at = previous.ended_at.min(started_at);
         }
-        self.load.faults.push_mut(FaultRecord { description, started_at, ended_at: NEVER, affected_matches, ..FaultRecord::default() })
+        self.load.faults.push_mut(FaultRecord {
+            description,
+            started_at,
+            ended_at: NEVER,
+            affected_matches,
+            ..FaultRecord::default()
+        })
     }
 
     /// Records a fault of `host_indexes` that has just taken effect.
     pub fn record_host_fault(&mut self, event: &str, host_indexes: &[usize]) -> &mut FaultRecord {
-        let names: Vec<&str> = host_indexes.iter().map(|&index| self.testbed.list_hosts()[index].name.as_str()).collect();
-        self.record_fault(format!("{event}: {}", names.join(" ")), self.list_affected_matches(host_indexes))
+        let names: Vec<&str> = host_indexes
+            .iter()
+            .map(|&index| self.testbed.list_hosts()[index].name.as_str())
+            .collect();
+        self.record_fault(
+            format!("{event}: {}", names.join(" ")),
+            self.list_affected_matches(host_indexes),
+        )
     }
 
     /// Returns the record of the latest fault.
@@ -82,19 +106,48 @@ impl<'a> Experiment<'a> {
         Ok(())
     }
 
+    /// Stops a host for `duration`, then continues it.
+    pub async fn pause_host(&mut self, host_index: usize, duration: Duration) -> Result<()> {
+        self.testbed.signal_host(host_index, Signal::STOP)?;
+        self.record_host_fault(&format!("pause of {} ms", duration.as_millis()), &[host_index]);
+        sleep(duration).await;
+        self.get_fault()?.stopped_until = Some(read_wall_time());
+        self.testbed.signal_host(host_index, Signal::CONT)
+    }
+
+    /// Records that the conditions of P5 may not have held from the latest fault until now.
+    pub fn record_blocked_interval(&mut self) -> Result<()> {
+        let started_at = self.get_fault()?.started_at;
+        self.load.blocked_intervals.push((started_at, read_wall_time()));
+        Ok(())
+    }
+
     /// Waits until the cluster has settled after the latest fault, and closes its window.
     pub async fn await_recovery(&mut self) -> Result<()> {
         sleep(QUIET_PERIOD).await;
         self.refresh_matches().await?;
         let fault = self.get_fault()?;
         fault.ended_at = read_wall_time();
-        fault.restaging_time = Some(fault.ended_at - fault.blocked_until.unwrap_or(fault.started_at));
+        fault.restaging_time = Some(fault.ended_at - fault.started_at);
         self.load.collect_reports(&self.matches).await
     }
 
     /// Waits for the recovery from the loss of `host_indexes`, then kills and restarts them.
-    pub async fn replace_hosts(&mut self, host_indexes: &[usize], content: DiskContent) -> Result<()> {
+    pub async fn replace_hosts(
+        &mut self,
+        host_indexes: &[usize],
+        content: DiskContent,
+    ) -> Result<()> {
         self.await_recovery().await?;
+        self.restart_hosts(host_indexes, content).await
+    }
+
+    /// Kills the hosts `host_indexes`, and starts them with `content` on their disks.
+    pub async fn restart_hosts(
+        &mut self,
+        host_indexes: &[usize],
+        content: DiskContent,
+    ) -> Result<()> {
         host_indexes.iter().try_for_each(|&index| self.testbed.kill_host(index, content))?;
         self.testbed.restart_hosts().await
     }

@@ -2,10 +2,13 @@
 
 pub mod bots;
 pub mod clock;
+pub mod experiment;
+pub mod faults;
 pub mod history;
 pub mod load;
 pub mod recording;
 pub mod report;
+pub mod scenario;
 pub mod testbed;
 pub mod wait;
 

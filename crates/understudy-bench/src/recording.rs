@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use understudy_protocol::ids::Epoch;
 use understudy_operator::api::Failover;
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::time::WallTime;
 
 use crate::history::latency::Measurements;
@@ -53,8 +53,7 @@ pub struct FaultRecord {
     pub affected_matches: Vec<AffectedMatch>,
     /// Until when those members were certainly not running.
     pub stopped_until: Option<WallTime>,
-    /// Until when the conditions of P5 may not have held. The limit counts from this time.
-    pub blocked_until: Option<WallTime>,
+
     /// The time until every match was protected and staged again, if that was observed.
     pub restaging_time: Option<Duration>,
 }
@@ -72,6 +71,8 @@ pub struct Recording {
     pub measurements: Measurements,
     /// The faults, in order.
     pub faults: Vec<FaultRecord>,
+    /// The intervals in which the conditions of P5 may not have held. Its limit counts from their end.
+    pub blocked_intervals: Vec<(WallTime, WallTime)>,
     /// The intervals in which some match of the cluster was listed as not protected or not staged.
     pub unstaged_intervals: Vec<(WallTime, WallTime)>,
     /// Errors that cut the run short or left it incomplete.
@@ -105,8 +106,9 @@ impl Recording {
         self.matches.extend(other.matches);
         self.measurements.merge_measurements(&other.measurements);
         self.faults.extend(other.faults);
- self.unstaged_intervals.extend(other.unstaged_intervals);
- self.problems.extend(other.problems);
+        self.unstaged_intervals.extend(other.unstaged_intervals);
+        self.blocked_intervals.extend(other.blocked_intervals);
+        self.problems.extend(other.problems);
         Ok(())
     }
 

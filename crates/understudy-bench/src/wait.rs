@@ -8,7 +8,10 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Calls `check_condition` until it succeeds. After `timeout`, returns its latest error.
-pub async fn wait_until<T>(mut check_condition: impl AsyncFnMut() -> Result<T>, timeout: Duration) -> Result<T> {
+pub async fn wait_until<T>(
+    mut check_condition: impl AsyncFnMut() -> Result<T>,
+    timeout: Duration,
+) -> Result<T> {
     let deadline = Instant::now() + timeout;
     loop {
         match check_condition().await {

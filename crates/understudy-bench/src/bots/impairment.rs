@@ -21,7 +21,13 @@ pub struct DelayLine {
 
 impl DelayLine {
     /// Queues a packet from or to `peer`, unless it is lost.
-    pub fn push_packet(&mut self, now: HostTime, peer: SocketAddr, packet: &[u8], random: &mut Rng) {
+    pub fn push_packet(
+        &mut self,
+        now: HostTime,
+        peer: SocketAddr,
+        packet: &[u8],
+        random: &mut Rng,
+    ) {
         if random.u32(..100) >= LOSS_PERCENT && self.packets.len() < MAX_QUEUED_PACKET_COUNT {
             self.packets.push_back((now + ONE_WAY_DELAY, peer, packet.to_vec()));
         }
@@ -29,7 +35,9 @@ impl DelayLine {
 
     /// Returns the next packet whose delay is over.
     pub fn pop_packet(&mut self, now: HostTime) -> Option<(SocketAddr, Vec<u8>)> {
-        self.packets.pop_front_if(|(due_at, ..)| *due_at <= now).map(|(_, peer, packet)| (peer, packet))
+        self.packets
+            .pop_front_if(|(due_at, ..)| *due_at <= now)
+            .map(|(_, peer, packet)| (peer, packet))
     }
 }
 
@@ -56,7 +64,8 @@ impl Impairment {
     }
 
     pub fn get_next_deadline(&self) -> HostTime {
-        let heads = [&self.inbound, &self.outbound].into_iter().filter_map(|line| line.packets.front());
+        let heads =
+            [&self.inbound, &self.outbound].into_iter().filter_map(|line| line.packets.front());
         heads.map(|(due_at, ..)| *due_at).fold(self.address_expires_at, HostTime::min)
     }
 }

@@ -34,11 +34,20 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn open_link(target: &Target, is_impaired: bool, context: &mut Context) -> io::Result<Self> {
+    pub fn open_link(
+        target: &Target,
+        is_impaired: bool,
+        context: &mut Context,
+    ) -> io::Result<Self> {
         let (peer_ip, protocol): (IpAddr, _) = match target {
             Target::Address(address) => (address.ip(), Protocol::Plain(*address)),
             Target::Token(token) => {
-                let connection = Connection::new(context.now, token.clone(), &ConnectOptions::default(), generate_random_bytes());
+                let connection = Connection::new(
+                    context.now,
+                    token.clone(),
+                    &ConnectOptions::default(),
+                    generate_random_bytes(),
+                );
                 let connection = connection.map_err(io::Error::other)?;
                 (token.agents[0].ip(), Protocol::Session(Box::new(connection)))
             }
@@ -65,16 +74,24 @@ impl Link {
     /// Runs the timers of the session and sends what is due. A failed send is a lost packet.
     pub fn transmit_packets(&mut self, context: &mut Context) -> io::Result<()> {
         let Protocol::Session(connection) = &mut self.protocol else { return Ok(()) };
-        while let Some((destination, length)) = connection.poll_transmit(context.now, context.send_buffer) {
+        while let Some((destination, length)) =
+            connection.poll_transmit(context.now, context.send_buffer)
+        {
             let packet = &context.send_buffer[..length];
             match &mut self.impairment {
-                Some(impairment) => impairment.outbound.push_packet(context.now, destination, packet, context.random),
+                Some(impairment) => impairment.outbound.push_packet(
+                    context.now,
+                    destination,
+                    packet,
+                    context.random,
+                ),
                 None => _ = self.socket.send_to(packet, destination),
             }
         }
         if let Some(impairment) = &mut self.impairment {
             if impairment.poll_address_change(context.now, context.random) {
-                self.socket = open_socket(self.socket.local_addr()?.ip(), context.registry, context.token)?;
+                self.socket =
+                    open_socket(self.socket.local_addr()?.ip(), context.registry, context.token)?;
             }
             while let Some((destination, packet)) = impairment.outbound.pop_packet(context.now) {
                 _ = self.socket.send_to(&packet, destination);
@@ -85,7 +102,8 @@ impl Link {
 
     pub fn get_next_deadline(&self) -> Option<HostTime> {
         let Protocol::Session(connection) = &self.protocol else { return None };
-        let impairment_deadline = self.impairment.as_ref().map(|impairment| impairment.get_next_deadline());
+        let impairment_deadline =
+            self.impairment.as_ref().map(|impairment| impairment.get_next_deadline());
         connection.get_next_deadline().into_iter().chain(impairment_deadline).min()
     }
 }

@@ -78,7 +78,9 @@ impl Bots {
         let start_worker = |_| {
             let (commands, receiver) = mpsc::channel();
             let seed = random.u64(..);
-            let thread = thread::Builder::new().name("bots".into()).spawn(move || Worker::new(seed)?.run_loop(&receiver))?;
+            let thread = thread::Builder::new()
+                .name("bots".into())
+                .spawn(move || Worker::new(seed)?.run_loop(&receiver))?;
             Ok(WorkerHandle { commands, thread: Some(thread), input_rate: 0.0 })
         };
         Ok(Self { workers: (0..thread_count.max(1)).map(start_worker).collect::<Result<_>>()? })
@@ -86,22 +88,27 @@ impl Bots {
 
     /// Makes one bot for each of `plans` join the match `name`.
     pub async fn add_match(&mut self, name: String, plans: Vec<BotPlan>) -> Result<()> {
-        let worker = self.workers.iter_mut().min_by(|left, right| left.input_rate.total_cmp(&right.input_rate));
+        let worker = self
+            .workers
+            .iter_mut()
+            .min_by(|left, right| left.input_rate.total_cmp(&right.input_rate));
         let worker = worker.context("the bots have no thread")?;
-        worker.input_rate += plans.iter().map(|plan| plan.input_interval.as_secs_f64().recip()).sum::<f64>();
+        worker.input_rate +=
+            plans.iter().map(|plan| plan.input_interval.as_secs_f64().recip()).sum::<f64>();
         worker.run_command(move |worker| worker.add_match(name, plans)).await
     }
 
     /// Waits until each bot has had an update or was refused.
     pub async fn wait_until_joined(&mut self) -> Result<()> {
         // The outer result ends the wait, and the inner one is the outcome.
-        let check_joins = async || match self.query_workers(|worker| worker.find_joining_match()).await {
-            Ok(names) => match names.into_iter().flatten().next() {
-                Some(name) => Err(anyhow!("a bot of match {name} has had no update")),
-                None => Ok(Ok(())),
-            },
-            Err(error) => Ok(Err(error)),
-        };
+        let check_joins =
+            async || match self.query_workers(|worker| worker.find_joining_match()).await {
+                Ok(names) => match names.into_iter().flatten().next() {
+                    Some(name) => Err(anyhow!("a bot of match {name} has had no update")),
+                    None => Ok(Ok(())),
+                },
+                Err(error) => Ok(Err(error)),
+            };
         wait_until(check_joins, JOIN_TIMEOUT).await?
     }
 
@@ -140,13 +147,22 @@ impl Bots {
         self.query_workers(Worker::finish_matches).await.map(sort_recordings)
     }
 
-    async fn query_workers<T: Send + 'static>(&mut self, query: fn(&mut Worker) -> T) -> Result<Vec<T>> {
-        join_all(self.workers.iter_mut().map(|worker| worker.run_command(query))).await.into_iter().collect()
+    async fn query_workers<T: Send + 'static>(
+        &mut self,
+        query: fn(&mut Worker) -> T,
+    ) -> Result<Vec<T>> {
+        join_all(self.workers.iter_mut().map(|worker| worker.run_command(query)))
+            .await
+            .into_iter()
+            .collect()
     }
 }
 
 impl WorkerHandle {
-    async fn run_command<T: Send + 'static>(&mut self, command: impl FnOnce(&mut Worker) -> T + Send + 'static) -> Result<T> {
+    async fn run_command<T: Send + 'static>(
+        &mut self,
+        command: impl FnOnce(&mut Worker) -> T + Send + 'static,
+    ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         // If the thread has ended, the command is dropped and the receiver fails.
         _ = self.commands.send(Box::new(move |worker| _ = sender.send(command(worker))));

@@ -58,7 +58,11 @@ impl Player {
             link: Link::open_link(&plan.target, plan.is_impaired, context)?,
             history: PlayerHistory::new(context.random.u32(..)),
             next_input_at: None,
-            leaves_at: if plan.is_transient { context.now + session_length } else { HostTime(u64::MAX) },
+            leaves_at: if plan.is_transient {
+                context.now + session_length
+            } else {
+                HostTime(u64::MAX)
+            },
             has_sent_leave: false,
             reading_pause: plan.is_slow_reader.then_some((pause_start, pause_start + pause_length)),
             departure: None,
@@ -71,13 +75,20 @@ impl Player {
     }
 
     /// Handles all packets that wait in the socket.
-    pub fn receive_packets(&mut self, plan: &BotPlan, buffers: &mut ReceiveBuffers, context: &mut Context) {
+    pub fn receive_packets(
+        &mut self,
+        plan: &BotPlan,
+        buffers: &mut ReceiveBuffers,
+        context: &mut Context,
+    ) {
         loop {
             let (packet_count, has_more) = buffers.receive_batch(&self.link.socket);
             for index in 0..packet_count {
                 let (source, received_at, packet) = buffers.get_packet(index);
                 match &mut self.link.impairment {
-                    Some(impairment) => impairment.inbound.push_packet(context.now, source, packet, context.random),
+                    Some(impairment) => {
+                        impairment.inbound.push_packet(context.now, source, packet, context.random)
+                    }
                     None => self.handle_packet(plan, source, received_at, packet, context),
                 }
             }
@@ -88,8 +99,14 @@ impl Player {
     }
 
     /// Does everything that is due, and returns when more will be.
-    pub fn advance_player(&mut self, plan: &BotPlan, context: &mut Context) -> io::Result<Option<HostTime>> {
-        while let Some((source, mut packet)) = self.link.impairment.as_mut().and_then(|path| path.inbound.pop_packet(context.now)) {
+    pub fn advance_player(
+        &mut self,
+        plan: &BotPlan,
+        context: &mut Context,
+    ) -> io::Result<Option<HostTime>> {
+        while let Some((source, mut packet)) =
+            self.link.impairment.as_mut().and_then(|path| path.inbound.pop_packet(context.now))
+        {
             self.handle_packet(plan, source, read_wall_time(), &mut packet, context);
         }
         self.send_due_inputs(plan, context);
@@ -111,7 +128,14 @@ impl Player {
         Ok(self.link.get_next_deadline().into_iter().chain(self.next_input_at).min())
     }
 
-    fn handle_packet(&mut self, plan: &BotPlan, source: SocketAddr, received_at: WallTime, packet: &mut [u8], context: &mut Context) {
+    fn handle_packet(
+        &mut self,
+        plan: &BotPlan,
+        source: SocketAddr,
+        received_at: WallTime,
+        packet: &mut [u8],
+        context: &mut Context,
+    ) {
         match &mut self.link.protocol {
             Protocol::Plain(_) => {
                 let delivery = Delivery { payload: packet, received_at, epoch: None };
@@ -122,13 +146,20 @@ impl Player {
                 let packet_epoch = PacketHeader::decode(packet).map(|(header, _)| header.epoch);
                 connection.handle_packet(context.now, source, packet);
                 // A slow reader has updates waiting that this packet did not carry.
-                let epoch = packet_epoch.filter(|_| !plan.is_slow_reader).unwrap_or(connection.get_epoch());
+                let epoch =
+                    packet_epoch.filter(|_| !plan.is_slow_reader).unwrap_or(connection.get_epoch());
                 self.deliver_events(plan, received_at, epoch, context);
             }
         }
     }
 
-    fn deliver_events(&mut self, plan: &BotPlan, received_at: WallTime, epoch: Epoch, context: &mut Context) {
+    fn deliver_events(
+        &mut self,
+        plan: &BotPlan,
+        received_at: WallTime,
+        epoch: Epoch,
+        context: &mut Context,
+    ) {
         let Protocol::Session(connection) = &mut self.link.protocol else { return };
         if self.reading_pause.is_some_and(|(start, end)| (start..end).contains(&context.now)) {
             return;
@@ -137,23 +168,43 @@ impl Player {
             match event {
                 Event::Update(payload) => {
                     let delivery = Delivery { payload, received_at, epoch: Some(epoch) };
-                    context.checker.check_delivery(&mut self.history, delivery, context.measurements);
+                    context.checker.check_delivery(
+                        &mut self.history,
+                        delivery,
+                        context.measurements,
+                    );
                 }
                 Event::Connected | Event::UpdateEnd => {}
-                Event::Disconnected(reason) => return self.handle_disconnection(plan, &reason, received_at, context),
+                Event::Disconnected(reason) => {
+                    return self.handle_disconnection(plan, &reason, received_at, context);
+                }
             }
         }
     }
 
-    fn handle_disconnection(&mut self, plan: &BotPlan, reason: &DisconnectReason, now: WallTime, context: &mut Context) {
+    fn handle_disconnection(
+        &mut self,
+        plan: &BotPlan,
+        reason: &DisconnectReason,
+        now: WallTime,
+        context: &mut Context,
+    ) {
         let has_last_update = self.history.has_last_update();
-        let may_miss_end = plan.is_match_finite && (self.history.get_last_update_time().is_none() || plan.is_slow_reader);
+        let may_miss_end = plan.is_match_finite
+            && (self.history.get_last_update_time().is_none() || plan.is_slow_reader);
         let departure = match reason {
-            DisconnectReason::Closed(CloseReason::MatchEnded(_)) if has_last_update || may_miss_end => Departure::Final,
-            DisconnectReason::Closed(CloseReason::TooSlow) if plan.is_slow_reader => Departure::Left,
+            DisconnectReason::Closed(CloseReason::MatchEnded(_))
+                if has_last_update || may_miss_end =>
+            {
+                Departure::Final
+            }
+            DisconnectReason::Closed(CloseReason::TooSlow) if plan.is_slow_reader => {
+                Departure::Left
+            }
             _ if has_last_update => Departure::Left,
             _ => {
-                let detail = format!("player {} was disconnected: {reason}", self.history.get_player_id());
+                let detail =
+                    format!("player {} was disconnected: {reason}", self.history.get_player_id());
                 context.checker.report_violation(ViolationKind::Disconnection, now, detail);
                 context.checker.abandon_player(&self.history);
                 Departure::Final
@@ -171,7 +222,9 @@ impl Player {
             return;
         }
         // All players get their first update at a tick, so each draws a phase of its own.
-        let due_at = *self.next_input_at.get_or_insert_with(|| context.now + plan.input_interval.mul_f32(context.random.f32()));
+        let due_at = *self
+            .next_input_at
+            .get_or_insert_with(|| context.now + plan.input_interval.mul_f32(context.random.f32()));
         if due_at > context.now {
             return;
         }
@@ -184,7 +237,8 @@ impl Player {
         let is_burst = plan.is_bursty && context.random.f32() < BURST_PROBABILITY;
         let input_count = if is_burst { context.random.u32(2..=MAX_BURST_LENGTH) } else { 1 };
         for _ in 0..input_count {
-            let ping_flag = if context.random.f32() < plan.ping_probability { Input::PING } else { 0 };
+            let ping_flag =
+                if context.random.f32() < plan.ping_probability { Input::PING } else { 0 };
             let fire_flag = if context.random.bool() { Input::FIRE } else { 0 };
             self.send_input(ping_flag | fire_flag, context);
         }
@@ -208,7 +262,8 @@ impl Player {
             sent_at: read_wall_time().0.into(),
         };
         context.random.fill(&mut input.padding);
-        let is_sent = self.history.get_pending_input_count() < MAX_PENDING_INPUT_COUNT && self.link.send_input(input.as_bytes());
+        let is_sent = self.history.get_pending_input_count() < MAX_PENDING_INPUT_COUNT
+            && self.link.send_input(input.as_bytes());
         if is_sent {
             self.history.add_input(&input);
         } else {

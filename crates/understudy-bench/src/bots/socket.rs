@@ -19,13 +19,20 @@ const BUFFER_BYTES: usize = 1536;
 
 /// Returns a socket of the address family of `peer_ip`, registered under `token`.
 pub fn open_socket(peer_ip: IpAddr, registry: &Registry, token: Token) -> io::Result<UdpSocket> {
-    let ip: IpAddr = if peer_ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let ip: IpAddr =
+        if peer_ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let mut socket = UdpSocket::bind((ip, 0).into())?;
     let is_enabled: libc::c_int = 1;
     // SAFETY: the option value is a live integer of the stated size.
     let result = unsafe {
         let value = (&raw const is_enabled).cast();
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, size_of_val(&is_enabled) as u32)
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_TIMESTAMPNS,
+            value,
+            size_of_val(&is_enabled) as u32,
+        )
     };
     if result != 0 {
         return Err(io::Error::last_os_error());
@@ -59,7 +66,10 @@ impl ReceiveBuffers {
     /// Receives the next batch. Returns its size, and whether more packets may wait.
     pub fn receive_batch(&mut self, socket: &UdpSocket) -> (usize, bool) {
         for index in 0..BATCH_SIZE {
-            self.vectors[index] = libc::iovec { iov_base: (&raw mut self.payloads[index]).cast(), iov_len: BUFFER_BYTES };
+            self.vectors[index] = libc::iovec {
+                iov_base: (&raw mut self.payloads[index]).cast(),
+                iov_len: BUFFER_BYTES,
+            };
             let header = &mut self.headers[index].msg_hdr;
             header.msg_name = (&raw mut self.addresses[index]).cast();
             header.msg_namelen = size_of::<libc::sockaddr_storage>() as u32;
@@ -70,7 +80,13 @@ impl ReceiveBuffers {
         }
         // SAFETY: each header has just been pointed at fields of `self` of the stated sizes.
         let result = unsafe {
-            libc::recvmmsg(socket.as_raw_fd(), self.headers.as_mut_ptr(), BATCH_SIZE as u32, 0, std::ptr::null_mut())
+            libc::recvmmsg(
+                socket.as_raw_fd(),
+                self.headers.as_mut_ptr(),
+                BATCH_SIZE as u32,
+                0,
+                std::ptr::null_mut(),
+            )
         };
         // An unconnected UDP socket has no error to report but that it is empty.
         let packet_count = usize::try_from(result).unwrap_or(0);

@@ -113,7 +113,13 @@ impl Worker {
         let match_index = self.checkers.len();
         self.checkers.push(MatchChecker::new(name));
         for plan in plans {
-            self.bots.push(Bot { plan, match_index, player: None, has_played: false, wakes_at: None });
+            self.bots.push(Bot {
+                plan,
+                match_index,
+                player: None,
+                has_played: false,
+                wakes_at: None,
+            });
             let joins_at = self.read_time() + JOIN_SPREAD.mul_f32(self.random.f32());
             self.schedule_bot(self.bots.len() - 1, joins_at);
         }
@@ -121,16 +127,23 @@ impl Worker {
 
     /// Returns the name of a match that has a bot which still waits for its first update.
     pub fn find_joining_match(&self) -> Option<String> {
-        let bot = self.bots.iter().find(|bot| !bot.has_played && (bot.player.is_some() || bot.wakes_at.is_some()))?;
+        let bot = self
+            .bots
+            .iter()
+            .find(|bot| !bot.has_played && (bot.player.is_some() || bot.wakes_at.is_some()))?;
         Some(self.checkers[bot.match_index].get_name().to_owned())
     }
 
     /// Returns whether, since the bots stopped sending, each has had an update with all its inputs.
     pub fn is_drained(&self) -> bool {
-        let mut players = self.bots.iter().filter_map(|bot| Some((bot.plan.is_slow_reader, &bot.player.as_ref()?.history)));
+        let mut players = self
+            .bots
+            .iter()
+            .filter_map(|bot| Some((bot.plan.is_slow_reader, &bot.player.as_ref()?.history)));
         players.all(|(is_slow_reader, history)| {
             history.get_last_update_time().is_some_and(|updated_at| {
-                let is_current = history.get_pending_input_count() == 0 && Some(updated_at) > self.stopped_at;
+                let is_current =
+                    history.get_pending_input_count() == 0 && Some(updated_at) > self.stopped_at;
                 is_current || is_slow_reader || history.has_last_update()
             })
         })
@@ -169,7 +182,9 @@ impl Worker {
     fn run_timers(&mut self) -> io::Result<Duration> {
         let now = self.read_time();
         for _ in 0..BATCH_SIZE {
-            let Some(&Reverse((due_at, index))) = self.timers.peek() else { return Ok(Duration::MAX) };
+            let Some(&Reverse((due_at, index))) = self.timers.peek() else {
+                return Ok(Duration::MAX);
+            };
             if due_at > now {
                 return Ok(due_at - now);
             }

@@ -7,7 +7,7 @@ use rustix::process::{Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
 use super::{Fault, FaultKind};
-use crate::clock::read_wall_time;
+
 use crate::experiment::Experiment;
 use crate::load::plan::format_choice;
 use crate::testbed::DiskContent;
@@ -20,7 +20,10 @@ pub async fn fail_two_hosts(experiment: &mut Experiment<'_>, fault: &mut Fault) 
     experiment.stop_hosts("first death", &[fault.host_index])?;
     experiment.matches = experiment.testbed.wait_until_protected().await?;
     // A match that loses its new primary too is left with a host that its players may not know.
-    let moved_match = experiment.matches.iter().find(|info| affected_matches.iter().any(|affected| affected.name == info.name));
+    let moved_match = experiment
+        .matches
+        .iter()
+        .find(|info| affected_matches.iter().any(|affected| affected.name == info.name));
     let second_index = match moved_match {
         Some(info) => experiment.testbed.find_host(info.primary.as_deref())?,
         None => choose_other_host(experiment, fault),
@@ -44,7 +47,10 @@ pub async fn pause_host_once(experiment: &mut Experiment<'_>, fault: &mut Fault)
     experiment.await_recovery().await
 }
 
-pub async fn pause_hosts_repeatedly(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn pause_hosts_repeatedly(
+    experiment: &mut Experiment<'_>,
+    fault: &mut Fault,
+) -> Result<()> {
     let deadline = Instant::now() + fault.duration;
     while Instant::now() < deadline {
         // The storm does not wait for the cluster to settle.
@@ -61,11 +67,14 @@ pub async fn saturate_cpu(experiment: &mut Experiment<'_>, fault: &Fault) -> Res
     let cpu_load = CpuLoad::start_threads(2 * crate::count_cores(), 100);
     sleep(fault.duration).await;
     drop(cpu_load);
-    experiment.get_fault()?.blocked_until = Some(read_wall_time());
+    experiment.record_blocked_interval()?;
     experiment.await_recovery().await
 }
 
-pub async fn fail_host_with_full_disk(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn fail_host_with_full_disk(
+    experiment: &mut Experiment<'_>,
+    fault: &mut Fault,
+) -> Result<()> {
     let full_index = choose_other_host(experiment, fault);
     let filler = experiment.testbed.get_disk(full_index).fill_disk()?;
     experiment.refresh_matches().await?;
@@ -77,7 +86,10 @@ pub async fn fail_host_with_full_disk(experiment: &mut Experiment<'_>, fault: &m
 }
 
 /// Lets the hosts `host_indexes` and the etcd leader die silently at once, and replaces them.
-pub async fn fail_with_etcd_leader(experiment: &mut Experiment<'_>, host_indexes: &[usize]) -> Result<()> {
+pub async fn fail_with_etcd_leader(
+    experiment: &mut Experiment<'_>,
+    host_indexes: &[usize],
+) -> Result<()> {
     let leader_index = experiment.testbed.get_etcd()?.find_leader().await?;
     experiment.refresh_matches().await?;
     experiment.testbed.get_etcd()?.stop_member(leader_index)?;
@@ -103,7 +115,9 @@ pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Re
     let etcd = experiment.testbed.get_etcd()?;
     (0..member_count).try_for_each(|index| etcd.continue_member(index))?;
     etcd.find_leader().await?;
-    experiment.get_fault()?.blocked_until = has_takeover.then(read_wall_time);
+    if has_takeover {
+        experiment.record_blocked_interval()?;
+    }
     experiment.replace_hosts(host_indexes, DiskContent::Empty).await
 }
 

@@ -21,6 +21,8 @@ use crate::scenario::{ClusterArguments, Environment, parse_seconds};
 use crate::testbed::network::Isolation;
 use crate::testbed::{ArbiterKind, DiskContent};
 
+/// The names of the matches that run from the first fault to the last start with this.
+const PERMANENT_MATCH_PREFIX: &str = "match";
 /// One match in this many has players with bad networks and one that stops reading.
 const BAD_PLAYER_MATCH_INTERVAL: usize = 3;
 /// The length of the match that exits during a fault.
@@ -83,7 +85,13 @@ pub enum FaultKind {
 
 impl FaultKind {
     fn needs_etcd(self) -> bool {
-        matches!(self, Self::EtcdLeaderLoss | Self::EtcdOutage | Self::EtcdOutageTakeover | Self::ArbiterPartition)
+        matches!(
+            self,
+            Self::EtcdLeaderLoss
+                | Self::EtcdOutage
+                | Self::EtcdOutageTakeover
+                | Self::ArbiterPartition
+        )
     }
 }
 
@@ -116,23 +124,44 @@ struct Fault {
 }
 
 /// Runs the faults in a private network, on etcd unless the arguments say otherwise.
-pub async fn run_faults(environment: &Environment, isolation: Isolation, arguments: &FaultArguments, report: &mut Report) -> Result<()> {
+pub async fn run_faults(
+    environment: &Environment,
+    isolation: Isolation,
+    arguments: &FaultArguments,
+    report: &mut Report,
+) -> Result<()> {
     let mut options = arguments.cluster.create_options(environment, 6, ArbiterKind::Etcd)?;
     options.isolation = Some(isolation);
     let has_etcd = options.arbiter == ArbiterKind::Etcd;
     let mut kinds = arguments.kinds.clone();
     if kinds.is_empty() {
-        kinds.extend(FaultKind::value_variants().iter().filter(|kind| has_etcd || !kind.needs_etcd()));
+        kinds.extend(
+            FaultKind::value_variants().iter().filter(|kind| has_etcd || !kind.needs_etcd()),
+        );
     }
-    ensure!(has_etcd || !kinds.iter().any(|kind| kind.needs_etcd()), "a fault in --kinds needs --arbiter etcd");
+    ensure!(
+        has_etcd || !kinds.iter().any(|kind| kind.needs_etcd()),
+        "a fault in --kinds needs --arbiter etcd"
+    );
     let rack_count = options.cluster.rack_count.unwrap_or(options.cluster.host_count);
-    ensure!(rack_count >= 4, "the fault runner needs at least 4 racks, but the cluster has {rack_count}");
+    ensure!(
+        rack_count >= 4,
+        "the fault runner needs at least 4 racks, but the cluster has {rack_count}"
+    );
     let mut testbed = environment.start_testbed(options).await?;
-    let idle_footprints = leaks::measure_idle_footprints(&testbed).await?;
+    let idle_footprints = testbed.measure_idle_footprints().await?;
 
-    let load = LoadOptions { profile: arguments.load.profile.or(Some(Profile::Skewed)), ..arguments.load.clone() };
-    let mut plans = load.plan_matches("match", (2 * crate::count_cores()).clamp(6, 24));
-    plans.iter_mut().skip(1).step_by(BAD_PLAYER_MATCH_INTERVAL).for_each(|plan| plan.has_bad_players = true);
+    let load = LoadOptions {
+        profile: arguments.load.profile.or(Some(Profile::Skewed)),
+        ..arguments.load.clone()
+    };
+    let mut plans =
+        load.plan_matches(PERMANENT_MATCH_PREFIX, (2 * crate::count_cores()).clamp(6, 24));
+    plans
+        .iter_mut()
+        .skip(1)
+        .step_by(BAD_PLAYER_MATCH_INTERVAL)
+        .for_each(|plan| plan.has_bad_players = true);
     eprintln!("Starting {} matches; the seed is {}", plans.len(), load.seed);
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     let starter = experiment.load.starter.clone();
@@ -150,7 +179,8 @@ pub async fn run_faults(environment: &Environment, isolation: Isolation, argumen
                 duration: arguments.fault_duration,
                 random: random.fork(),
             };
-            let label = format!("fault {} of {fault_count}, {}", index + 1, format_choice(&fault.kind));
+            let label =
+                format!("fault {} of {fault_count}, {}", index + 1, format_choice(&fault.kind));
             eprintln!("Injecting {label}");
             inject_with_turnover(&mut experiment, fault, index).await.context(label)?;
         }
@@ -160,13 +190,22 @@ pub async fn run_faults(environment: &Environment, isolation: Isolation, argumen
     let has_completed = outcome.is_ok();
     report.add_recording(experiment.load.finish_load(outcome).await?);
     if has_completed {
-        report.problems.extend(leaks::check_leaks(&testbed, &starter, idle_footprints).await.err().map(|error| format!("{error:#}")));
+        report.problems.extend(
+            leaks::check_leaks(&testbed, &starter, idle_footprints)
+                .await
+                .err()
+                .map(|error| format!("{error:#}")),
+        );
     }
     Ok(())
 }
 
 /// Injects `fault`. During one fault in three, a match exits and another starts.
-async fn inject_with_turnover(experiment: &mut Experiment<'_>, mut fault: Fault, index: usize) -> Result<()> {
+async fn inject_with_turnover(
+    experiment: &mut Experiment<'_>,
+    mut fault: Fault,
+    index: usize,
+) -> Result<()> {
     sleep(Duration::from_millis(fault.random.u64(200..1500))).await;
     if fault.random.u32(..3) > 0 {
         return inject_fault(experiment, fault).await;
@@ -176,14 +215,22 @@ async fn inject_with_turnover(experiment: &mut Experiment<'_>, mut fault: Fault,
         ..LoadOptions::new(1, Profile::Small).plan_match(name_prefix, index)
     };
     let mut exiting_plan = plan_match("exiting", EXITING_MATCH_TICKS);
-    exiting_plan.primary_host = Some(experiment.testbed.list_hosts()[fault.host_index].name.clone());
+    exiting_plan.primary_host =
+        Some(experiment.testbed.list_hosts()[fault.host_index].name.clone());
     let starter = experiment.load.starter.clone();
     experiment.load.add_match(starter.start_match(&exiting_plan).await?).await?;
     experiment.load.bots.wait_until_joined().await?;
     let recordings = experiment.load.bots.list_recordings().await?;
-    let tick = recordings.iter().find(|recorded| recorded.name == exiting_plan.name).and_then(|recorded| recorded.timeline.get_last_tick());
+    let tick = recordings
+        .iter()
+        .find(|recorded| recorded.name == exiting_plan.name)
+        .and_then(|recorded| recorded.timeline.get_last_tick());
     let lead_ticks = fault.random.u32(..8);
-    sleep(TICK_INTERVAL * tick.map_or(0, |tick| EXITING_MATCH_TICKS.saturating_sub(tick + lead_ticks))).await;
+    sleep(
+        TICK_INTERVAL
+            * tick.map_or(0, |tick| EXITING_MATCH_TICKS.saturating_sub(tick + lead_ticks)),
+    )
+    .await;
 
     let start_delay = Duration::from_millis(fault.random.u64(..150));
     let start_match = async {
@@ -200,7 +247,11 @@ async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault) -> Resu
     match fault.kind {
         HostDeath => experiment.fail_hosts(&[fault.host_index], DiskContent::Empty).await,
         HostDeathOldDisk => experiment.fail_hosts(&[fault.host_index], DiskContent::Old).await,
-        RackDeath => experiment.fail_hosts(&experiment.testbed.list_rack(fault.host_index), DiskContent::Empty).await,
+        RackDeath => {
+            experiment
+                .fail_hosts(&experiment.testbed.list_rack(fault.host_index), DiskContent::Empty)
+                .await
+        }
         DoubleDeath => host::fail_two_hosts(experiment, &mut fault).await,
         AgentKill => host::kill_agent(experiment, &fault).await,
         HostPause => host::pause_host_once(experiment, &mut fault).await,
@@ -210,11 +261,11 @@ async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault) -> Resu
         EtcdLeaderLoss => host::fail_with_etcd_leader(experiment, &[fault.host_index]).await,
         EtcdOutage | EtcdOutageTakeover => host::stop_etcd(experiment, &mut fault).await,
         ReplicaKill | ReplicaStop => replica::fail_member(experiment, &mut fault).await,
-        DeadSpare | StaleSpare | CorruptSpare => replica::fail_spare_and_primary(experiment, &mut fault).await,
-        HostIsolation => partition::isolate_host(experiment, &fault).await,
-        PeerPartition | PairPartition | OneWayPartition | PlayerPartition | ArbiterPartition | PacketLoss => {
-            partition::drop_packets(experiment, &mut fault).await
+        DeadSpare | StaleSpare | CorruptSpare => {
+            replica::fail_spare_and_primary(experiment, &mut fault).await
         }
+        HostIsolation => partition::isolate_host(experiment, &fault).await,
+        PeerPartition | PairPartition | OneWayPartition | PlayerPartition | ArbiterPartition
+        | PacketLoss => partition::drop_packets(experiment, &mut fault).await,
     }
 }
-

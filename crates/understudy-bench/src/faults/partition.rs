@@ -14,7 +14,8 @@ use crate::testbed::network::{DropRule, Endpoint};
 /// To the others, an isolated host is a crashed one, so P5 applies.
 pub async fn isolate_host(experiment: &mut Experiment<'_>, fault: &Fault) -> Result<()> {
     let others = [Endpoint::AllHosts, Endpoint::Players, Endpoint::Control];
-    let rules = others.map(|other| DropRule::create_pair(Endpoint::Host(fault.host_index), other, 100));
+    let rules =
+        others.map(|other| DropRule::create_pair(Endpoint::Host(fault.host_index), other, 100));
     experiment.testbed.get_network()?.set_rules(rules.as_flattened())?;
     experiment.testbed.mark_host_down(fault.host_index);
     experiment.record_host_fault("isolation", &[fault.host_index]);
@@ -31,14 +32,24 @@ pub async fn drop_packets(experiment: &mut Experiment<'_>, fault: &mut Fault) ->
     let rules = match fault.kind {
         FaultKind::PairPartition => {
             let info = fault.random.choice(&experiment.matches).context("no match is running")?;
-            let [primary, backup] = [&info.primary, &info.backup].map(|name| experiment.testbed.find_host(name.as_deref()));
+            let [primary, backup] = [&info.primary, &info.backup]
+                .map(|name| experiment.testbed.find_host(name.as_deref()));
             host_indexes = vec![primary?, backup?];
-            DropRule::create_pair(Endpoint::Host(host_indexes[0]), Endpoint::Host(host_indexes[1]), 100).to_vec()
+            DropRule::create_pair(
+                Endpoint::Host(host_indexes[0]),
+                Endpoint::Host(host_indexes[1]),
+                100,
+            )
+            .to_vec()
         }
-        FaultKind::OneWayPartition => vec![DropRule::create_pair(host, Endpoint::AllHosts, 100)[fault.random.usize(..2)]],
+        FaultKind::OneWayPartition => {
+            vec![DropRule::create_pair(host, Endpoint::AllHosts, 100)[fault.random.usize(..2)]]
+        }
         FaultKind::PlayerPartition => DropRule::create_pair(host, Endpoint::Players, 100).to_vec(),
         FaultKind::ArbiterPartition => DropRule::create_pair(host, Endpoint::Control, 100).to_vec(),
-        FaultKind::PacketLoss => DropRule::create_pair(host, Endpoint::AllHosts, fault.random.u32(1..=30)).to_vec(),
+        FaultKind::PacketLoss => {
+            DropRule::create_pair(host, Endpoint::AllHosts, fault.random.u32(1..=30)).to_vec()
+        }
         _ => DropRule::create_pair(host, Endpoint::AllHosts, 100).to_vec(),
     };
     experiment.testbed.get_network()?.set_rules(&rules)?;
@@ -47,13 +58,13 @@ pub async fn drop_packets(experiment: &mut Experiment<'_>, fault: &mut Fault) ->
 
     let healed_at = read_wall_time();
     experiment.testbed.get_network()?.set_rules(&[])?;
-    let record = experiment.get_fault()?;
+
     // Matches play on without the arbiter and through loss. In a partition they may pause.
     if !matches!(fault.kind, FaultKind::ArbiterPartition | FaultKind::PacketLoss) {
-        record.blocked_until = Some(read_wall_time());
+        experiment.record_blocked_interval()?;
     }
     if matches!(fault.kind, FaultKind::PeerPartition | FaultKind::OneWayPartition) {
-        record.stopped_until = Some(healed_at);
+        experiment.get_fault()?.stopped_until = Some(healed_at);
     }
     experiment.await_recovery().await
 }

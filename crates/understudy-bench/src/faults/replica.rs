@@ -33,18 +33,37 @@ struct ReplicaProcess {
 
 impl ReplicaProcess {
     /// Finds the process of a copy of a match that does not end by itself. `select_host` says which.
-    async fn find_process(experiment: &mut Experiment<'_>, random: &mut Rng, select_host: fn(&MatchInfo) -> &Option<String>) -> Result<(MatchInfo, Self)> {
+    async fn find_process(
+        experiment: &mut Experiment<'_>,
+        random: &mut Rng,
+        select_host: fn(&MatchInfo) -> &Option<String>,
+    ) -> Result<(MatchInfo, Self)> {
         let draw = random.usize(..);
         // The rebalancer may move the copy between the two requests.
         let find_copy = async || {
             experiment.refresh_matches().await?;
-            let candidates: Vec<_> = experiment.matches.iter().filter(|info| info.name.starts_with(super::PERMANENT_MATCH_PREFIX)).collect();
-            let info = *candidates.get(draw % candidates.len().max(1)).context("no match is running")?;
-            let host = select_host(info).as_deref().with_context(|| format!("match {} lacks the copy", info.name))?;
+            let candidates: Vec<_> = experiment
+                .matches
+                .iter()
+                .filter(|info| info.name.starts_with(super::PERMANENT_MATCH_PREFIX))
+                .collect();
+            let info =
+                *candidates.get(draw % candidates.len().max(1)).context("no match is running")?;
+            let host = select_host(info)
+                .as_deref()
+                .with_context(|| format!("match {} lacks the copy", info.name))?;
             let replicas = experiment.testbed.get_client().list_replicas(host).await?;
-            let replica = replicas.iter().find(|replica| replica.name == info.name);
-            let process_id = replica.with_context(|| format!("{host} has no copy of match {}", info.name))?.process_id.cast_signed();
-            let descriptor = pidfd_open(Pid::from_raw(process_id).context("the copy has no process")?, PidfdFlags::empty())?;
+            let replica = replicas
+                .iter()
+                .filter(|replica| replica.name == info.name)
+                .find_map(|replica| replica.process_id);
+            let process_id = replica
+                .with_context(|| format!("{host} has no copy of match {}", info.name))?
+                .cast_signed();
+            let descriptor = pidfd_open(
+                Pid::from_raw(process_id).context("the copy has no process")?,
+                PidfdFlags::empty(),
+            )?;
             Ok((info.clone(), Self { process_id, descriptor }))
         };
         wait_until(find_copy, SETTLE_TIMEOUT).await
@@ -61,7 +80,8 @@ impl ReplicaProcess {
     /// Overwrites some words of the writable mapping that has the most resident memory.
     fn corrupt_memory(&self, random: &mut Rng) -> Result<()> {
         let maps = Process::new(self.process_id)?.smaps()?.into_iter();
-        let writable_maps = maps.filter(|map| map.perms.contains(MMPermissions::WRITE | MMPermissions::PRIVATE));
+        let writable_maps =
+            maps.filter(|map| map.perms.contains(MMPermissions::WRITE | MMPermissions::PRIVATE));
         let largest = writable_maps.max_by_key(|map| map.extension.map.get("Rss").copied());
         let (start, end) = largest.context("the spare has no writable memory")?.address;
         let memory = File::options().write(true).open(format!("/proc/{}/mem", self.process_id))?;
@@ -73,12 +93,23 @@ impl ReplicaProcess {
 }
 
 pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
-    let (role, select_host): (_, fn(&MatchInfo) -> &Option<String>) =
-        if fault.random.bool() { ("primary", |info| &info.primary) } else { ("backup", |info| &info.backup) };
-    let (info, process) = ReplicaProcess::find_process(experiment, &mut fault.random, select_host).await?;
-    process.send_signal(if fault.kind == FaultKind::ReplicaKill { Signal::KILL } else { Signal::STOP })?;
+    let (role, select_host): (_, fn(&MatchInfo) -> &Option<String>) = if fault.random.bool() {
+        ("primary", |info| &info.primary)
+    } else {
+        ("backup", |info| &info.backup)
+    };
+    let (info, process) =
+        ReplicaProcess::find_process(experiment, &mut fault.random, select_host).await?;
+    process.send_signal(if fault.kind == FaultKind::ReplicaKill {
+        Signal::KILL
+    } else {
+        Signal::STOP
+    })?;
     let description = format!("{}: {role} of {}", format_choice(&fault.kind), info.name);
-    experiment.record_fault(description, vec![AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }]);
+    experiment.record_fault(
+        description,
+        vec![AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }],
+    );
 
     let check_replaced = async || {
         let epoch = experiment.testbed.get_client().get_match(&info.name).await?.summary.epoch;
@@ -91,11 +122,17 @@ pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault) -> 
     experiment.await_recovery().await
 }
 
-pub async fn fail_spare_and_primary(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
-    let (info, spare) = ReplicaProcess::find_process(experiment, &mut fault.random, |info| &info.spare).await?;
+pub async fn fail_spare_and_primary(
+    experiment: &mut Experiment<'_>,
+    fault: &mut Fault,
+) -> Result<()> {
+    let (info, spare) =
+        ReplicaProcess::find_process(experiment, &mut fault.random, |info| &info.spare).await?;
     match fault.kind {
         FaultKind::DeadSpare => spare.send_signal(Signal::KILL)?,
-        FaultKind::CorruptSpare => spare.corrupt_memory(&mut fault.random).context("corrupt the spare")?,
+        FaultKind::CorruptSpare => {
+            spare.corrupt_memory(&mut fault.random).context("corrupt the spare")?
+        }
         _ => {
             spare.send_signal(Signal::STOP)?;
             sleep(STALE_SPARE_AGE).await;
@@ -103,7 +140,10 @@ pub async fn fail_spare_and_primary(experiment: &mut Experiment<'_>, fault: &mut
         }
     }
     let host_index = experiment.testbed.find_host(info.primary.as_deref())?;
-    experiment.stop_hosts(&format!("{} of {}, death", format_choice(&fault.kind), info.name), &[host_index])?;
+    experiment.stop_hosts(
+        &format!("{} of {}, death", format_choice(&fault.kind), info.name),
+        &[host_index],
+    )?;
     experiment.testbed.wait_until_protected().await?;
     spare.send_signal(Signal::CONT)?;
     experiment.replace_hosts(&[host_index], DiskContent::Empty).await

@@ -159,6 +159,11 @@ impl Timeline {
         })
     }
 
+    /// Returns the newest tick that arrived.
+    pub fn get_last_tick(&self) -> Option<u32> {
+        self.last_arrival.map(|arrival| arrival.tick)
+    }
+
     /// Returns the time between the first and the last tick that arrived.
     pub fn get_play_duration(&self) -> Duration {
         let arrivals = self.first_arrival.zip(self.last_arrival);

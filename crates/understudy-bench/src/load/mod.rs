@@ -56,6 +56,8 @@ pub struct Load {
     pub starter: MatchStarter,
     /// The faults so far.
     pub faults: Vec<FaultRecord>,
+    /// The intervals so far in which the conditions of P5 may not have held.
+    pub blocked_intervals: Vec<(WallTime, WallTime)>,
     /// The proxy, if the bots use it.
     pub proxy: Option<ChildProcess>,
     reports: BTreeMap<String, AgentReports>,
@@ -65,11 +67,16 @@ pub struct Load {
 
 impl Load {
     /// Starts the matches of `plans`, and returns once all bots play. Measurement begins then.
-    pub async fn start_load(starter: MatchStarter, options: &LoadOptions, plans: &[MatchPlan]) -> Result<Self> {
+    pub async fn start_load(
+        starter: MatchStarter,
+        options: &LoadOptions,
+        plans: &[MatchPlan],
+    ) -> Result<Self> {
         let mut load = Self {
             bots: options.start_bot_threads(plans)?,
             starter,
             faults: Vec::new(),
+            blocked_intervals: Vec::new(),
             proxy: None,
             reports: BTreeMap::new(),
             measurements: Measurements::default(),
@@ -96,7 +103,10 @@ impl Load {
     /// Makes bots join `started`.
     pub async fn add_match(&mut self, started: StartedMatch) -> Result<()> {
         let StartedMatch { plan, epoch, targets } = started;
-        self.reports.insert(plan.name.clone(), AgentReports { known_epoch: epoch, ..AgentReports::default() });
+        self.reports.insert(
+            plan.name.clone(),
+            AgentReports { known_epoch: epoch, ..AgentReports::default() },
+        );
         self.bots.add_match(plan.name.clone(), plan.plan_bots(targets)).await
     }
 
@@ -117,8 +127,12 @@ impl Load {
     /// Fetches the reports of those of `matches` that have a new epoch. The arbiter keeps only the
     /// latest reports of a match, so a long run calls this after each fault.
     pub async fn collect_reports(&mut self, matches: &[MatchInfo]) -> Result<()> {
-        let epochs: BTreeMap<&str, u64> = matches.iter().map(|info| (info.name.as_str(), info.epoch)).collect();
-        self.fetch_reports(|name, known_epoch| epochs.get(name).is_some_and(|&epoch| epoch > known_epoch)).await
+        let epochs: BTreeMap<&str, u64> =
+            matches.iter().map(|info| (info.name.as_str(), info.epoch)).collect();
+        self.fetch_reports(|name, known_epoch| {
+            epochs.get(name).is_some_and(|&epoch| epoch > known_epoch)
+        })
+        .await
     }
 
     async fn fetch_reports(&mut self, is_selected: impl Fn(&str, u64) -> bool) -> Result<()> {
@@ -128,7 +142,8 @@ impl Load {
             let mut details = details.with_context(|| format!("get match {name}"))?;
             let has_report = |details: &MatchDetails| {
                 let reported_epoch = details.history.last().map_or(0, |last| last.epoch);
-                details.summary.ended_at.is_some() || reported_epoch.max(reports.known_epoch) >= details.summary.epoch
+                details.summary.ended_at.is_some()
+                    || reported_epoch.max(reports.known_epoch) >= details.summary.epoch
             };
             if !has_report(&details) {
                 let check_report = async || {
@@ -142,8 +157,15 @@ impl Load {
             reports.add_details(details);
             Ok(())
         };
-        let selected = self.reports.iter_mut().filter(|(name, reports)| is_selected(name, reports.known_epoch));
-        stream::iter(selected).map(fetch_match).buffer_unordered(API_CONCURRENCY).try_collect().await
+        let selected = self
+            .reports
+            .iter_mut()
+            .filter(|(name, reports)| is_selected(name, reports.known_epoch));
+        stream::iter(selected)
+            .map(fetch_match)
+            .buffer_unordered(API_CONCURRENCY)
+            .try_collect()
+            .await
     }
 
     /// Ends the bots, and returns the observations. The matches keep running. An error in `outcome`,
@@ -155,9 +177,12 @@ impl Load {
         let mut matches = self.bots.finish_matches().await?;
         for recorded in &mut matches {
             let reports = self.reports.remove(&recorded.name).unwrap_or_default();
-            recorded.drift_count = reports.output_drift_count + reports.memory_drift_epochs.len() as u32;
+            recorded.drift_count =
+                reports.output_drift_count + reports.memory_drift_epochs.len() as u32;
             recorded.reconfigurations = reports.failovers;
-            recorded.reconfigurations.retain(|failover| convert_system_time(failover.completed_at) >= self.started_at);
+            recorded
+                .reconfigurations
+                .retain(|failover| convert_system_time(failover.completed_at) >= self.started_at);
         }
         Ok(Recording {
             started_at: self.started_at,
@@ -165,6 +190,7 @@ impl Load {
             matches,
             measurements: self.measurements,
             faults: self.faults,
+            blocked_intervals: self.blocked_intervals,
             unstaged_intervals: Vec::new(),
             problems: errors.iter().flatten().map(|error| format!("{error:#}")).collect(),
         })

@@ -90,7 +90,8 @@ impl LoadOptions {
         let rank = NonZeroU32::MIN.saturating_add((index % MAX_RANK) as u32);
         let mut workload = profile.get_workload(rank);
         if let Some(player_count) = self.player_count {
-            workload.input_rate = workload.input_rate * u32::from(player_count) / workload.player_count as u32;
+            workload.input_rate =
+                workload.input_rate * u32::from(player_count) / workload.player_count as u32;
             workload.player_count = player_count.into();
         }
         workload.input_rate = self.input_rate.unwrap_or(workload.input_rate);
@@ -100,7 +101,9 @@ impl LoadOptions {
             rank,
             workload,
             // The parity of the bits, unlike that of the index, is independent of any round-robin.
-            io_style: self.io_style.unwrap_or([IoStyle::Wake, IoStyle::Drain][index.count_ones() as usize % 2]),
+            io_style: self
+                .io_style
+                .unwrap_or([IoStyle::Wake, IoStyle::Drain][index.count_ones() as usize % 2]),
             ping_rate: self.ping_rate.unwrap_or(0),
             tick_limit: None,
             has_bad_players: false,
@@ -112,9 +115,14 @@ impl LoadOptions {
     /// Starts enough threads for the bots of `plans`.
     pub fn start_bot_threads(&self, plans: &[MatchPlan]) -> Result<Bots> {
         let input_rate: u64 = plans.iter().map(|plan| u64::from(plan.workload.input_rate)).sum();
-        let default_count = (input_rate.div_ceil(INPUT_RATE_PER_THREAD.into()) as usize).min(crate::count_cores());
+        let default_count =
+            (input_rate.div_ceil(INPUT_RATE_PER_THREAD.into()) as usize).min(crate::count_cores());
         let bot_count = plans.iter().map(|plan| plan.workload.player_count).sum();
-        Bots::start_threads(self.bot_thread_count.map_or(default_count, NonZeroUsize::get), bot_count, self.seed)
+        Bots::start_threads(
+            self.bot_thread_count.map_or(default_count, NonZeroUsize::get),
+            bot_count,
+            self.seed,
+        )
     }
 }
 
@@ -179,10 +187,14 @@ impl MatchPlan {
             let is_bad = self.has_bad_players && matches!(target, Target::Token(_));
             BotPlan {
                 target,
-                input_interval: Duration::from_secs_f64(total_weight / get_weight(index) / f64::from(input_rate)),
+                input_interval: Duration::from_secs_f64(
+                    total_weight / get_weight(index) / f64::from(input_rate),
+                ),
                 ping_probability: self.ping_rate as f32 / input_rate as f32,
                 is_bursty: is_skewed,
-                is_transient: is_skewed && index >= PERMANENT_PLAYER_COUNT && self.tick_limit.is_none(),
+                is_transient: is_skewed
+                    && index >= PERMANENT_PLAYER_COUNT
+                    && self.tick_limit.is_none(),
                 is_impaired: is_bad && index % 2 == 1,
                 is_slow_reader: is_bad && index == PERMANENT_PLAYER_COUNT,
                 is_match_finite: self.tick_limit.is_some(),

@@ -44,7 +44,11 @@ pub struct StartedMatch {
 impl MatchStarter {
     /// Refers to the cluster of `admin_config_path`. `executables.arena` is a path on its hosts.
     pub fn connect_cluster(admin_config_path: PathBuf, executables: Executables) -> Result<Self> {
-        Ok(Self { client: ApiClient::new(&AdminConfig::load(&admin_config_path)?)?, admin_config_path, executables })
+        Ok(Self {
+            client: ApiClient::new(&AdminConfig::load(&admin_config_path)?)?,
+            admin_config_path,
+            executables,
+        })
     }
 
     /// Refers to the cluster of `testbed`.
@@ -68,12 +72,21 @@ impl MatchStarter {
             lifetime_seconds: TOKEN_LIFETIME_SECONDS,
             ..IssueTokensRequest::default()
         };
-        let tokens = match retry_call(async || self.client.issue_tokens(&plan.name, &request).await).await {
+        let tokens = match retry_call(async || self.client.issue_tokens(&plan.name, &request).await)
+            .await
+        {
             // The match has already ended.
-            Err(error) if plan.tick_limit.is_some() && error.get_code() == Some(ErrorCode::Conflict) => Vec::new(),
+            Err(error)
+                if plan.tick_limit.is_some() && error.get_code() == Some(ErrorCode::Conflict) =>
+            {
+                Vec::new()
+            }
             result => result.with_context(|| format!("issue tokens for match {}", plan.name))?,
         };
-        let targets = tokens.iter().map(|token| Ok(Target::Token(Arc::new(token.parse()?)))).collect::<Result<_>>()?;
+        let targets = tokens
+            .iter()
+            .map(|token| Ok(Target::Token(Arc::new(token.parse()?))))
+            .collect::<Result<_>>()?;
         Ok(StartedMatch { plan: plan.clone(), epoch: info.epoch, targets })
     }
 
@@ -93,23 +106,35 @@ impl MatchStarter {
     pub async fn start_proxy(&self, names: &[&str]) -> Result<(ChildProcess, Vec<SocketAddr>)> {
         // A loopback address of its own keeps other sockets from taking these ports meanwhile.
         let ip = Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000));
-        let sockets = names.iter().map(|_| UdpSocket::bind((ip, 0))).collect::<Result<Vec<_>, _>>()?;
-        let addresses = sockets.into_iter().map(|socket| socket.local_addr()).collect::<Result<Vec<_>, _>>()?;
+        let sockets =
+            names.iter().map(|_| UdpSocket::bind((ip, 0))).collect::<Result<Vec<_>, _>>()?;
+        let addresses =
+            sockets.into_iter().map(|socket| socket.local_addr()).collect::<Result<Vec<_>, _>>()?;
         let mut command = Command::new(&self.executables.understudy);
         command.arg("proxy").env(CONFIG_VARIABLE, &self.admin_config_path);
-        command.args(names.iter().zip(&addresses).map(|(name, address)| format!("{name}={address}")));
+        command
+            .args(names.iter().zip(&addresses).map(|(name, address)| format!("{name}={address}")));
         Ok((ChildProcess::start_server(&mut command, "ready").await?.0, addresses))
     }
 }
 
 /// Repeats `call` while it fails for a reason that the end of a fault removes.
-pub async fn retry_call<T>(call: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+pub async fn retry_call<T>(
+    call: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     loop {
         let result = call().await;
         let is_transient = result.as_ref().is_err_and(|error| {
             matches!(error, ClientError::Unreachable(_))
-                || matches!(error.get_code(), Some(ErrorCode::ArbiterUnavailable | ErrorCode::HostUnavailable | ErrorCode::Timeout))
+                || matches!(
+                    error.get_code(),
+                    Some(
+                        ErrorCode::ArbiterUnavailable
+                            | ErrorCode::HostUnavailable
+                            | ErrorCode::Timeout
+                    )
+                )
         });
         if !is_transient || Instant::now() > deadline {
             return result;

@@ -69,7 +69,8 @@ impl Breakdown {
     fn summarize_reports(reports: &[&Failover]) -> Self {
         let summarize_stage = |index: usize| {
             Distribution::summarize_samples(reports.iter().map(|report| {
-                let times = [0.0,
+                let times = [
+                    0.0,
                     report.detected_seconds,
                     report.seeded_seconds,
                     report.claimed_seconds,

@@ -46,8 +46,10 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
         });
     }
     for fault in &mut faults {
-        let intervals = recording.unstaged_intervals.iter().filter(|(start, _)| *start < fault.ended_at);
-        let restaged_at = intervals.map(|&(_, end)| end).max().filter(|&end| end > fault.started_at);
+        let intervals =
+            recording.unstaged_intervals.iter().filter(|(start, _)| *start < fault.ended_at);
+        let restaged_at =
+            intervals.map(|&(_, end)| end).max().filter(|&end| end > fault.started_at);
         fault.restaging_time = restaged_at.map(|end| end - fault.started_at);
     }
     faults
@@ -85,8 +87,10 @@ fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
             report.cause,
             ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
         ) {
-            let lost_at = convert_system_time(report.completed_at).0.saturating_sub((report.resumed_seconds * 1e9) as u64);
- losses.entry(previous_epoch).or_insert(WallTime(lost_at));
+            let lost_at = convert_system_time(report.completed_at)
+                .0
+                .saturating_sub((report.resumed_seconds * 1e9) as u64);
+            losses.entry(previous_epoch).or_insert(WallTime(lost_at));
         } else {
             losses.remove(&previous_epoch);
         }

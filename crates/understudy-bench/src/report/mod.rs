@@ -56,6 +56,8 @@ pub struct Report {
     pub resources: Vec<ResourceSample>,
     /// Leaks, crashed agents and clusters that did not settle. Each one fails the run.
     pub problems: Vec<String>,
+    /// Circumstances that bear on the figures.
+    pub notes: Vec<String>,
     /// The figures that have targets. A missed target does not fail the run.
     pub targets: Vec<TargetResult>,
     /// The observations behind `freeze`.
@@ -75,6 +77,7 @@ impl Default for Report {
             usage: Vec::new(),
             resources: Vec::new(),
             problems: Vec::new(),
+            notes: Vec::new(),
             targets: Vec::new(),
             recording: None,
         }
@@ -162,6 +165,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "  {name:<51}{value:>9.2}{limit:>9.2}  {result}")?;
         }
         self.verdict.fmt(formatter)?;
+        self.notes.iter().try_for_each(|note| writeln!(formatter, "  Note: {note}"))?;
         self.problems.iter().try_for_each(|problem| writeln!(formatter, "  PROBLEM: {problem}"))
     }
 }

@@ -60,7 +60,7 @@ impl Verdict {
                 .timeline
                 .stalls
                 .iter()
-                .filter(|stall| is_too_long(stall, &recording.faults))
+                .filter(|stall| is_too_long(stall, &recording.blocked_intervals))
             {
                 let detail =
                     format!("a player received no update for {:.0} ms", stall.get_milliseconds());
@@ -89,14 +89,12 @@ impl Verdict {
 }
 
 /// Returns whether `stall` went on for more than the limit after the conditions of P5 held.
-fn is_too_long(stall: &Stall, faults: &[FaultRecord]) -> bool {
+fn is_too_long(stall: &Stall, blocked_intervals: &[(WallTime, WallTime)]) -> bool {
     let Some(ended_at) = stall.ended_at else { return true };
     let mut counted_from = stall.started_at;
-    for fault in faults {
-        // A fault that starts after the limit has passed is no excuse.
-        if let Some(blocked_until) = fault.blocked_until
-            && fault.started_at < ended_at.min(counted_from + RECOVERY_LIMIT)
-        {
+    for &(blocked_from, blocked_until) in blocked_intervals {
+        // An interval that starts after the limit has passed is no excuse.
+        if blocked_from < ended_at.min(counted_from + RECOVERY_LIMIT) {
             counted_from = counted_from.max(blocked_until);
         }
     }

@@ -71,22 +71,18 @@ fn run_without_updates_fails() {
 
 #[test]
 fn recovery_limit_counts_from_when_its_conditions_hold() {
-    let slow_match = || create_match("a", &[(1000, Some(9000))]);
-    let block_until =
-        |start, end| FaultRecord { blocked_until: Some(get_time(end)), ..create_fault(start, "a") };
-    assert_eq!(
-        find_violations(slow_match(), create_fault(1000, "a")),
-        [ViolationKind::SlowRecovery]
-    );
-    assert_eq!(
-        find_violations(slow_match(), block_until(1000, 5900)),
-        [ViolationKind::SlowRecovery]
-    );
-    assert_eq!(
-        find_violations(slow_match(), block_until(4500, 8000)),
-        [ViolationKind::SlowRecovery]
-    );
-    assert_eq!(find_violations(slow_match(), block_until(1000, 6100)), []);
+    let count_violations = |start, end| {
+        let mut recording =
+            create_recording(vec![create_match("a", &[(1000, Some(9000))])], Vec::new());
+        recording.blocked_intervals.push((get_time(start), get_time(end)));
+        let mut report = Report::default();
+        report.add_recording(recording);
+        report.verdict.violations.count_violations("P5")
+    };
+    assert_eq!(count_violations(0, 500), 1);
+    assert_eq!(count_violations(1000, 5900), 1);
+    assert_eq!(count_violations(4500, 8000), 1);
+    assert_eq!(count_violations(1000, 6100), 0);
 }
 
 #[test]

@@ -42,7 +42,12 @@ pub struct FailoverArguments {
     #[arg(long = "concentrate", conflicts_with = "fails_racks")]
     pub is_concentrated: bool,
     /// With --concentrate, the number of further matches that avoid the failing host
-    #[arg(long = "bystanders", value_name = "N", default_value_t = 0, requires = "is_concentrated")]
+    #[arg(
+        long = "bystanders",
+        value_name = "N",
+        default_value_t = 0,
+        requires = "is_concentrated"
+    )]
     pub bystander_count: usize,
     /// How long the matches are played before the first failure
     #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
@@ -68,8 +73,16 @@ impl FailoverArguments {
         }
     }
 
-    async fn inject_failure(&self, experiment: &mut Experiment<'_>, host_index: usize) -> Result<()> {
-        let host_indexes = if self.fails_racks { experiment.testbed.list_rack(host_index) } else { vec![host_index] };
+    async fn inject_failure(
+        &self,
+        experiment: &mut Experiment<'_>,
+        host_index: usize,
+    ) -> Result<()> {
+        let host_indexes = if self.fails_racks {
+            experiment.testbed.list_rack(host_index)
+        } else {
+            vec![host_index]
+        };
         if self.fails_etcd_leader {
             fail_with_etcd_leader(experiment, &host_indexes).await?;
         } else {
@@ -82,10 +95,18 @@ impl FailoverArguments {
 }
 
 /// Measures the freeze when hosts or racks die silently and come back empty.
-pub async fn run_failover(environment: &Environment, arguments: &FailoverArguments, report: &mut Report) -> Result<()> {
+pub async fn run_failover(
+    environment: &Environment,
+    arguments: &FailoverArguments,
+    report: &mut Report,
+) -> Result<()> {
     let default_host_count = if arguments.is_concentrated { CONCENTRATED_HOST_COUNT } else { 4 };
-    let options = arguments.cluster.create_options(environment, default_host_count, ArbiterKind::Builtin)?;
-    ensure!(!arguments.fails_etcd_leader || options.arbiter == ArbiterKind::Etcd, "--with-etcd-leader needs --arbiter etcd");
+    let options =
+        arguments.cluster.create_options(environment, default_host_count, ArbiterKind::Builtin)?;
+    ensure!(
+        !arguments.fails_etcd_leader || options.arbiter == ArbiterKind::Etcd,
+        "--with-etcd-leader needs --arbiter etcd"
+    );
     let mut testbed = environment.start_testbed(options).await?;
 
     let recording = if arguments.is_concentrated {
@@ -96,11 +117,16 @@ pub async fn run_failover(environment: &Environment, arguments: &FailoverArgumen
             bystander_count: arguments.bystander_count,
             match_age: arguments.match_age,
         };
-        rounds.run_rounds(&mut testbed, async |experiment| arguments.inject_failure(experiment, VICTIM_INDEX).await).await?
+        rounds
+            .run_rounds(&mut testbed, async |experiment| {
+                arguments.inject_failure(experiment, VICTIM_INDEX).await
+            })
+            .await?
     } else {
         let plans = arguments.load.plan_matches("match", get_default_match_count());
         eprintln!("Starting {} matches", plans.len());
-        let mut experiment = Experiment::start_experiment(&mut testbed, &arguments.load, &plans).await?;
+        let mut experiment =
+            Experiment::start_experiment(&mut testbed, &arguments.load, &plans).await?;
         let inject_failures = async {
             for index in 0..arguments.failure_count.get() {
                 sleep(if index == 0 { arguments.match_age } else { arguments.interval }).await;
@@ -118,7 +144,12 @@ pub async fn run_failover(environment: &Environment, arguments: &FailoverArgumen
 }
 
 /// Compares `freeze` with the targets for failures of hosts or of racks.
-pub fn add_freeze_targets(report: &mut Report, freeze: &FreezeReport, profile: Option<Profile>, fails_racks: bool) {
+pub fn add_freeze_targets(
+    report: &mut Report,
+    freeze: &FreezeReport,
+    profile: Option<Profile>,
+    fails_racks: bool,
+) {
     let (name, p99_limit, max_limit) = match profile {
         _ if fails_racks => ("T4", 1000.0, Some(3000.0)),
         Some(Profile::Large | Profile::Skewed) => ("T3", 500.0, None),
@@ -131,10 +162,18 @@ pub fn add_freeze_targets(report: &mut Report, freeze: &FreezeReport, profile: O
         }
     }
     if freeze.unaffected.count > 0 {
-        report.add_target("T5 freeze of unaffected matches p99 (ms)", freeze.unaffected.p99_ms.0, 100.0);
+        report.add_target(
+            "T5 freeze of unaffected matches p99 (ms)",
+            freeze.unaffected.p99_ms.0,
+            100.0,
+        );
     }
     if let Some(restaging) = freeze.get_longest_restaging() {
-        report.add_target("T6 time until staged again (s)", restaging.0 / 1e3, if fails_racks { 120.0 } else { 30.0 });
+        report.add_target(
+            "T6 time until staged again (s)",
+            restaging.0 / 1e3,
+            if fails_racks { 120.0 } else { 30.0 },
+        );
     }
 }
 
@@ -151,8 +190,14 @@ pub struct DrainArguments {
 }
 
 /// Measures the time and the freeze of draining a host that holds a member of every match.
-pub async fn run_drain(environment: &Environment, arguments: &DrainArguments, report: &mut Report) -> Result<()> {
-    let mut testbed = environment.start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?).await?;
+pub async fn run_drain(
+    environment: &Environment,
+    arguments: &DrainArguments,
+    report: &mut Report,
+) -> Result<()> {
+    let mut testbed = environment
+        .start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?)
+        .await?;
     let name = testbed.list_hosts()[VICTIM_INDEX].name.clone();
     let mut longest_drain = Duration::ZERO;
     let drain_victim = async |experiment: &mut Experiment<'_>| {
@@ -192,7 +237,11 @@ struct Rounds<'a> {
 }
 
 impl Rounds<'_> {
-    async fn run_rounds(&self, testbed: &mut Testbed, mut disrupt_victim: impl AsyncFnMut(&mut Experiment<'_>) -> Result<()>) -> Result<Recording> {
+    async fn run_rounds(
+        &self,
+        testbed: &mut Testbed,
+        mut disrupt_victim: impl AsyncFnMut(&mut Experiment<'_>) -> Result<()>,
+    ) -> Result<Recording> {
         // The victim carries the load of a whole machine, so it gets the shards of one.
         if self.cluster.shard_count.is_none() {
             testbed.set_shard_count(NonZeroUsize::new(crate::count_cores().div_ceil(4)));
@@ -224,16 +273,24 @@ impl Rounds<'_> {
         let mut plans = self.load.plan_matches(&name_prefix, get_default_match_count());
         for (index, plan) in plans.iter_mut().enumerate() {
             let partner = partners[index / 2 % partners.len()];
-            let (primary, backup) = if index % 2 == 0 { (victim, None) } else { (partner, Some(victim)) };
+            let (primary, backup) =
+                if index % 2 == 0 { (victim, None) } else { (partner, Some(victim)) };
             plan.primary_host = Some(primary.name.clone());
             plan.backup_host = backup.map(|host| host.name.clone());
         }
         for index in plans.len()..plans.len() + self.bystander_count {
-            let mut rotation = partners.iter().cycle().skip(index % partners.len()).take(partners.len());
+            let mut rotation =
+                partners.iter().cycle().skip(index % partners.len()).take(partners.len());
             let primary = rotation.next();
-            let backup = rotation.find(|host| Some(&host.rack) != primary.map(|primary| &primary.rack));
-            let [primary_host, backup_host] = [primary, backup].map(|host| host.map(|host| host.name.clone()));
-            plans.push(MatchPlan { primary_host, backup_host, ..self.load.plan_match(&name_prefix, index) });
+            let backup =
+                rotation.find(|host| Some(&host.rack) != primary.map(|primary| &primary.rack));
+            let [primary_host, backup_host] =
+                [primary, backup].map(|host| host.map(|host| host.name.clone()));
+            plans.push(MatchPlan {
+                primary_host,
+                backup_host,
+                ..self.load.plan_match(&name_prefix, index)
+            });
         }
         plans
     }

@@ -13,7 +13,7 @@ use understudy_protocol::time::WallTime;
 
 use super::failover::add_freeze_targets;
 use super::{get_default_match_count, parse_seconds};
-use crate::clock::read_wall_time;
+use crate::clock::{NEVER, read_wall_time};
 use crate::load::Load;
 use crate::load::plan::LoadOptions;
 use crate::load::starter::MatchStarter;
@@ -35,8 +35,11 @@ impl FromStr for Share {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_share = |(index, count): (&str, &str)| Some(Self { index: index.parse().ok()?, count: count.parse().ok()? });
-        let share = text.split_once('/').and_then(parse_share).filter(|share| share.index < share.count);
+        let parse_share = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
+        };
+        let share =
+            text.split_once('/').and_then(parse_share).filter(|share| share.index < share.count);
         share.ok_or("expected INDEX/COUNT, with INDEX from 0 to COUNT - 1")
     }
 }
@@ -98,14 +101,22 @@ pub async fn run_load(arguments: &LoadArguments, report: &mut Report) -> Result<
     let mut plans: Vec<_> = all_plans.into_iter().skip(index).step_by(count).collect();
     ensure!(!plans.is_empty(), "--share {index}/{count} has no match; raise --matches");
     for plan in &mut plans {
-        (plan.primary_host, plan.backup_host) = (arguments.primary_host.clone(), arguments.backup_host.clone());
+        (plan.primary_host, plan.backup_host) =
+            (arguments.primary_host.clone(), arguments.backup_host.clone());
     }
     // An unwritable path must not cost a run.
     let output = &arguments.output;
-    std::fs::File::options().create(true).append(true).open(output).with_context(|| format!("open {}", output.display()))?;
+    std::fs::File::options()
+        .create(true)
+        .append(true)
+        .open(output)
+        .with_context(|| format!("open {}", output.display()))?;
 
     eprintln!("Starting {} matches", plans.len());
-    let options = LoadOptions { seed: arguments.load.seed.wrapping_add(index as u64), ..arguments.load.clone() };
+    let options = LoadOptions {
+        seed: arguments.load.seed.wrapping_add(index as u64),
+        ..arguments.load.clone()
+    };
     let mut load = Load::start_load(starter.clone(), &options, &plans).await?;
     eprintln!("ready: all bots play");
     let start_at = arguments.start_at.unwrap_or_else(read_wall_time);
@@ -135,11 +146,14 @@ async fn watch_staging(client: &ApiClient, intervals: &mut Vec<(WallTime, WallTi
     loop {
         let listed_at = read_wall_time();
         let is_staged = client.list_matches().await.is_ok_and(|matches| {
-            matches.iter().all(|info| info.ended_at.is_some() || (info.state == MatchState::Protected && info.spare.is_some()))
+            matches.iter().all(|info| {
+                info.ended_at.is_some()
+                    || (info.state == MatchState::Protected && info.spare.is_some())
+            })
         });
-        match intervals.last_mut().filter(|(_, end)| *end == WallTime(u64::MAX)) {
+        match intervals.last_mut().filter(|(_, end)| *end == NEVER) {
             Some((_, end)) if is_staged => *end = read_wall_time(),
-            None if !is_staged => intervals.push((listed_at, WallTime(u64::MAX))),
+            None if !is_staged => intervals.push((listed_at, NEVER)),
             _ => {}
         }
         sleep(WATCH_INTERVAL).await;
@@ -167,7 +181,9 @@ pub struct MergeArguments {
 pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> {
     let mut recording = Recording::default();
     for path in &arguments.files {
-        recording.merge_recording(Recording::read_file(path)?).with_context(|| format!("merge {}", path.display()))?;
+        recording
+            .merge_recording(Recording::read_file(path)?)
+            .with_context(|| format!("merge {}", path.display()))?;
     }
     if recording.faults.is_empty() {
         recording.faults = infer_faults(&recording);
@@ -175,7 +191,9 @@ pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> 
     if !arguments.failure_times.is_empty() {
         recording.faults = select_faults(&recording.faults, &arguments.failure_times)?;
     }
-    recording.blocked_intervals.extend(arguments.blocked_times.as_chunks().0.iter().map(|&[start, end]| (start, end)));
+    recording
+        .blocked_intervals
+        .extend(arguments.blocked_times.as_chunks().0.iter().map(|&[start, end]| (start, end)));
     let freeze = report.add_recording(recording);
     add_freeze_targets(report, &freeze, None, arguments.fails_racks);
     Ok(())

@@ -70,7 +70,12 @@ struct ConditionSamples {
 }
 
 impl ConditionSamples {
-    async fn measure_condition(&mut self, experiment: &mut Experiment<'_>, duration: Duration, mut random: Rng) -> Result<Measurements> {
+    async fn measure_condition(
+        &mut self,
+        experiment: &mut Experiment<'_>,
+        duration: Duration,
+        mut random: Rng,
+    ) -> Result<Measurements> {
         experiment.load.take_measurements().await?;
         match self.condition {
             Condition::Normal => sleep(duration).await,
@@ -89,7 +94,11 @@ impl ConditionSamples {
             }
             Condition::Loss(loss_percent) => {
                 let network = experiment.testbed.get_network()?;
-                network.set_rules(&[DropRule { source: Endpoint::AllHosts, destination: Endpoint::AllHosts, loss_percent }])?;
+                network.set_rules(&[DropRule {
+                    source: Endpoint::AllHosts,
+                    destination: Endpoint::AllHosts,
+                    loss_percent,
+                }])?;
                 sleep(duration).await;
                 network.set_rules(&[])?;
             }
@@ -103,14 +112,26 @@ impl ConditionSamples {
         let label = match self.condition {
             Condition::Normal => "protected".into(),
             Condition::Stalls(length) => format!("protected, {} ms stalls", length.as_millis()),
-            Condition::Loss(loss_percent) => format!("protected, {loss_percent}% loss between hosts"),
+            Condition::Loss(loss_percent) => {
+                format!("protected, {loss_percent}% loss between hosts")
+            }
         };
-        LatencyRow::compare_measurements(label, self.measurements, baseline, Distribution::summarize_histogram(&self.injected_stalls))
+        LatencyRow::compare_measurements(
+            label,
+            self.measurements,
+            baseline,
+            Distribution::summarize_histogram(&self.injected_stalls),
+        )
     }
 }
 
 /// Measures the latency of tick updates and of replies against the unprotected binary.
-pub async fn run_latency(environment: &Environment, isolation: Option<Isolation>, arguments: &LatencyArguments, report: &mut Report) -> Result<()> {
+pub async fn run_latency(
+    environment: &Environment,
+    isolation: Option<Isolation>,
+    arguments: &LatencyArguments,
+    report: &mut Report,
+) -> Result<()> {
     let mut options = arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?;
     options.isolation = isolation;
     let mut testbed = environment.start_testbed(options).await?;
@@ -120,9 +141,16 @@ pub async fn run_latency(environment: &Environment, isolation: Option<Isolation>
         ..arguments.load.clone()
     };
     let stalls = [5, 50].map(|milliseconds| Condition::Stalls(Duration::from_millis(milliseconds)));
-    let conditions = [Condition::Normal].into_iter().chain(stalls).chain(arguments.loss_percent.map(Condition::Loss));
+    let conditions = [Condition::Normal]
+        .into_iter()
+        .chain(stalls)
+        .chain(arguments.loss_percent.map(Condition::Loss));
     let mut samples: Vec<_> = conditions
-        .map(|condition| ConditionSamples { condition, measurements: Measurements::default(), injected_stalls: LatencyHistogram::default() })
+        .map(|condition| ConditionSamples {
+            condition,
+            measurements: Measurements::default(),
+            injected_stalls: LatencyHistogram::default(),
+        })
         .collect();
 
     let mut random = Rng::with_seed(load.seed);
@@ -130,12 +158,14 @@ pub async fn run_latency(environment: &Environment, isolation: Option<Isolation>
     let mut normal_runs = Vec::new();
     for run_index in 0..arguments.runs.run_count.get() {
         eprintln!("Measuring latency, run {} of {}", run_index + 1, arguments.runs.run_count);
-        let mut plans = load.plan_matches(&format!("latency{run_index}"), (crate::count_cores() / 2).clamp(2, 16));
-        let mut unprotected = UnprotectedLoad::start_load(&environment.executables.arena, &load, &plans).await?;
+        let mut plans = load
+            .plan_matches(&format!("latency{run_index}"), (crate::count_cores() / 2).clamp(2, 16));
+        let mut unprotected =
+            UnprotectedLoad::start_load(&environment.executables.arena, &load, &plans).await?;
         sleep(WARM_UP_TIME).await;
         unprotected.bots.reset_timing().await?;
         sleep(arguments.runs.duration).await;
-        let run_baseline = unprotected.finish_load().await?;
+        let run_baseline = unprotected.finish_load(report).await?;
         baseline.merge_measurements(&run_baseline);
 
         for plan in &mut plans {
@@ -145,28 +175,53 @@ pub async fn run_latency(environment: &Environment, isolation: Option<Isolation>
         let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
         sleep(WARM_UP_TIME).await;
         for condition_samples in &mut samples {
-            let measurements = condition_samples.measure_condition(&mut experiment, arguments.runs.duration, random.fork()).await?;
+            let measurements = condition_samples
+                .measure_condition(&mut experiment, arguments.runs.duration, random.fork())
+                .await?;
             if matches!(condition_samples.condition, Condition::Normal) {
-                normal_runs.push(LatencyRow::compare_measurements(String::new(), measurements, &run_baseline, Distribution::default()));
+                normal_runs.push(LatencyRow::compare_measurements(
+                    String::new(),
+                    measurements,
+                    &run_baseline,
+                    Distribution::default(),
+                ));
             }
         }
         let starter = experiment.load.starter.clone();
         let recording = experiment.load.finish_load(Ok(())).await?;
-        let change_count: usize = recording.matches.iter().map(|recorded| recorded.reconfigurations.len()).sum();
+        let change_count: usize =
+            recording.matches.iter().map(|recorded| recorded.reconfigurations.len()).sum();
         if change_count > 0 {
-            report.notes.push(format!("latency run {} includes {change_count} reconfigurations", run_index + 1));
+            report.notes.push(format!(
+                "latency run {} includes {change_count} reconfigurations",
+                run_index + 1
+            ));
         }
         report.check_recording(&recording);
         starter.remove_matches(plans.iter().map(|plan| plan.name.as_str())).await?;
     }
 
     let latency = LatencyReport {
-        protected: samples.into_iter().map(|samples| samples.summarize_samples(&baseline)).collect(),
-        unprotected: LatencyRow::compare_measurements("unprotected".into(), baseline.clone(), &baseline, Distribution::default()),
-        added_update_p99_ms_by_run: normal_runs.iter().map(|row| row.added_update.p99_ms.0).collect(),
+        protected: samples
+            .into_iter()
+            .map(|samples| samples.summarize_samples(&baseline))
+            .collect(),
+        unprotected: LatencyRow::compare_measurements(
+            "unprotected".into(),
+            baseline.clone(),
+            &baseline,
+            Distribution::default(),
+        ),
+        added_update_p99_ms_by_run: normal_runs
+            .iter()
+            .map(|row| row.added_update.p99_ms.0)
+            .collect(),
         added_reply_p99_ms_by_run: normal_runs.iter().map(|row| row.added_reply.p99_ms.0).collect(),
     };
-    ensure!(latency.list_rows().all(|row| row.update.count > 0), "a measurement of latency has no update; raise --duration");
+    ensure!(
+        latency.list_rows().all(|row| row.update.count > 0),
+        "a measurement of latency has no update; raise --duration"
+    );
     add_latency_targets(report, &latency);
     report.latency = Some(latency);
     Ok(())
@@ -181,7 +236,11 @@ fn add_latency_targets(report: &mut Report, latency: &LatencyReport) {
     for row in latency.protected.iter().filter(|row| row.injected_stall.count > 0) {
         let label = row.condition.trim_start_matches("protected, ");
         let output_delay = row.update.p999_ms.0 - normal.update.p999_ms.0;
-        report.add_target(&format!("T8 {label}: further output delay p99.9 (ms)"), output_delay, row.injected_stall.max_ms.0);
+        report.add_target(
+            &format!("T8 {label}: further output delay p99.9 (ms)"),
+            output_delay,
+            row.injected_stall.max_ms.0,
+        );
         // The lateness is known to within the time between two inputs, about a millisecond.
         let start_delay = row.tick_lateness.p99_ms.0 - normal.tick_lateness.p99_ms.0;
         report.add_target(&format!("T8 {label}: further tick lateness p99 (ms)"), start_delay, 1.0);

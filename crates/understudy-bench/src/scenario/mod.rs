@@ -58,14 +58,27 @@ pub struct ClusterArguments {
 
 impl ClusterArguments {
     /// Returns the options of the testbed, with the defaults of a scenario.
-    pub fn create_options(&self, environment: &Environment, default_host_count: usize, default_arbiter: ArbiterKind) -> Result<TestbedOptions> {
+    pub fn create_options(
+        &self,
+        environment: &Environment,
+        default_host_count: usize,
+        default_arbiter: ArbiterKind,
+    ) -> Result<TestbedOptions> {
         let mut cluster = LocalClusterOptions::new(self.host_count.unwrap_or(default_host_count));
         let rack_count = self.rack_count.unwrap_or(cluster.host_count);
-        ensure!(rack_count >= 3, "a benchmark needs at least 3 racks, but the cluster has {rack_count}");
+        ensure!(
+            rack_count >= 3,
+            "a benchmark needs at least 3 racks, but the cluster has {rack_count}"
+        );
         cluster.rack_count = self.rack_count;
         cluster.limits.shard_count = self.shard_count;
         cluster.limits.failure_timeout = self.failure_timeout;
-        Ok(TestbedOptions { cluster, arbiter: self.arbiter.unwrap_or(default_arbiter), isolation: None, log_directory: environment.log_directory.clone() })
+        Ok(TestbedOptions {
+            cluster,
+            arbiter: self.arbiter.unwrap_or(default_arbiter),
+            isolation: None,
+            log_directory: environment.log_directory.clone(),
+        })
     }
 }
 
@@ -77,5 +90,7 @@ pub fn get_default_match_count() -> usize {
 /// Parses a number of seconds, which may have a fraction.
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {
     let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    duration.filter(|&duration| duration <= MAX_DURATION).ok_or_else(|| format!("expected seconds from 0 to {}", MAX_DURATION.as_secs()))
+    duration
+        .filter(|&duration| duration <= MAX_DURATION)
+        .ok_or_else(|| format!("expected seconds from 0 to {}", MAX_DURATION.as_secs()))
 }

@@ -51,14 +51,30 @@ pub struct SoakArguments {
 }
 
 /// Counts the reconfigurations without any fault while the machine is busy.
-pub async fn run_steady(environment: &Environment, arguments: &SteadyArguments, report: &mut Report) -> Result<()> {
-    let schedule = Schedule { duration: arguments.duration, failure_interval: Duration::MAX, cpu_percent: Some(arguments.cpu_percent) };
+pub async fn run_steady(
+    environment: &Environment,
+    arguments: &SteadyArguments,
+    report: &mut Report,
+) -> Result<()> {
+    let schedule = Schedule {
+        duration: arguments.duration,
+        failure_interval: Duration::MAX,
+        cpu_percent: Some(arguments.cpu_percent),
+    };
     schedule.run_schedule(environment, &arguments.cluster, &arguments.load, report).await
 }
 
 /// Plays the same matches through periodic host failures, and samples memory.
-pub async fn run_soak(environment: &Environment, arguments: &SoakArguments, report: &mut Report) -> Result<()> {
-    let schedule = Schedule { duration: arguments.duration, failure_interval: arguments.interval, cpu_percent: None };
+pub async fn run_soak(
+    environment: &Environment,
+    arguments: &SoakArguments,
+    report: &mut Report,
+) -> Result<()> {
+    let schedule = Schedule {
+        duration: arguments.duration,
+        failure_interval: arguments.interval,
+        cpu_percent: None,
+    };
     schedule.run_schedule(environment, &arguments.cluster, &arguments.load, report).await
 }
 
@@ -69,8 +85,16 @@ struct Schedule {
 }
 
 impl Schedule {
-    async fn run_schedule(&self, environment: &Environment, cluster: &ClusterArguments, load: &LoadOptions, report: &mut Report) -> Result<()> {
-        let mut testbed = environment.start_testbed(cluster.create_options(environment, 4, ArbiterKind::Builtin)?).await?;
+    async fn run_schedule(
+        &self,
+        environment: &Environment,
+        cluster: &ClusterArguments,
+        load: &LoadOptions,
+        report: &mut Report,
+    ) -> Result<()> {
+        let mut testbed = environment
+            .start_testbed(cluster.create_options(environment, 4, ArbiterKind::Builtin)?)
+            .await?;
         let plans = load.plan_matches("match", get_default_match_count());
         eprintln!("Playing {} matches for {:?}", plans.len(), self.duration);
         let mut experiment = Experiment::start_experiment(&mut testbed, load, &plans).await?;
@@ -78,20 +102,39 @@ impl Schedule {
         let freeze = report.add_recording(experiment.load.finish_load(outcome).await?);
 
         add_freeze_targets(report, &freeze, load.profile, false);
-        report.add_target("T10 reconfigurations without a fault", freeze.unexplained_reconfiguration_count as f64, 0.0);
+        report.add_target(
+            "T10 reconfigurations without a fault",
+            freeze.unexplained_reconfiguration_count as f64,
+            0.0,
+        );
         // The first quarter is the warm-up. A mean over each other quarter evens out the failures.
-        let quarters: Vec<f64> = (report.resources.chunks(report.resources.len().div_ceil(4).max(1)))
-            .map(|samples| samples.iter().map(|sample| sample.agent_mib + sample.replica_mib).sum::<f64>() / samples.len() as f64)
-            .collect();
+        let quarters: Vec<f64> =
+            (report.resources.chunks(report.resources.len().div_ceil(4).max(1)))
+                .map(|samples| {
+                    samples.iter().map(|sample| sample.agent_mib + sample.replica_mib).sum::<f64>()
+                        / samples.len() as f64
+                })
+                .collect();
         if let [_, early_mib, .., late_mib] = quarters[..] {
-            report.add_target("T11 memory growth per replica (MiB)", (late_mib - early_mib) / (2 * plans.len()) as f64, 0.1);
+            report.add_target(
+                "T11 memory growth per replica (MiB)",
+                (late_mib - early_mib) / (2 * plans.len()) as f64,
+                0.1,
+            );
         }
         Ok(())
     }
 
-    async fn play_matches(&self, experiment: &mut Experiment<'_>, samples: &mut Vec<ResourceSample>) -> Result<()> {
-        let cpu_load = self.cpu_percent.map(|percent| (CpuLoad::start_threads(crate::count_cores(), 0), f64::from(percent)));
-        let (mut control_meter, mut sample_meter) = (MachineMeter::start_meter()?, MachineMeter::start_meter()?);
+    async fn play_matches(
+        &self,
+        experiment: &mut Experiment<'_>,
+        samples: &mut Vec<ResourceSample>,
+    ) -> Result<()> {
+        let cpu_load = self
+            .cpu_percent
+            .map(|percent| (CpuLoad::start_threads(crate::count_cores(), 0), f64::from(percent)));
+        let (mut control_meter, mut sample_meter) =
+            (MachineMeter::start_meter()?, MachineMeter::start_meter()?);
         let started_at = Instant::now();
         let (mut sampled_at, mut failed_at) = (started_at, started_at);
         while started_at.elapsed() < self.duration {
@@ -102,18 +145,29 @@ impl Schedule {
             if sampled_at.elapsed() >= self.duration / SAMPLE_COUNT {
                 sampled_at = Instant::now();
                 experiment.testbed.check_agents()?;
-                let [agent_mib, replica_mib] = experiment.testbed.measure_footprints()?.map(|footprint| footprint.memory_mib);
+                let [agent_mib, replica_mib] =
+                    experiment.testbed.measure_footprints()?.map(|footprint| footprint.memory_mib);
                 let elapsed_seconds = started_at.elapsed().as_secs_f64();
-                samples.push(ResourceSample { elapsed_seconds, agent_mib, replica_mib, machine_cpu_percent: sample_meter.read_percent()? });
+                samples.push(ResourceSample {
+                    elapsed_seconds,
+                    agent_mib,
+                    replica_mib,
+                    machine_cpu_percent: sample_meter.read_percent()?,
+                });
                 let matches = experiment.testbed.get_client().list_matches().await?;
                 experiment.load.collect_reports(&matches).await?;
             }
             if failed_at.elapsed() >= self.failure_interval {
                 // The last host never fails, so that a leak in an agent is not erased by restarts.
-                let host_index = experiment.load.faults.len() % (experiment.testbed.list_hosts().len() - 1);
+                let host_index =
+                    experiment.load.faults.len() % (experiment.testbed.list_hosts().len() - 1);
                 experiment.fail_hosts(&[host_index], DiskContent::Empty).await?;
                 failed_at = Instant::now();
-                eprintln!("Recovered from failure {} after {:.0?}", experiment.load.faults.len(), started_at.elapsed());
+                eprintln!(
+                    "Recovered from failure {} after {:.0?}",
+                    experiment.load.faults.len(),
+                    started_at.elapsed()
+                );
             }
         }
         Ok(())

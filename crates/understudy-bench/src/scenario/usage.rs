@@ -38,61 +38,94 @@ pub struct UsageArguments {
 }
 
 /// Measures CPU and memory against the unprotected binary, for each I/O style.
-pub async fn run_usage(environment: &Environment, arguments: &UsageArguments, report: &mut Report) -> Result<()> {
-    let io_styles = arguments.load.io_style.map_or(vec![IoStyle::Wake, IoStyle::Drain], |style| vec![style]);
+pub async fn run_usage(
+    environment: &Environment,
+    arguments: &UsageArguments,
+    report: &mut Report,
+) -> Result<()> {
+    let io_styles =
+        arguments.load.io_style.map_or(vec![IoStyle::Wake, IoStyle::Drain], |style| vec![style]);
     for io_style in io_styles {
         let style_name = format_choice(&io_style);
         let mut rows = Vec::new();
         for run_index in 0..arguments.runs.run_count.get() {
-            eprintln!("Measuring CPU with --io {style_name}, run {} of {}", run_index + 1, arguments.runs.run_count);
+            eprintln!(
+                "Measuring CPU with --io {style_name}, run {} of {}",
+                run_index + 1,
+                arguments.runs.run_count
+            );
             rows.push(measure_pair(environment, arguments, io_style, report).await?);
         }
         let worst_ratio = rows.iter().map(|row| row.cpu_ratio).fold(0.0, f64::max);
         let limit = if io_style == IoStyle::Wake { 1.5 } else { 2.2 };
-        report.add_target(&format!("T9 CPU ratio, --io {style_name}, worst run"), worst_ratio, limit);
+        report.add_target(
+            &format!("T9 CPU ratio, --io {style_name}, worst run"),
+            worst_ratio,
+            limit,
+        );
         report.usage.extend(rows);
     }
-    let worst_overhead = report.usage.iter().map(|row| row.overhead_mib_per_replica).fold(f64::MIN, f64::max);
+    let worst_overhead =
+        report.usage.iter().map(|row| row.overhead_mib_per_replica).fold(f64::MIN, f64::max);
     report.add_target("T11 memory per replica, worst run (MiB)", worst_overhead, 2.0);
     Ok(())
 }
 
 /// Runs the unprotected binary, then the protected one on a new cluster, whose memory no earlier
 /// run has touched.
-async fn measure_pair(environment: &Environment, arguments: &UsageArguments, io_style: IoStyle, report: &mut Report) -> Result<UsageRow> {
+async fn measure_pair(
+    environment: &Environment,
+    arguments: &UsageArguments,
+    io_style: IoStyle,
+    report: &mut Report,
+) -> Result<UsageRow> {
     let load = LoadOptions { io_style: Some(io_style), ..arguments.load.clone() };
     let plans = load.plan_matches("match", get_default_match_count());
     let compute_input_rate = |measurements: &Measurements, started_at: Instant| {
         measurements.input_latency.get_sample_count() as f64 / started_at.elapsed().as_secs_f64()
     };
 
-    let mut unprotected = UnprotectedLoad::start_load(&environment.executables.arena, &load, &plans).await?;
-    let server_ids: Vec<i32> = unprotected.servers.iter().map(ChildProcess::get_process_id).collect();
+    let mut unprotected =
+        UnprotectedLoad::start_load(&environment.executables.arena, &load, &plans).await?;
+    let server_ids: Vec<i32> =
+        unprotected.servers.iter().map(ChildProcess::get_process_id).collect();
     sleep(WARM_UP_TIME).await;
     unprotected.bots.reset_timing().await?;
     let (meter, started_at) = (CpuMeter::start_meter(&server_ids), Instant::now());
     sleep(arguments.runs.duration).await;
     let unprotected_cores = meter.read_cores()?;
-    let unprotected_input_rate = compute_input_rate(&unprotected.bots.take_measurements().await?, started_at);
+    let unprotected_input_rate =
+        compute_input_rate(&unprotected.bots.take_measurements().await?, started_at);
     let games_mib = measure_footprint(&server_ids)?.memory_mib;
-    unprotected.finish_load().await?;
+    unprotected.finish_load(report).await?;
 
-    let mut testbed = environment.start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?).await?;
-    let sum_memory = |footprints: [Footprint; 2]| footprints.iter().map(|footprint| footprint.memory_mib).sum::<f64>();
+    let mut testbed = environment
+        .start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?)
+        .await?;
+    let sum_memory = |footprints: [Footprint; 2]| {
+        footprints.iter().map(|footprint| footprint.memory_mib).sum::<f64>()
+    };
     let idle_mib = sum_memory(testbed.measure_idle_footprints().await?);
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     sleep(WARM_UP_TIME).await;
     let [agent_ids, replica_ids] = experiment.testbed.list_processes()?;
     experiment.load.take_measurements().await?;
     let started_at = Instant::now();
-    let meters = [&agent_ids[..], &replica_ids, &[std::process::id().cast_signed()]].map(CpuMeter::start_meter);
-    let proxy_meter = experiment.load.proxy.as_ref().map(|proxy| CpuMeter::start_meter(&[proxy.get_process_id()]));
+    let meters = [&agent_ids[..], &replica_ids, &[std::process::id().cast_signed()]]
+        .map(CpuMeter::start_meter);
+    let proxy_meter = experiment
+        .load
+        .proxy
+        .as_ref()
+        .map(|proxy| CpuMeter::start_meter(&[proxy.get_process_id()]));
     sleep(arguments.runs.duration).await;
     let [agent_cores, replica_cores, bot_cores] = meters.map(|meter| meter.read_cores());
     let (agent_cores, replica_cores) = (agent_cores?, replica_cores?);
     let proxy_cores = proxy_meter.map(|meter| meter.read_cores()).transpose()?;
-    let protected_input_rate = compute_input_rate(&experiment.load.take_measurements().await?, started_at);
-    let added_mib = sum_memory(experiment.testbed.measure_footprints()?) - idle_mib - COPY_COUNT * games_mib;
+    let protected_input_rate =
+        compute_input_rate(&experiment.load.take_measurements().await?, started_at);
+    let added_mib =
+        sum_memory(experiment.testbed.measure_footprints()?) - idle_mib - COPY_COUNT * games_mib;
     ensure!(protected_input_rate > 0.0, "the measurement of CPU has no input; raise --duration");
     report.check_recording(&experiment.load.finish_load(Ok(())).await?);
 

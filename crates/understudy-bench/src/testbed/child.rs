@@ -26,7 +26,8 @@ impl ChildProcess {
     /// rest of that line. Other output is discarded.
     pub async fn start_server(command: &mut Command, prefix: &str) -> Result<(Self, String)> {
         let mut child = spawn_attached(command.stdout(Stdio::piped()))?;
-        let mut lines = BufReader::new(child.stdout.take().context("the child has no output")?).lines();
+        let mut lines =
+            BufReader::new(child.stdout.take().context("the child has no output")?).lines();
         let child = Self::adopt_child(child);
         let find_line = async {
             while let Ok(Some(line)) = lines.next_line().await {
@@ -36,10 +37,14 @@ impl ChildProcess {
             }
             None
         };
-        let rest = tokio::time::timeout(STARTUP_TIMEOUT, find_line).await.ok().flatten().with_context(|| {
-            let program = command.as_std().get_program().display();
-            format!("{program} ended or did not print {prefix:?} within {STARTUP_TIMEOUT:?}")
-        })?;
+        let rest = tokio::time::timeout(STARTUP_TIMEOUT, find_line)
+            .await
+            .ok()
+            .flatten()
+            .with_context(|| {
+                let program = command.as_std().get_program().display();
+                format!("{program} ended or did not print {prefix:?} within {STARTUP_TIMEOUT:?}")
+            })?;
         tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
         Ok((child, rest))
     }
@@ -56,7 +61,8 @@ impl ChildProcess {
 }
 
 fn spawn_attached(command: &mut Command) -> Result<Child> {
-    let request_death_signal = || Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?);
+    let request_death_signal =
+        || Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?);
     // SAFETY: the closure makes one syscall and allocates nothing.
     unsafe { command.pre_exec(request_death_signal) };
     let result = command.stdin(Stdio::null()).kill_on_drop(true).spawn();

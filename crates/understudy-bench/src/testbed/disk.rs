@@ -24,8 +24,14 @@ impl Disk {
 
     /// Replaces the directory with an empty file system that is small enough to fill.
     pub fn mount_small_disk(&mut self, _: Isolation) -> Result<()> {
-        rustix::mount::mount("tmpfs", &self.path, "tmpfs", MountFlags::empty(), c"size=256m,mode=700")
-            .with_context(|| format!("mount a tmpfs on {}", self.path.display()))?;
+        rustix::mount::mount(
+            "tmpfs",
+            &self.path,
+            "tmpfs",
+            MountFlags::empty(),
+            c"size=256m,mode=700",
+        )
+        .with_context(|| format!("mount a tmpfs on {}", self.path.display()))?;
         self.is_mounted = true;
         Ok(())
     }
@@ -34,7 +40,8 @@ impl Disk {
     pub fn erase_content(&self) -> Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            let remove = if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
+            let remove =
+                if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
             remove(entry.path()).with_context(|| format!("remove {}", entry.path().display()))?;
         }
         Ok(())
@@ -75,7 +82,8 @@ impl Drop for Disk {
 }
 
 fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    let status = Command::new("cp").arg("-aT").arg(source).arg(destination).status().context("run cp")?;
+    let status =
+        Command::new("cp").arg("-aT").arg(source).arg(destination).status().context("run cp")?;
     ensure!(status.success(), "cannot copy {} to {}", source.display(), destination.display());
     Ok(())
 }

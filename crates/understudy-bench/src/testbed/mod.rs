@@ -26,6 +26,9 @@ use crate::wait::wait_until;
 /// Longer than the target for restaging after a rack failure.
 pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(150);
 
+/// An agent opens its warm links and starts its idle processes just after it is ready.
+const WARM_UP_TIME: Duration = Duration::from_secs(1);
+
 /// The executables that a benchmark runs.
 #[derive(Debug, Clone)]
 pub struct Executables {
@@ -40,7 +43,11 @@ impl Executables {
     pub fn find_installed() -> Result<Self> {
         let understudy = std::env::current_exe().context("find the running executable")?;
         let arena = understudy.with_file_name("understudy-arena");
-        ensure!(arena.is_file(), "{} is missing; it is installed together with understudy", arena.display());
+        ensure!(
+            arena.is_file(),
+            "{} is missing; it is installed together with understudy",
+            arena.display()
+        );
         Ok(Self { understudy, arena })
     }
 }
@@ -96,14 +103,21 @@ pub struct Testbed {
 
 impl Testbed {
     /// Starts the arbiter and the agents, and returns once all are ready.
-    pub async fn start_cluster(executables: &Executables, mut options: TestbedOptions) -> Result<Self> {
-        let create_network = |isolation| Network::create_network(isolation, options.cluster.host_count);
+    pub async fn start_cluster(
+        executables: &Executables,
+        mut options: TestbedOptions,
+    ) -> Result<Self> {
+        let create_network =
+            |isolation| Network::create_network(isolation, options.cluster.host_count);
         let network = options.isolation.map(create_network).transpose()?;
         let etcd = match options.arbiter {
             ArbiterKind::Builtin => None,
             ArbiterKind::Etcd => {
                 let client_ip = network.as_ref().map(|_| ROUTER_IP.into());
-                Some(LocalEtcd::start(LocalEtcdOptions { client_ip, ..LocalEtcdOptions::default() }).await?)
+                Some(
+                    LocalEtcd::start(LocalEtcdOptions { client_ip, ..LocalEtcdOptions::default() })
+                        .await?,
+                )
             }
         };
         options.cluster.etcd_endpoints = etcd.iter().flat_map(LocalEtcd::get_endpoints).collect();
@@ -118,7 +132,10 @@ impl Testbed {
             executables: executables.clone(),
             client: cluster.create_client()?,
             agent_ids: vec![None; hosts.len()],
-            disks: hosts.iter().map(|host| Disk::new(cluster.get_host_directory(&host.name).join("state"))).collect(),
+            disks: hosts
+                .iter()
+                .map(|host| Disk::new(cluster.get_host_directory(&host.name).join("state")))
+                .collect(),
             options,
             cluster,
             hosts,
@@ -169,7 +186,9 @@ impl Testbed {
 
     /// Returns the hosts in the rack of `host_index`.
     pub fn list_rack(&self, host_index: usize) -> Vec<usize> {
-        (0..self.hosts.len()).filter(|&index| self.hosts[index].rack == self.hosts[host_index].rack).collect()
+        (0..self.hosts.len())
+            .filter(|&index| self.hosts[index].rack == self.hosts[host_index].rack)
+            .collect()
     }
 
     /// Returns the etcd cluster.
@@ -189,7 +208,8 @@ impl Testbed {
 
     /// Returns the agent of a host that is up. It leads the process group of the host.
     pub fn get_agent_id(&self, host_index: usize) -> Result<Pid> {
-        self.agent_ids[host_index].with_context(|| format!("{} is down", self.hosts[host_index].name))
+        self.agent_ids[host_index]
+            .with_context(|| format!("{} is down", self.hosts[host_index].name))
     }
 
     /// Sends `signal` to all processes of a host that is up.
@@ -221,8 +241,8 @@ impl Testbed {
     }
 
     /// Sets the number of shards of the agents that start from now on.
-    pub fn set_shard_count(&mut self, shard_count: NonZeroUsize) {
-        self.options.cluster.limits.shard_count = Some(shard_count);
+    pub fn set_shard_count(&mut self, shard_count: Option<NonZeroUsize>) {
+        self.options.cluster.limits.shard_count = shard_count;
     }
 
     /// Continues stopped hosts, starts killed ones, and waits until all are up.
@@ -235,7 +255,13 @@ impl Testbed {
         for (host, agent_id) in self.hosts.iter().zip(&mut self.agent_ids) {
             *agent_id = self.cluster.get_agent_pid(&host.name)?.and_then(Pid::from_raw);
         }
-        let check_hosts = async || match self.client.list_hosts().await?.iter().find(|host| host.state == HostState::Down) {
+        let check_hosts = async || match self
+            .client
+            .list_hosts()
+            .await?
+            .iter()
+            .find(|host| host.state == HostState::Down)
+        {
             Some(host) => bail!("{} is listed as down", host.name),
             None => Ok(()),
         };
@@ -246,7 +272,12 @@ impl Testbed {
     pub fn check_agents(&self) -> Result<()> {
         for host in self.list_live_hosts() {
             let is_running = self.cluster.get_agent_pid(&host.name)?.is_some();
-            ensure!(is_running, "the agent of {} exited; its log ends with:\n{}", host.name, self.read_log_tail(host));
+            ensure!(
+                is_running,
+                "the agent of {} exited; its log ends with:\n{}",
+                host.name,
+                self.read_log_tail(host)
+            );
         }
         Ok(())
     }
@@ -264,7 +295,8 @@ impl Testbed {
 
     /// Returns the agents of the hosts that are up, and their match processes.
     pub fn list_processes(&self) -> Result<[Vec<i32>; 2]> {
-        let agent_ids: Vec<i32> = self.agent_ids.iter().flatten().map(|id| id.as_raw_pid()).collect();
+        let agent_ids: Vec<i32> =
+            self.agent_ids.iter().flatten().map(|id| id.as_raw_pid()).collect();
         let member_ids = list_group_members(&agent_ids)?;
         Ok([agent_ids, member_ids])
     }
@@ -275,25 +307,40 @@ impl Testbed {
         Ok([measure_footprint(&agent_ids)?, measure_footprint(&member_ids)?])
     }
 
+    /// Returns the footprints of a cluster that has just started and has no match.
+    pub async fn measure_idle_footprints(&self) -> Result<[Footprint; 2]> {
+        tokio::time::sleep(WARM_UP_TIME).await;
+        self.measure_footprints()
+    }
+
     fn list_live_hosts(&self) -> impl Iterator<Item = &LocalHost> {
-        self.hosts.iter().zip(&self.agent_ids).filter_map(|(host, agent_id)| agent_id.and(Some(host)))
+        self.hosts
+            .iter()
+            .zip(&self.agent_ids)
+            .filter_map(|(host, agent_id)| agent_id.and(Some(host)))
     }
 
     async fn wait_for_copies(&self, copy_count: usize) -> Result<Vec<MatchInfo>> {
-        let is_live = |name: &&Option<String>| self.list_live_hosts().any(|host| Some(&host.name) == name.as_ref());
+        let is_live = |name: &&Option<String>| {
+            self.list_live_hosts().any(|host| Some(&host.name) == name.as_ref())
+        };
         // The outer result ends the wait, and the inner one is the outcome.
         let check_matches = async || {
             if let Err(error) = self.check_agents() {
                 return Ok(Err(error));
             }
             let mut matches = self.client.list_matches().await?;
-            if let Some(lost) = matches.iter().find(|info| info.state == MatchState::Lost && info.ended_at.is_some()) {
+            if let Some(lost) = matches
+                .iter()
+                .find(|info| info.state == MatchState::Lost && info.ended_at.is_some())
+            {
                 return Ok(Err(anyhow::anyhow!("match {} is lost", lost.name)));
             }
             matches.retain(|info| info.state != MatchState::Ended);
             for MatchInfo { name, state, epoch, primary, backup, spare, .. } in &matches {
                 ensure!(
-                    *state == MatchState::Protected && [primary, backup, spare][..copy_count].iter().all(is_live),
+                    *state == MatchState::Protected
+                        && [primary, backup, spare][..copy_count].iter().all(is_live),
                     "match {name} is {state} in epoch {epoch}, with primary {primary:?}, backup {backup:?} and spare {spare:?}"
                 );
             }

@@ -26,7 +26,8 @@ pub struct Isolation(());
 impl Isolation {
     /// Moves this process into new namespaces. It must not have started a thread.
     pub fn isolate_process() -> Result<Self> {
-        let (user_id, group_id) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+        let (user_id, group_id) =
+            (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
         // SAFETY: the flags do not include FILES, so all threads keep one descriptor table.
         unsafe { unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS | UnshareFlags::NEWNET) }
             .context("create user, mount and network namespaces; the system must allow unprivileged user namespaces")?;
@@ -34,7 +35,10 @@ impl Isolation {
         write_setting("/proc/self/uid_map", &format!("0 {user_id} 1"))?;
         write_setting("/proc/self/gid_map", &format!("0 {group_id} 1"))?;
         write_setting("/proc/sys/net/ipv4/ip_forward", "1")?;
-        run_script(&["ip", "-batch", "-"], &format!("link set lo up\naddress add {ROUTER_IP}/32 dev lo\n"))?;
+        run_script(
+            &["ip", "-batch", "-"],
+            &format!("link set lo up\naddress add {ROUTER_IP}/32 dev lo\n"),
+        )?;
         Ok(Self(()))
     }
 }
@@ -66,7 +70,11 @@ pub struct DropRule {
 impl DropRule {
     /// Returns the rules for both directions between `left` and `right`.
     pub fn create_pair(left: Endpoint, right: Endpoint, loss_percent: u32) -> [Self; 2] {
-        [(left, right), (right, left)].map(|(source, destination)| Self { source, destination, loss_percent })
+        [(left, right), (right, left)].map(|(source, destination)| Self {
+            source,
+            destination,
+            loss_percent,
+        })
     }
 }
 
@@ -83,7 +91,8 @@ impl Network {
             // Only this thread and its children enter the namespace.
             let thread = std::thread::spawn(move || {
                 // SAFETY: the flags do not include FILES.
-                unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.context("create a network namespace")?;
+                unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
+                    .context("create a network namespace")?;
                 let script = format!(
                     "link set lo up\nlink add name eth0 type veth peer name host{index} netns {router_id}\n\
                      address add {host_ip} peer {ROUTER_IP} dev eth0\nlink set eth0 up\nroute add default via {ROUTER_IP}\n"
@@ -92,7 +101,9 @@ impl Network {
                 anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
             });
             let file = thread.join().map_err(|_| anyhow!("the namespace thread panicked"))??;
-            let script = format!("address add {ROUTER_IP} peer {host_ip} dev host{index}\nlink set host{index} up\n");
+            let script = format!(
+                "address add {ROUTER_IP} peer {host_ip} dev host{index}\nlink set host{index} up\n"
+            );
             run_script(&["ip", "-batch", "-"], &script).map(|()| file)
         };
         Ok(Self { namespace_files: (0..host_count).map(create_namespace).collect::<Result<_>>()? })
@@ -111,13 +122,22 @@ impl Network {
     pub fn set_rules(&self, rules: &[DropRule]) -> Result<()> {
         let mut statements = String::new();
         for rule in rules {
-            let (source, destination) = (format_selector(rule.source, "saddr"), format_selector(rule.destination, "daddr"));
+            let (source, destination) =
+                (format_selector(rule.source, "saddr"), format_selector(rule.destination, "daddr"));
             let threshold = rule.loss_percent - 1;
-            writeln!(statements, "{source} {destination} numgen random mod 100 <= {threshold} drop")?;
+            writeln!(
+                statements,
+                "{source} {destination} numgen random mod 100 <= {threshold} drop"
+            )?;
         }
         // A packet that the router receives or forwards passes `prerouting`; its own pass `output`.
-        let chains = ["prerouting", "output"].map(|hook| format!("chain {hook} {{\ntype filter hook {hook} priority 0;\n{statements}}}\n"));
-        run_script(&["nft", "-f", "-"], &format!("flush ruleset\ntable ip faults {{\n{}}}\n", chains.concat()))
+        let chains = ["prerouting", "output"].map(|hook| {
+            format!("chain {hook} {{\ntype filter hook {hook} priority 0;\n{statements}}}\n")
+        });
+        run_script(
+            &["nft", "-f", "-"],
+            &format!("flush ruleset\ntable ip faults {{\n{}}}\n", chains.concat()),
+        )
     }
 }
 
@@ -141,10 +161,20 @@ fn write_setting(path: &str, value: &str) -> Result<()> {
 /// Runs `command` with `script` as its standard input.
 fn run_script(command: &[&str], script: &str) -> Result<()> {
     let program = command[0];
-    let mut child = (Command::new(program).args(&command[1..]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn())
-        .with_context(|| format!("run {program} from PATH; network faults need iproute2 and nftables"))?;
+    let mut child = (Command::new(program)
+        .args(&command[1..])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn())
+    .with_context(|| {
+        format!("run {program} from PATH; network faults need iproute2 and nftables")
+    })?;
     child.stdin.take().context("the child has no standard input")?.write_all(script.as_bytes())?;
     let output = child.wait_with_output()?;
-    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr));
+    ensure!(
+        output.status.success(),
+        "{program} failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     Ok(())
 }

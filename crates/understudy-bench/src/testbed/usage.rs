@@ -35,7 +35,9 @@ pub fn measure_footprint(process_ids: &[i32]) -> Result<Footprint> {
         match add_process() {
             Ok(()) | Err(ProcError::NotFound(_)) => {}
             Err(_) if Process::new(process_id).is_ok_and(|process| !process.is_alive()) => {}
-            Err(error) => return Err(error).with_context(|| format!("inspect process {process_id}")),
+            Err(error) => {
+                return Err(error).with_context(|| format!("inspect process {process_id}"));
+            }
         }
     }
     Ok(footprint)
@@ -44,7 +46,10 @@ pub fn measure_footprint(process_ids: &[i32]) -> Result<Footprint> {
 /// Returns the processes in the groups that `leader_ids` lead, without the leaders.
 pub fn list_group_members(leader_ids: &[i32]) -> Result<Vec<i32>> {
     let stats = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
-    Ok(stats.filter(|stat| stat.pid != stat.pgrp && leader_ids.contains(&stat.pgrp)).map(|stat| stat.pid).collect())
+    Ok(stats
+        .filter(|stat| stat.pid != stat.pgrp && leader_ids.contains(&stat.pgrp))
+        .map(|stat| stat.pid)
+        .collect())
 }
 
 /// Returns the CPU time of all threads of a process, or `None` if it has exited. Unlike the times
@@ -54,7 +59,8 @@ fn read_cpu_time(process_id: i32) -> Option<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: both calls write only to the local variable that they are given.
     let is_read = unsafe {
-        libc::clock_getcpuclockid(process_id, &mut clock_id) == 0 && libc::clock_gettime(clock_id, &mut time) == 0
+        libc::clock_getcpuclockid(process_id, &mut clock_id) == 0
+            && libc::clock_gettime(clock_id, &mut time) == 0
     };
     is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
@@ -68,7 +74,8 @@ pub struct CpuMeter {
 impl CpuMeter {
     /// Starts measuring `process_ids`.
     pub fn start_meter(process_ids: &[i32]) -> Self {
-        let initial_times = process_ids.iter().filter_map(|&id| Some((id, read_cpu_time(id)?))).collect();
+        let initial_times =
+            process_ids.iter().filter_map(|&id| Some((id, read_cpu_time(id)?))).collect();
         Self { started_at: std::time::Instant::now(), initial_times }
     }
 
@@ -77,7 +84,9 @@ impl CpuMeter {
     pub fn read_cores(&self) -> Result<f64> {
         let mut total = Duration::ZERO;
         for &(process_id, initial_time) in &self.initial_times {
-            let time = read_cpu_time(process_id).with_context(|| format!("process {process_id} exited during the CPU measurement"))?;
+            let time = read_cpu_time(process_id).with_context(|| {
+                format!("process {process_id} exited during the CPU measurement")
+            })?;
             total += time.saturating_sub(initial_time);
         }
         Ok(total.div_duration_f64(self.started_at.elapsed()))
@@ -85,17 +94,23 @@ impl CpuMeter {
 }
 
 /// Measures the busy share of all cores of the machine.
-#[derive(Default)]
 pub struct MachineMeter {
     busy_ticks: u64,
     idle_ticks: u64,
 }
 
 impl MachineMeter {
-    /// Returns the busy percentage since the preceding call.
+    /// Starts measuring.
+    pub fn start_meter() -> Result<Self> {
+        let mut meter = Self { busy_ticks: 0, idle_ticks: 0 };
+        meter.read_percent().map(|_| meter)
+    }
+
+    /// Returns the busy percentage since the start or the preceding call.
     pub fn read_percent(&mut self) -> Result<f64> {
         let time = KernelStats::current()?.total;
-        let busy_ticks = time.user + time.nice + time.system + time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
+        let busy_ticks =
+            time.user + time.nice + time.system + time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
         let idle_ticks = time.idle + time.iowait.unwrap_or(0);
         let busy = busy_ticks.saturating_sub(self.busy_ticks) as f64;
         let idle = idle_ticks.saturating_sub(self.idle_ticks) as f64;

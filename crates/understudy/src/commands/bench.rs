@@ -8,7 +8,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use understudy_bench::faults::{FaultArguments, run_faults};
 use understudy_bench::report::Report;
 use understudy_bench::scenario::Environment;
-use understudy_bench::scenario::failover::{DrainArguments, FailoverArguments, run_drain, run_failover};
+use understudy_bench::scenario::failover::{
+    DrainArguments, FailoverArguments, run_drain, run_failover,
+};
 use understudy_bench::scenario::fleet::{LoadArguments, MergeArguments, run_load, run_merge};
 use understudy_bench::scenario::latency::{LatencyArguments, run_latency};
 use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
@@ -59,7 +61,8 @@ enum Scenario {
 /// Runs a benchmark. The exit code is 0 if the promises held, whether or not the targets were met.
 pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
     if let Some(directory) = &arguments.output_dir {
-        std::fs::create_dir_all(directory).with_context(|| format!("create {}", directory.display()))?;
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("create {}", directory.display()))?;
     }
     let mut report = Report::default();
     match run_scenario(arguments, &mut report) {
@@ -70,7 +73,11 @@ pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
     if let Some(directory) = &arguments.output_dir {
         report.write_files(directory)?;
     }
-    if arguments.json { print_json(&report)? } else { print_line(report.to_string().trim_end())? }
+    if arguments.json {
+        print_json(&report)?
+    } else {
+        print_line(report.to_string().trim_end())?
+    }
     Ok(if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -81,28 +88,55 @@ fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
         Executables::find_installed().map(|executables| Environment { executables, log_directory })
     };
     match &arguments.scenario {
-        Scenario::All(arguments) => run_until_signal(run_all(&find_environment()?, arguments, report)),
-        Scenario::Failover(arguments) => run_until_signal(run_failover(&find_environment()?, arguments, report)),
+        Scenario::All(arguments) => {
+            run_until_signal(run_all(&find_environment()?, arguments, report))
+        }
+        Scenario::Failover(arguments) => {
+            run_until_signal(run_failover(&find_environment()?, arguments, report))
+        }
         Scenario::Latency(arguments) => {
-            let isolation = arguments.loss_percent.map(|_| Isolation::isolate_process()).transpose()?;
+            let isolation =
+                arguments.loss_percent.map(|_| Isolation::isolate_process()).transpose()?;
             run_until_signal(run_latency(&find_environment()?, isolation, arguments, report))
         }
-        Scenario::Cpu(arguments) => run_until_signal(run_usage(&find_environment()?, arguments, report)),
-        Scenario::Drain(arguments) => run_until_signal(run_drain(&find_environment()?, arguments, report)),
-        Scenario::Steady(arguments) => run_until_signal(run_steady(&find_environment()?, arguments, report)),
-        Scenario::Soak(arguments) => run_until_signal(run_soak(&find_environment()?, arguments, report)),
-        Scenario::Faults(arguments) => {
-            run_until_signal(run_faults(&find_environment()?, Isolation::isolate_process()?, arguments, report))
+        Scenario::Cpu(arguments) => {
+            run_until_signal(run_usage(&find_environment()?, arguments, report))
         }
+        Scenario::Drain(arguments) => {
+            run_until_signal(run_drain(&find_environment()?, arguments, report))
+        }
+        Scenario::Steady(arguments) => {
+            run_until_signal(run_steady(&find_environment()?, arguments, report))
+        }
+        Scenario::Soak(arguments) => {
+            run_until_signal(run_soak(&find_environment()?, arguments, report))
+        }
+        Scenario::Faults(arguments) => run_until_signal(run_faults(
+            &find_environment()?,
+            Isolation::isolate_process()?,
+            arguments,
+            report,
+        )),
         Scenario::Load(arguments) => run_until_signal(run_load(arguments, report)),
         Scenario::Merge(arguments) => run_merge(arguments, report),
     }
 }
 
-async fn run_all(environment: &Environment, arguments: &UsageArguments, report: &mut Report) -> Result<()> {
+async fn run_all(
+    environment: &Environment,
+    arguments: &UsageArguments,
+    report: &mut Report,
+) -> Result<()> {
     let UsageArguments { cluster, load, runs } = arguments.clone();
-    run_failover(environment, &FailoverArguments::new(cluster.clone(), load.clone()), report).await?;
-    run_latency(environment, None, &LatencyArguments { cluster, load, runs, loss_percent: None }, report).await?;
+    run_failover(environment, &FailoverArguments::new(cluster.clone(), load.clone()), report)
+        .await?;
+    run_latency(
+        environment,
+        None,
+        &LatencyArguments { cluster, load, runs, loss_percent: None },
+        report,
+    )
+    .await?;
     run_usage(environment, arguments, report).await
 }
 

@@ -25,7 +25,8 @@ pub fn run_command(arguments: DemoArguments) -> Result<ExitCode> {
     let plot_path = match arguments.plot {
         Some(path) => path,
         None => {
-            let file = tempfile::Builder::new().prefix("understudy-demo-").suffix(".svg").tempfile();
+            let file =
+                tempfile::Builder::new().prefix("understudy-demo-").suffix(".svg").tempfile();
             temporary_file.insert(file.context("create the file for the plot")?).path().to_owned()
         }
     };

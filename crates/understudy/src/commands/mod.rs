@@ -6,11 +6,15 @@ mod arbiter;
 
 mod check;
 
+mod bench;
+
 mod cluster;
 
 mod completions;
 
 mod doctor;
+
+mod demo;
 
 mod host;
 
@@ -27,6 +31,9 @@ use anyhow::Result;
 /// The commands.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a cluster with matches and bots on this machine, kill a host, and check the promises
+    Demo(demo::DemoArguments),
+
     /// Start and stop a cluster on this machine, or create the files of a fleet
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -55,6 +62,9 @@ pub enum Command {
     /// Run the built-in arbiter, for the agents of one machine
     Arbiter(arbiter::ArbiterArguments),
 
+    /// Measure freeze, latency and overhead, or inject faults, with every answer checked
+    Bench(bench::BenchArguments),
+
     /// Print a shell completion script
     Completions(completions::CompletionsArguments),
 }
@@ -80,6 +90,10 @@ impl Command {
             Self::Proxy(arguments) => run_async(proxy::run_command(arguments))?,
 
             Self::Arbiter(arguments) => run_async(arbiter::run_command(arguments))?,
+
+            Self::Demo(arguments) => return demo::run_command(arguments),
+
+            Self::Bench(arguments) => return bench::run_command(&arguments),
 
             Self::Completions(arguments) => completions::run_command(&arguments)?,
         }

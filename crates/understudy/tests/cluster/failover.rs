@@ -1,0 +1,48 @@
+//! Matches survive silent host deaths and the other faults of the fault runner.
+
+use understudy_bench::scenario::get_default_match_count;
+
+use crate::harness::TestContext;
+
+/// Five of four hosts die in turn and come back empty, under up to 40 `full` matches.
+fn fail_five_hosts(arbiter: &str) {
+    let context = TestContext::acquire_context(&format!("failover-{arbiter}"));
+    let report = context.run_benchmark(&format!(
+        "failover --hosts 4 --failures 5 --interval 0.5 --seed 1 --arbiter {arbiter}"
+    ));
+
+    let freeze = &report["freeze"];
+    assert_eq!(freeze["failures"].as_array().unwrap().len(), 5);
+    // The first four failures take both of the first members of every match.
+    let affected_count = freeze["affected"]["count"].as_u64().unwrap();
+    assert!(affected_count >= 2 * get_default_match_count() as u64, "{freeze:#}");
+    assert!(freeze["affected"]["max_ms"].as_f64().unwrap() <= 3000.0, "{freeze:#}");
+    assert!(
+        freeze["breakdown"]["primary lost"].is_object()
+            && freeze["breakdown"]["backup lost"].is_object(),
+        "{freeze:#}"
+    );
+    assert_eq!(report["verdict"]["drift_count"], 0);
+}
+
+#[test]
+fn matches_survive_five_host_deaths_on_the_builtin_arbiter() {
+    fail_five_hosts("builtin");
+}
+
+#[test]
+fn matches_survive_five_host_deaths_on_etcd() {
+    fail_five_hosts("etcd");
+}
+
+#[test]
+fn promises_hold_under_seeded_faults_and_nothing_leaks() {
+    let context = TestContext::acquire_context("faults");
+    let kinds = "double-death,host-death-old-disk,agent-kill,host-pause,full-disk,replica-kill,replica-stop,\
+                 corrupt-spare,etcd-leader-loss,etcd-outage-takeover,host-isolation,one-way-partition";
+    let report = context.run_benchmark(&format!(
+        "faults --hosts 5 --matches 6 --seed 1 --fault-duration 4 --kinds {kinds}"
+    ));
+    // The double death counts twice.
+    assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 13);
+}

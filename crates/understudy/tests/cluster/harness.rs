@@ -1,0 +1,85 @@
+//! What all cluster tests share.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use understudy_bench::report::Report;
+use understudy_bench::scenario::Environment;
+use understudy_bench::testbed::{Executables, Testbed, TestbedOptions};
+use understudy_operator::LocalClusterOptions;
+
+/// The cores that one test may keep busy.
+const CORES_PER_TEST: usize = 16;
+
+/// A share of the machine for one test, and the directory that keeps its logs.
+pub struct TestContext {
+    pub environment: Environment,
+    pub output_directory: PathBuf,
+    _lock: File,
+}
+
+impl TestContext {
+    /// Waits for a share of the machine. The tests check real deadlines, so on a small machine they
+    /// must not compete for cores. A file lock also excludes tests in other processes.
+    pub fn acquire_context(test_name: &str) -> Self {
+        let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("cluster");
+        std::fs::create_dir_all(&directory).unwrap();
+        let share_count = (understudy_bench::count_cores() / CORES_PER_TEST).max(1);
+        let lock = (0..share_count).cycle().find_map(|index| {
+            let file = File::create(directory.join(format!("share-{index}.lock"))).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            file.try_lock().is_ok().then_some(file)
+        });
+
+        let output_directory = directory.join(test_name);
+        _ = std::fs::remove_dir_all(&output_directory);
+        std::fs::create_dir_all(&output_directory).unwrap();
+        println!("The logs of this test are in {}", output_directory.display());
+        let executables = Executables {
+            understudy: env!("CARGO_BIN_EXE_understudy").into(),
+            arena: env!("CARGO_BIN_EXE_understudy-arena").into(),
+        };
+        let environment =
+            Environment { executables, log_directory: Some(output_directory.join("logs")) };
+        Self { environment, output_directory, _lock: lock.unwrap() }
+    }
+
+    /// Starts `host_count` hosts in racks of their own, on the built-in arbiter.
+    pub async fn start_testbed(&self, host_count: usize) -> Testbed {
+        let options = TestbedOptions {
+            cluster: LocalClusterOptions::new(host_count),
+            log_directory: self.environment.log_directory.clone(),
+            ..TestbedOptions::default()
+        };
+        self.environment.start_testbed(options).await.unwrap()
+    }
+
+    /// Returns the `understudy` command with `arguments`, which are separated by spaces. It runs in
+    /// the output directory.
+    pub fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(&self.environment.executables.understudy);
+        command.args(arguments.split_whitespace()).current_dir(&self.output_directory);
+        command
+    }
+
+    /// Runs `understudy bench`, asserts that it passes, and returns its JSON report.
+    pub fn run_benchmark(&self, arguments: &str) -> serde_json::Value {
+        let output =
+            self.create_command(&format!("bench {arguments} --json --output-dir .")).output();
+        serde_json::from_str(&assert_success(output.unwrap())).unwrap()
+    }
+}
+
+/// Asserts that a command succeeded, and returns its standard output.
+pub fn assert_success(output: Output) -> String {
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    assert!(output.status.success(), "{}\n{stderr}\n{stdout}", output.status);
+    stdout
+}
+
+/// Asserts that the promises held.
+pub fn assert_passed(report: &Report) {
+    assert!(report.has_passed(), "{report}");
+}

@@ -1,0 +1,146 @@
+//! Debian's OpenArena server survives host deaths while its real client plays through the proxy.
+//!
+//! It needs the packages openarena, openarena-server, xvfb, libgl1-mesa-dri and iproute2.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tokio::process::Command;
+use understudy_bench::load::starter::MatchStarter;
+use understudy_bench::testbed::DiskContent;
+use understudy_bench::testbed::child::ChildProcess;
+use understudy_bench::wait::wait_until;
+
+use crate::harness::{TestContext, assert_success};
+
+/// Set for the run of this test inside the network namespace.
+const ISOLATED_VARIABLE: &str = "UNDERSTUDY_TEST_ISOLATED";
+const TIMEOUT: Duration = Duration::from_secs(90);
+/// Three seconds of play.
+const PLAYED_PACKET_COUNT: usize = 60;
+const JOIN_LINE: &str = "probe^7 entered the game";
+
+const SERVER_ARGUMENTS: &str = "+set dedicated 1 +set net_enabled 1 +set net_ip 127.0.0.1 +set net_port 27960 \
+    +set sv_maxclients 16 +set bot_enable 1 +set fraglimit 0 +set timelimit 0 +map oa_dm1 +addbot Grism 4 +addbot Sarge 4";
+const CLIENT_ARGUMENTS: &str = "+set r_fullscreen 0 +set r_mode 0 +set s_initsound 0 +set cl_renderer opengl1 \
+    +set com_maxfps 30 +set net_enabled 1 +set net_port 27961 +set name probe +set showpackets 1 +set showdrop 1 \
+    +set cl_timeout 10";
+const NO_REGISTRATION_ARGUMENTS: [&str; 6] = ["+set", "sv_master1", "", "+set", "sv_master2", ""];
+
+#[tokio::test]
+async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
+    if std::env::var_os(ISOLATED_VARIABLE).is_none() {
+        return run_in_network_namespace();
+    }
+    let routes = std::fs::read_to_string("/proc/self/net/route").unwrap();
+    assert!(
+        routes.lines().count() <= 1,
+        "third-party programs must run without a route out:\n{routes}"
+    );
+    assert_success(Command::new("ip").args(["link", "set", "lo", "up"]).output().await.unwrap());
+
+    let context = TestContext::acquire_context("openarena");
+    let mut testbed = context.start_testbed(4).await;
+    let mut command = context.create_command(
+        "match start --name openarena --udp 27960 --read /usr/share/games/openarena --read /etc/openarena-server \
+         -- /usr/games/openarena-server",
+    );
+    command.args(NO_REGISTRATION_ARGUMENTS).args(SERVER_ARGUMENTS.split_whitespace());
+    assert_success(
+        command.env("UNDERSTUDY_CONFIG", testbed.get_admin_config_path()).output().unwrap(),
+    );
+    let (_proxy, addresses) =
+        MatchStarter::connect_testbed(&testbed).unwrap().start_proxy(&["openarena"]).await.unwrap();
+
+    // The abstract socket of the display belongs to the network namespace.
+    let xvfb_arguments =
+        "-displayfd 1 -screen 0 640x480x24 -nolisten tcp -nolisten unix".split(' ');
+    let (_xvfb, display_number) =
+        ChildProcess::start_server(Command::new("Xvfb").args(xvfb_arguments), "").await.unwrap();
+    let log_path = context.output_directory.join("client.log");
+    let log = File::create(&log_path).unwrap();
+    let mut command = Command::new("/usr/games/openarena");
+    command.args(NO_REGISTRATION_ARGUMENTS).args(CLIENT_ARGUMENTS.split_whitespace());
+    command.arg("+connect").arg(addresses[0].to_string());
+    command.env("HOME", testbed.get_directory()).env("DISPLAY", format!(":{display_number}"));
+    command.envs([
+        ("LIBGL_ALWAYS_SOFTWARE", "1"),
+        ("SDL_AUDIODRIVER", "dummy"),
+        ("LP_NUM_THREADS", "1"),
+    ]);
+    let _client =
+        ChildProcess::spawn_child(command.stdout(log.try_clone().unwrap()).stderr(log)).unwrap();
+    wait_for_play(&log_path).await;
+
+    // The primary, then the backup, then the primary again.
+    for fails_primary in [true, false, true] {
+        let before = testbed.wait_until_settled().await.unwrap().remove(0);
+        let victim = if fails_primary { &before.primary } else { &before.backup };
+        let host_index = testbed.find_host(victim.as_deref()).unwrap();
+        testbed.stop_host(host_index).unwrap();
+        let after = testbed.wait_until_settled().await.unwrap().remove(0);
+        assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
+        wait_for_play(&log_path).await;
+        testbed.kill_host(host_index, DiskContent::Empty).unwrap();
+        testbed.restart_hosts().await.unwrap();
+    }
+
+    let log = read_log(&log_path);
+    assert_eq!(log.matches(JOIN_LINE).count(), 1);
+    for line in log.lines() {
+        assert!(
+            !["Dropped", "Out of order", "timed out"].iter().any(|text| line.contains(text)),
+            "{line}"
+        );
+    }
+    for pair in list_sequence_numbers(&log).windows(2) {
+        assert_eq!(pair[1], pair[0] + 1);
+    }
+}
+
+/// Runs this test again in a network namespace that has only a loopback interface.
+fn run_in_network_namespace() {
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
+    command
+        .args(["--exact", "openarena::real_client_sees_no_packet_loss_across_three_host_deaths"]);
+    let text = assert_success(command.env(ISOLATED_VARIABLE, "1").output().unwrap());
+    assert!(text.contains("1 passed"), "{text}");
+}
+
+/// Returns the complete lines of the log.
+fn read_log(path: &Path) -> String {
+    let bytes = std::fs::read(path).unwrap();
+    let length = bytes.iter().rposition(|&byte| byte == b'\n').unwrap_or(0);
+    String::from_utf8_lossy(&bytes[..length]).into_owned()
+}
+
+/// Returns the sequence numbers of the packets that arrived after the join. The fragments of one
+/// packet share a number.
+fn list_sequence_numbers(log: &str) -> Vec<u32> {
+    let lines = log
+        .lines()
+        .skip_while(|line| !line.contains(JOIN_LINE))
+        .filter(|line| line.contains("client recv"));
+    let parse_line = |line: &str| line.split_once("s=")?.1.split_whitespace().next()?.parse().ok();
+    let mut numbers: Vec<u32> = lines.filter_map(parse_line).collect();
+    numbers.dedup();
+    numbers
+}
+
+async fn wait_for_play(log_path: &Path) {
+    let count_packets = || list_sequence_numbers(&read_log(log_path)).len();
+    let expected_count = count_packets() + PLAYED_PACKET_COUNT;
+    let check_packets = async || {
+        ensure!(
+            count_packets() >= expected_count,
+            "{} shows {} of {expected_count} packets",
+            log_path.display(),
+            count_packets()
+        );
+        Ok(())
+    };
+    wait_until(check_packets, TIMEOUT).await.unwrap();
+}
