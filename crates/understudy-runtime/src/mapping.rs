@@ -55,7 +55,8 @@ impl Executor<'_> {
         }
         if region.kind == RegionKind::Shared {
             self.call_kernel(|kernel, guest| {
-                kernel.add_shared_mapping(guest, file.handle, range.start, length, offset);
+                let is_writable = region.protection.0 & libc::PROT_WRITE != 0;
+                kernel.add_shared_mapping(guest, file.handle, range.clone(), offset, is_writable);
             });
         }
         self.protect_range(range, region.protection)

@@ -30,13 +30,13 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
     ("/etc/hostname", Computed(|_| format!("{HOST_NAME}\n"))),
     ("/etc/hosts", Computed(|_| format_hosts())),
     ("/etc/host.conf", Text("multi on\n")),
-    // Without `dns`, looking up an outside name fails at once instead of after a timeout.
     (
         "/etc/nsswitch.conf",
         Text(
-            "passwd: files\ngroup: files\nhosts: files\nnetworks: files\nprotocols: files\nservices: files\n",
+            "passwd: files\ngroup: files\nhosts: files dns\nnetworks: files\nprotocols: files\nservices: files\n",
         ),
     ),
+    // Nothing listens there, so looking up an outside name is refused at once.
     ("/etc/resolv.conf", Text("nameserver 127.0.0.1\noptions timeout:1 attempts:1\n")),
     ("/proc/cpuinfo", Computed(|_| format_processors())),
     ("/proc/filesystems", Text("nodev\ttmpfs\nnodev\tproc\nnodev\tsysfs\n")),

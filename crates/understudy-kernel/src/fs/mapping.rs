@@ -1,7 +1,8 @@
 //! File support for `mmap` and `execve`.
 //!
 //! A shared mapping is a private copy in guest memory. Every write to the file is repeated in it, so
-//! it always holds the newest bytes: reads prefer it, and it is written back when it is unmapped.
+//! a byte that differs from the stored one is a change by the program: reads merge such bytes in,
+//! and unmapping stores them. One mapping sees the changes of another only once they are stored.
 
 use std::ops::Range;
 
@@ -43,9 +44,16 @@ pub(super) struct SharedMapping {
     address: u64,
     length: u64,
     offset: u64,
+    is_writable: bool,
 }
 
 impl SharedMapping {
+    fn overlaps_mapping(&self, other: &Self) -> bool {
+        self.node == other.node
+            && self.offset < other.offset.saturating_add(other.length)
+            && other.offset < self.offset.saturating_add(self.length)
+    }
+
     /// Returns the part of the mapping within `addresses`, if any.
     fn restrict_addresses(self, addresses: Range<u64>) -> Option<Self> {
         let address = self.address.max(addresses.start);
@@ -97,7 +105,20 @@ impl FileSystem {
             data.read_bytes(guest, offset, &mut buffer[..count]);
         }
         for (address, part) in self.find_mapped_parts(node, offset, count) {
-            guest.read_mapping(address, &mut buffer[part]);
+            let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
+            for (start, block) in
+                (0..).step_by(BLOCK_BYTES).zip(buffer[part.clone()].chunks_mut(BLOCK_BYTES))
+            {
+                guest.read_mapping(address + start, &mut mapped[..block.len()]);
+                data.read_bytes(
+                    guest,
+                    offset + part.start as u64 + start,
+                    &mut stored[..block.len()],
+                );
+                for ((byte, &mapped), &stored) in block.iter_mut().zip(&mapped).zip(&stored) {
+                    *byte = if mapped == stored { *byte } else { mapped };
+                }
+            }
         }
         count
     }
@@ -126,7 +147,7 @@ impl FileSystem {
         self.nodes[node].mark_modified(guest.get_wall_time());
     }
 
-    /// Writes the blocks of `mapping` that differ from the file.
+    /// Stores the blocks in the range of `mapping` that any mapping has changed.
     fn write_back_mapping(
         &mut self,
         guest: &mut dyn Guest,
@@ -134,17 +155,12 @@ impl FileSystem {
     ) -> SyscallResult<()> {
         let length =
             self.get_data(mapping.node).size.saturating_sub(mapping.offset).min(mapping.length);
-        let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
-        for start in (0..length).step_by(BLOCK_BYTES) {
-            let count = (length - start).min(BLOCK_BYTES as u64) as usize;
-            guest.read_mapping(mapping.address + start, &mut mapped[..count]);
-            self.get_data(mapping.node).read_bytes(
-                guest,
-                mapping.offset + start,
-                &mut stored[..count],
-            );
-            if mapped[..count] != stored[..count] {
-                self.write_data(guest, mapping.node, mapping.offset + start, &mapped[..count])?;
+        let (mut merged, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
+        for offset in (mapping.offset..mapping.offset + length).step_by(BLOCK_BYTES) {
+            let count = self.read_data(guest, mapping.node, offset, &mut merged);
+            self.get_data(mapping.node).read_bytes(guest, offset, &mut stored[..count]);
+            if merged[..count] != stored[..count] {
+                self.write_data(guest, mapping.node, offset, &merged[..count])?;
             }
         }
         Ok(())
@@ -203,15 +219,29 @@ impl Kernel {
         &mut self,
         guest: &mut dyn Guest,
         file: FileHandle,
-        address: u64,
-        length: u64,
+        addresses: Range<u64>,
         offset: u64,
+        is_writable: bool,
     ) {
-        if self.file_system.find_mapped_parts(file.0, offset, length as usize).next().is_some() {
-            Context::new(self, guest)
-                .report_unsupported("two shared mappings of the same part of a file");
+        let length = addresses.end - addresses.start;
+        let mapping =
+            SharedMapping { node: file.0, address: addresses.start, length, offset, is_writable };
+        let others = self
+            .file_system
+            .shared_mappings
+            .iter()
+            .filter(|other| other.overlaps_mapping(&mapping));
+        if let Some(is_other_writable) = others.map(|other| other.is_writable).max() {
+            let mut context = Context::new(self, guest);
+            if is_writable || is_other_writable {
+                context.report_unsupported(
+                    "writable shared mapping of a part of a file that is mapped twice",
+                );
+            }
+            // The new mapping was filled with the changes of the others, which are not its own.
+            context.write_back_mapping(mapping);
         }
-        self.file_system.record_mapping(SharedMapping { node: file.0, address, length, offset });
+        self.file_system.record_mapping(mapping);
     }
 
     /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped,
@@ -227,18 +257,20 @@ impl Kernel {
             }) else {
                 return;
             };
+            let node = &file_system.nodes[removed.node];
+            if node.link_count > 0
+                || node.reference_count > 1
+                || removed.length < file_system.shared_mappings[index].length
+            {
+                context.write_back_mapping(removed);
+            }
+            let file_system = &mut context.kernel.file_system;
             let mapping = file_system.shared_mappings.remove(index);
             for part in [0..address, end..u64::MAX]
                 .into_iter()
                 .filter_map(|range| mapping.restrict_addresses(range))
             {
                 file_system.record_mapping(part);
-            }
-            let node = &file_system.nodes[mapping.node];
-            let is_reachable = node.link_count > 0 || node.reference_count > 1;
-            if is_reachable && file_system.write_back_mapping(context.guest, removed).is_err() {
-                context
-                    .report_unsupported("write-back of a shared mapping beyond the memory limit");
             }
             context.release_node(mapping.node);
         }
@@ -270,6 +302,12 @@ impl Kernel {
 }
 
 impl Context<'_> {
+    fn write_back_mapping(&mut self, mapping: SharedMapping) {
+        if self.kernel.file_system.write_back_mapping(self.guest, mapping).is_err() {
+            self.report_unsupported("write-back of a shared mapping beyond the memory limit");
+        }
+    }
+
     fn open_executable(
         &mut self,
         directory: i32,

@@ -8,8 +8,8 @@ use crate::failure::*;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 
-/// The largest file size, as on ext4.
-const MAX_FILE_BYTES: u64 = 1 << 44;
+/// The largest file size. Only the written parts of a file use memory.
+const MAX_FILE_BYTES: u64 = 1 << 40;
 
 fn decode_size(size: i64) -> SyscallResult<u64> {
     let size = u64::try_from(size).map_err(|_| EINVAL)?;

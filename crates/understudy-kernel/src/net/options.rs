@@ -27,6 +27,10 @@ const MIN_BUFFER_BYTES: i32 = 4608;
 /// The largest buffer size that `getsockopt` reports. Some programs exit if they get less than they
 /// ask for, so it is far above the effective limits.
 const MAX_BUFFER_BYTES: i32 = 1 << 30;
+/// Acknowledgements of players are logged in batches, so a smaller window would throttle a stream.
+const MIN_SEND_CAPACITY: usize = 64 << 10;
+/// Linux grows the buffers of a loopback connection to about this size, and programs rely on it.
+const LOOPBACK_SEND_CAPACITY: usize = 4 << 20;
 /// The most that local senders can queue at one socket.
 const MAX_RECEIVE_CAPACITY: usize = 8 << 20;
 
@@ -145,11 +149,6 @@ impl Options {
         self.values.get(&key).copied().unwrap_or(DEFAULT_BUFFER_BYTES) as usize
     }
 
-    /// Returns the bytes that a stream may have unread or unacknowledged at its peer.
-    pub fn get_send_capacity(&self) -> usize {
-        self.get_buffer_size(SEND_BUFFER).min(MAX_WRITE_BYTES)
-    }
-
     pub fn get_receive_capacity(&self) -> usize {
         self.get_buffer_size(RECEIVE_BUFFER).min(MAX_RECEIVE_CAPACITY)
     }
@@ -165,6 +164,17 @@ impl Options {
 }
 
 impl Socket {
+    /// Returns the bytes that a stream may have unread or unacknowledged at its peer.
+    pub(super) fn get_send_capacity(&self) -> usize {
+        if self.is_tcp()
+            && matches!(self.peer, Peer::Local(_))
+            && !self.options.is_enabled(SEND_BUFFER)
+        {
+            return LOOPBACK_SEND_CAPACITY;
+        }
+        self.options.get_buffer_size(SEND_BUFFER).clamp(MIN_SEND_CAPACITY, MAX_WRITE_BYTES)
+    }
+
     fn has_option_level(&self, level: i32) -> bool {
         match level {
             SOL_SOCKET => true,

@@ -25,7 +25,7 @@ impl Kernel {
     pub(super) fn is_socket_writable(&self, socket: &Socket) -> bool {
         match (socket.kind, socket.peer) {
             (Kind::Stream, _) => {
-                self.count_unsent_bytes(socket) <= socket.options.get_send_capacity() / 3 * 2
+                self.count_unsent_bytes(socket) <= socket.get_send_capacity() / 3 * 2
             }
             (_, Peer::Local(peer)) => self.get_socket(peer).has_datagram_capacity(),
             _ => true,

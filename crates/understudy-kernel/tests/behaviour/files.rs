@@ -77,7 +77,13 @@ fn keeps_a_shared_mapping_coherent_with_reads_and_writes() {
         .unwrap();
     let mut memory = vec![0u8; 8192];
     let address = memory.as_mut_ptr() as u64;
-    machine.kernel.add_shared_mapping(&mut machine.guest, file.handle, address, 8192, 0);
+    machine.kernel.add_shared_mapping(
+        &mut machine.guest,
+        file.handle,
+        address..address + 8192,
+        0,
+        true,
+    );
     machine.write_bytes(descriptor, b"ab");
     assert_eq!(&memory[..2], b"ab");
     (memory[1], memory[5000]) = (b'c', b'd');
@@ -88,6 +94,38 @@ fn keeps_a_shared_mapping_coherent_with_reads_and_writes() {
     memory.fill(0xff);
     let content = machine.read_with_syscall(SYS_pread64, descriptor, 8192, 0).unwrap();
     assert_eq!([&content[..2], &content[5000..5002]], [b"ac", b"de"]);
+}
+
+#[test]
+fn loses_no_change_of_overlapping_mappings() {
+    let mut machine = create_machine();
+    let descriptor = machine.open_path("shared", O_CREAT | O_RDWR);
+    machine.write_bytes(descriptor, b"...");
+    let file = machine
+        .kernel
+        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_READ, true)
+        .unwrap()
+        .unwrap();
+    let mut views = [[0u8; 4096]; 2];
+    for view in &mut views {
+        machine.kernel.read_file(&mut machine.guest, file.handle, 0, view);
+        let address = view.as_mut_ptr() as u64;
+        machine.kernel.add_shared_mapping(
+            &mut machine.guest,
+            file.handle,
+            address..address + 4096,
+            0,
+            true,
+        );
+        view[0] = b'a';
+    }
+    (views[0][0], views[1][1]) = (b'b', b'c');
+    assert_eq!(read_whole_file(&mut machine, "shared"), "bc.");
+    machine.kernel.remove_shared_mappings(&mut machine.guest, views[1].as_ptr() as u64, 4096);
+    assert_eq!(&views[0][..3], b"bc.");
+    machine.assert_outputs(&[Output::Unsupported(
+        "writable shared mapping of a part of a file that is mapped twice",
+    )]);
 }
 
 #[test]
