@@ -17,6 +17,7 @@ use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::output::MAX_STEP_OUTPUT_BYTES;
 
 use crate::content::ContentServer;
+use crate::control::MAX_CHUNK_PAYLOAD_BYTES;
 use crate::descriptors::send_descriptors;
 use crate::frames::{FrameError, FrameReader, FrameWriter};
 use crate::shared_memory::SharedMemory;
@@ -26,6 +27,8 @@ use crate::shared_memory::SharedMemory;
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// The limit on diagnostic text that has not been taken. The oldest bytes are dropped.
 const MAX_DIAGNOSTIC_BYTES: usize = 128 << 10;
+/// Lets a whole chunk be written with one wake-up of the reader. Memory is used only while it is full.
+const CONTROL_BUFFER_BYTES: usize = 2 * MAX_CHUNK_PAYLOAD_BYTES;
 const PIPE_READ_BYTES: usize = 4096;
 /// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
 /// written later, and so raises another readiness event.
@@ -80,6 +83,9 @@ struct SharedState {
 pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
     let (memory, memory_file) = SharedMemory::create()?;
     let (stream, process_stream) = UnixStream::pair()?;
+    for socket in [&stream, &process_stream] {
+        rustix::net::sockopt::set_socket_send_buffer_size(socket, CONTROL_BUFFER_BYTES)?;
+    }
     let (content, process_content) = rustix::net::socketpair(
         AddressFamily::UNIX,
         SocketType::SEQPACKET,

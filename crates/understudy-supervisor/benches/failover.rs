@@ -105,6 +105,10 @@ fn main() -> Result<()> {
         let mut byte_counts = (0, 0);
         for _ in 0..ROUND_COUNT {
             let mut spares = Vec::new();
+            let mut pass = primary.get_process().snapshots.begin_staging(&[])?;
+            for _ in 0..100 {
+                samples.time_call("staging request", || pass.read_chunk())?;
+            }
             for _ in 0..2 {
                 let spare = samples.time_call("process start", || -> Result<_> {
                     let spare = host.launcher.spawn_process()?;

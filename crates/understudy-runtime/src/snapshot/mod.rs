@@ -89,7 +89,14 @@ impl Replica {
         if payload.limit() != 0 {
             read_payload(&mut payload, usize::MAX, &mut Vec::new())?;
         }
-        write_message(stream, &reply, &[&reply_payload])
+        write_message(stream, &reply, &[&reply_payload])?;
+        if matches!(reply, Reply::Manifest | Reply::Step(_)) {
+            // The allocator would keep the space of manifests and descriptions resident.
+            drop(reply_payload);
+            // SAFETY: `malloc_trim` has no precondition.
+            unsafe { libc::malloc_trim(0) };
+        }
+        Ok(())
     }
 
     fn handle_request(
