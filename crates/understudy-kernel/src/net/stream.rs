@@ -151,10 +151,8 @@ impl Context<'_> {
         self.check_sendable(id, flags)?;
         source.skip_bytes(self.guest, sent_count)?;
         let socket = self.kernel.get_socket(id);
-        let free_length = socket
-            .options
-            .get_send_capacity()
-            .saturating_sub(self.kernel.count_unsent_bytes(socket));
+        let free_length =
+            socket.get_send_capacity().saturating_sub(self.kernel.count_unsent_bytes(socket));
         let (peer, count) = (socket.peer, source.get_length().min(free_length));
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
