@@ -34,6 +34,7 @@ const GENERAL_PROTECTION_TRAP: u64 = 13;
 const PAGE_FAULT_TRAP: u64 = 14;
 /// The write, user and instruction-fetch bits. The others depend on which pages are resident.
 const PAGE_FAULT_ERROR_BITS: u64 = 0b1_0110;
+const FETCH_ERROR_BIT: u64 = 0b1_0000;
 const SEGV_MAPERR: i32 = 1;
 const SEGV_ACCERR: i32 = 2;
 
@@ -91,7 +92,7 @@ impl Executor<'_> {
     /// Timer ticks differ between replicas, so they change no state unless the thread is stopped.
     fn run_until_stop(&mut self) -> Stop {
         let task = &mut *self.task;
-        cpu::set_instruction_traps(task.code.traps);
+        cpu::set_instruction_traps(task.code.get_required_traps());
         let thread = task.threads.get_current_mut();
         if let Some(length) = thread.spin_length.take() {
             match spin::find_register_cycle(&mut thread.context, self.memory, length) {
@@ -171,6 +172,11 @@ impl Executor<'_> {
             && let Some(instruction) = self.find_trapped_instruction(rip)
         {
             return self.emulate_instruction(instruction);
+        }
+        let is_fetch =
+            fault.trap_number == PAGE_FAULT_TRAP && fault.error_code & FETCH_ERROR_BIT != 0;
+        if is_fetch && self.open_guard(fault.address) {
+            return;
         }
         // A branch into a patched syscall site continues at the moved instruction.
         if fault.signal != libc::SIGILL || self.task.code.find_moved_instruction(rip).is_none() {

@@ -5,16 +5,17 @@
 //! Patches are state like any other: every replica makes them at the same point, and snapshots hold
 //! them. Only read-only mappings of files are patched.
 
+mod guard;
 mod scan;
 mod syscall_site;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use iced_x86::{Decoder, DecoderOptions, Instruction};
 use serde::{Deserialize, Serialize};
-use yaxpeax_arch::LengthedInstruction;
-use yaxpeax_x86::long_mode::{InstDecoder, Instruction};
 
+use self::guard::Guard;
 use self::syscall_site::{JUMP_BYTES, STUB_BYTES};
 use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
@@ -58,14 +59,28 @@ pub struct CodePatches {
     patches: BTreeMap<u64, Patch>,
     /// How often each unpatched `syscall` has trapped.
     trap_counts: BTreeMap<u64, u8>,
-    /// The instructions that executable memory may hold unpatched. Only `execve` clears them.
+    guards: BTreeMap<u64, Guard>,
+    /// The guarded pages that this step has executed.
+    open_pages: Vec<u64>,
+    /// The instructions that `open_pages` may hold.
+    step_traps: InstructionTraps,
+    /// The instructions that other executable memory may hold unpatched. Only `execve` clears them.
     pub traps: InstructionTraps,
 }
 
-/// Returns the instruction at the start of `code`, with its length.
-fn decode_instruction(code: &[u8]) -> Option<(Instruction, usize)> {
-    let instruction = InstDecoder::default().decode_slice(code).ok()?;
-    Some((instruction, instruction.len().to_const() as usize))
+impl CodePatches {
+    /// Returns the hardware traps that must be on while the guest runs.
+    pub fn get_required_traps(&self) -> InstructionTraps {
+        let mut traps = self.traps;
+        traps |= self.step_traps;
+        traps
+    }
+}
+
+/// Returns the valid instructions from the start of `code`, with their offsets as addresses.
+fn decode_instructions(code: &[u8]) -> impl Iterator<Item = Instruction> {
+    let instructions = Decoder::new(64, code, DecoderOptions::NONE).into_iter();
+    instructions.take_while(|instruction| !instruction.is_invalid())
 }
 
 impl Executor<'_> {
@@ -79,11 +94,12 @@ impl Executor<'_> {
             }
             _ => return self.task.code.traps = InstructionTraps::ALL,
         };
-        self.task.code.traps.cpuid |= scan.uncertain.cpuid;
-        self.task.code.traps.rdtsc |= scan.uncertain.rdtsc;
         for address in scan.offsets.into_iter().map(|offset| region.start + offset) {
             self.memory.force_write(address, &[TRAP_BYTE]);
             self.task.code.patches.insert(address, Patch::Trap);
+        }
+        for (offset, instruction) in scan.uncertain {
+            self.add_guard(region.start + offset, instruction);
         }
     }
 
@@ -100,6 +116,7 @@ impl Executor<'_> {
 
     /// Restores the code of every patch that `range` touches, before the guest changes the range.
     pub fn remove_patches(&mut self, range: &Range<u64>) {
+        self.remove_guards(range);
         let is_executable = |region: &Region| region.protection.is_executable();
         if !self.memory.iterate_overlapping(range.clone()).any(is_executable) {
             return;

@@ -2,19 +2,18 @@
 //!
 //! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
 //! its functions, where a patch would corrupt the program. So a match is patched only if it is known
-//! to be code and decodes as an instruction. A doubtful match leaves the hardware trap on.
+//! to be code and decodes as an instruction. A doubtful match gets a guard instead.
 
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSection};
+use iced_x86::Mnemonic;
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
-use yaxpeax_x86::long_mode::Opcode;
 
-use super::{TrappedInstruction, decode_instruction};
-use crate::cpu::InstructionTraps;
+use super::{TrappedInstruction, decode_instructions};
 
 const MAX_INSTRUCTION_BYTES: usize = 15;
 /// How far before a match decoding starts if no function is known to contain it. Decoding from a
@@ -25,8 +24,8 @@ const SYNCHRONIZATION_BYTES: usize = 96;
 pub(super) struct Scan {
     /// The instructions to patch, relative to the start of the scanned range.
     pub offsets: Vec<u64>,
-    /// The instructions that the range may hold elsewhere.
-    pub uncertain: InstructionTraps,
+    /// The doubtful matches, likewise.
+    pub uncertain: Vec<(u64, TrappedInstruction)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,10 +53,7 @@ fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
             {
                 Verdict::Instruction => scan.offsets.push(index as u64),
                 Verdict::NoInstruction => {}
-                Verdict::Uncertain if instruction == TrappedInstruction::Cpuid => {
-                    scan.uncertain.cpuid = true;
-                }
-                Verdict::Uncertain => scan.uncertain.rdtsc = true,
+                Verdict::Uncertain => scan.uncertain.push((index as u64, instruction)),
             }
         }
     }
@@ -66,19 +62,16 @@ fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
 
 /// Decodes from `start`, and returns what that makes of the match at `offset`, or `None` if the bytes
 /// in between are not instructions.
-fn decode_up_to(file: &[u8], mut start: usize, offset: usize) -> Option<Verdict> {
-    loop {
-        let (instruction, length) = decode_instruction(&file[start..])?;
-        if start == offset {
-            return Some(Verdict::Instruction);
-        }
-        start += length;
-        if start > offset {
-            let has_prefix =
-                matches!(instruction.opcode(), Opcode::CPUID | Opcode::RDTSC | Opcode::RDTSCP);
-            return Some(if has_prefix { Verdict::Uncertain } else { Verdict::NoInstruction });
-        }
-    }
+fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
+    let distance = (offset - start) as u64;
+    let instruction =
+        decode_instructions(&file[start..]).find(|instruction| instruction.next_ip() > distance)?;
+    Some(match instruction.mnemonic() {
+        _ if instruction.ip() == distance => Verdict::Instruction,
+        // The instruction has a prefix.
+        Mnemonic::Cpuid | Mnemonic::Rdtsc | Mnemonic::Rdtscp => Verdict::Uncertain,
+        _ => Verdict::NoInstruction,
+    })
 }
 
 /// Decodes from consecutive offsets, one of which starts an instruction if the bytes are code.
@@ -190,9 +183,9 @@ mod tests {
     }
 
     #[test]
-    fn leaves_the_hardware_trap_on_for_bytes_that_may_be_data() {
+    fn does_not_patch_bytes_that_may_be_data() {
         let file = pad_code(&[0x0f, 0x31]);
-        let uncertain = InstructionTraps { cpuid: false, rdtsc: true };
+        let uncertain = vec![(128, TrappedInstruction::Rdtsc)];
         assert_eq!(scan_bytes(&file, 0..file.len()), Scan { offsets: Vec::new(), uncertain });
     }
 

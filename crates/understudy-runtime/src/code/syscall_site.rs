@@ -5,9 +5,9 @@
 //! placed where those three bytes of the jump's displacement are invalid opcodes: whatever lands on
 //! them traps, and continues at its copy. The guest never sees an address in the stub after a syscall.
 
-use yaxpeax_x86::long_mode::{Instruction, Opcode, Operand, RegSpec};
+use iced_x86::{Instruction, Mnemonic};
 
-use super::{CodePatches, Patch, decode_instruction};
+use super::{CodePatches, Patch, decode_instructions};
 use crate::cpu::CALL_GATE;
 use crate::executor::Executor;
 use crate::memory::{
@@ -35,28 +35,19 @@ const INVALID_OPCODES: [u8; 4] = [0x60, 0x3f, 0xea, 0x9a];
 
 /// Returns whether `instruction` has the same effect at any address.
 fn is_movable(instruction: &Instruction) -> bool {
-    use Opcode::{ADD, CMP, INT, LEA, MOV, MOVSXD, NEG, NOP, POP, RETURN, SUB, TEST, XOR};
-    let uses_rip = |index| match instruction.operand(index) {
-        Operand::MemDeref { base } | Operand::Disp { base, .. } => {
-            base == RegSpec::rip() || base == RegSpec::eip()
-        }
-        _ => false,
-    };
+    use Mnemonic::{Add, Cmp, Int3, Lea, Mov, Movsxd, Neg, Nop, Pop, Ret, Sub, Test, Xor};
     matches!(
-        instruction.opcode(),
-        ADD | CMP | INT | LEA | MOV | MOVSXD | NEG | NOP | POP | RETURN | SUB | TEST | XOR
-    ) && !(0..instruction.operand_count()).any(uses_rip)
+        instruction.mnemonic(),
+        Add | Cmp | Int3 | Lea | Mov | Movsxd | Neg | Nop | Pop | Ret | Sub | Test | Xor
+    ) && !instruction.is_ip_rel_memory_operand()
 }
 
 /// Returns the instructions after the `syscall` at the start of `code` that the jump overlaps.
 fn find_moved_code(code: &[u8]) -> Option<&[u8]> {
     let following = code.strip_prefix(&SYSCALL)?;
-    let mut length = 0;
-    while length < JUMP_BYTES - SYSCALL.len() {
-        let (instruction, instruction_length) = decode_instruction(&following[length..])?;
-        length += is_movable(&instruction).then_some(instruction_length)?;
-    }
-    Some(&following[..length])
+    let instructions = decode_instructions(following).take_while(is_movable);
+    let mut ends = instructions.map(|instruction| instruction.next_ip() as usize);
+    ends.find(|end| SYSCALL.len() + end >= JUMP_BYTES).map(|end| &following[..end])
 }
 
 /// Returns the 32-bit displacement of `target` for an instruction that ends at `end`.

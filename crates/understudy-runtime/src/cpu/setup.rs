@@ -3,6 +3,7 @@
 use std::arch::asm;
 use std::fs::File;
 use std::io;
+use std::ops::BitOrAssign;
 use std::os::unix::fs::FileExt;
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
@@ -70,6 +71,13 @@ pub struct InstructionTraps {
 
 impl InstructionTraps {
     pub const ALL: Self = Self { cpuid: true, rdtsc: true };
+}
+
+impl BitOrAssign for InstructionTraps {
+    fn bitor_assign(&mut self, other: Self) {
+        self.cpuid |= other.cpuid;
+        self.rdtsc |= other.rdtsc;
+    }
 }
 
 /// Turns the hardware traps on or off. The runtime itself executes neither instruction.

@@ -12,6 +12,8 @@ pub struct Protection(pub i32);
 impl Protection {
     /// No access.
     pub const NONE: Self = Self(libc::PROT_NONE);
+    /// Constant data.
+    pub const READ: Self = Self(libc::PROT_READ);
     /// Data.
     pub const READ_WRITE: Self = Self(libc::PROT_READ | libc::PROT_WRITE);
     /// Code.

@@ -27,10 +27,9 @@ fn get_page_range(address: u64, length: u64, errno: Errno) -> Result<Range<u64>,
     Ok(address..end.ok_or(errno)?)
 }
 
-/// Returns whether `MADV_DONTNEED` resets `region`. Read-only code keeps its patches.
+/// Returns whether `MADV_DONTNEED` resets `region`. A read-only file may be code with patches.
 fn is_discardable(region: &Region) -> bool {
-    let is_code =
-        region.protection == Protection::READ_EXECUTE && region.backing != Backing::Anonymous;
+    let is_code = !region.protection.is_writable() && region.backing != Backing::Anonymous;
     !is_code && !matches!(region.kind, RegionKind::Shared | RegionKind::Stub)
 }
 

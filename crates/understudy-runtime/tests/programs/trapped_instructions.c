@@ -8,6 +8,11 @@
 #include <time.h>
 #include <x86intrin.h>
 
+uint64_t read_counter(void);
+asm(".pushsection .text; .p2align 12\n"
+    "read_counter: rdtsc; shl $32, %rdx; or %rdx, %rax; ret\n"
+    ".p2align 12; .popsection");
+
 static void check_counter(uint64_t counter) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
@@ -21,6 +26,13 @@ int main(void) {
     check_counter(__rdtsc());
     check_counter(__rdtscp(&ecx));
     assert(ecx == 0);
+
+    // Without unwind tables the bytes may be data, so they stay as they are and the page is guarded.
+    for (int round = 0; round < 20; round++) {
+        check_counter(read_counter());
+        nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL);
+    }
+    assert(memcmp(read_counter, "\x0f\x31", 2) == 0);
 
     void *code = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     // rdtsc; shl rdx, 32; or rax, rdx; ret
