@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use understudy_kernel::{Errno, MappableFile};
+use understudy_protocol::files::ContentReference;
 
 use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
@@ -29,21 +30,12 @@ impl Executor<'_> {
         file: &MappableFile,
         offset: u64,
     ) -> Result<(), Errno> {
+        if let Some(content) = &file.content {
+            return self.map_content(region, content, offset);
+        }
         let range = region.get_range();
         let length = range.end - range.start;
         let file_bytes = file.size.saturating_sub(offset).min(length);
-        if let Some(content) = &file.content {
-            let file_end = range.start + align_up(file_bytes);
-            if file_end < range.end {
-                self.map_region(Region { start: file_end, ..region.clone() })?;
-            }
-            if file_end > range.start {
-                let backing = Backing::File { content: content.clone(), offset };
-                self.map_region(Region { end: file_end, backing, ..region })?;
-            }
-            return Ok(());
-        }
-
         self.map_region(Region::new(range.clone(), Protection::READ_WRITE, region.kind))?;
         let mut buffer = vec![0; file_bytes.min(COPY_BYTES) as usize];
         for position in (0..file_bytes).step_by(COPY_BYTES as usize) {
@@ -60,6 +52,37 @@ impl Executor<'_> {
             });
         }
         self.protect_range(range, region.protection)
+    }
+
+    /// Like [`Self::map_file`], for cached content.
+    pub fn map_content(
+        &mut self,
+        region: Region,
+        content: &ContentReference,
+        offset: u64,
+    ) -> Result<(), Errno> {
+        let file_end = region.end.min(region.start + align_up(content.size.saturating_sub(offset)));
+        if file_end < region.end {
+            self.map_region(Region { start: file_end, ..region.clone() })?;
+        }
+        if file_end > region.start {
+            let backing = Backing::File { content: content.clone(), offset };
+            self.map_region(Region { end: file_end, backing, ..region })?;
+        }
+        Ok(())
+    }
+
+    /// Moves the mapped `range` to the free range at `destination`.
+    pub fn move_range(&mut self, range: Range<u64>, destination: u64) -> Result<(), Errno> {
+        self.release_range(range.clone());
+        if self
+            .memory
+            .iterate_overlapping(range.clone())
+            .any(|region| region.protection.is_executable())
+        {
+            self.task.code.traps = InstructionTraps::ALL;
+        }
+        self.memory.move_range(range, destination)
     }
 
     pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
@@ -80,7 +103,7 @@ impl Executor<'_> {
     }
 
     /// Detaches `range` from files and patches, before it is unmapped, replaced or moved.
-    pub fn release_range(&mut self, range: Range<u64>) {
+    fn release_range(&mut self, range: Range<u64>) {
         self.remove_patches(&range);
         let is_shared = |region: &Region| region.kind == RegionKind::Shared;
         if self.memory.iterate_overlapping(range.clone()).any(is_shared) {

@@ -184,10 +184,8 @@ impl Executor<'_> {
         }
         let is_moved = target.start != source.start;
         let extension = target.start + (kept_end - address)..target.end;
-        if (is_moved || !extension.is_empty())
-            && (last_region.kind == RegionKind::Shared || last_region.backing != Backing::Anonymous)
-        {
-            self.report_unsupported("mremap that moves or extends a file or shared mapping");
+        if (is_moved || !extension.is_empty()) && last_region.kind == RegionKind::Shared {
+            self.report_unsupported("mremap that moves or extends a shared mapping");
             return Err(ENOMEM);
         }
 
@@ -195,15 +193,20 @@ impl Executor<'_> {
             self.unmap_range(target.clone())?;
         }
         if !extension.is_empty() {
-            self.map_region(Region::new(extension, last_region.protection, last_region.kind))?;
+            let region = Region::new(extension, last_region.protection, last_region.kind);
+            match &last_region.backing {
+                Backing::Anonymous => self.map_region(region)?,
+                Backing::File { content, offset } => {
+                    self.map_content(region, content, offset + (kept_end - last_region.start))?;
+                }
+            }
         }
         if kept_end < source.end {
             self.unmap_range(kept_end..source.end)?;
             source.end = kept_end;
         }
         if is_moved {
-            self.release_range(source.clone());
-            self.memory.move_range(source, target.start)?;
+            self.move_range(source, target.start)?;
         }
         Ok(Action::Return(target.start))
     }
