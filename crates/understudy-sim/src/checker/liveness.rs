@@ -1,0 +1,136 @@
+//! The checks that run periodically: P5, and recovery once the faults stop.
+
+use understudy_core::replica::Role;
+
+use super::{Violation, check};
+use crate::time::{SECOND, Time};
+use crate::world::World;
+
+/// The promise P5.
+const RESUMPTION_LIMIT: Time = 3 * SECOND;
+
+impl World {
+    /// Notes the progress of the replica in `slot`, which has just advanced.
+    pub fn observe_replica(&mut self, slot: usize) {
+        let slot = &self.slots[slot];
+        let (replica, history) = (slot.get_replica(), &mut self.matches[slot.match_index].history);
+        if replica.get_role() == Role::Primary
+            && replica.get_committed_step() > history.committed_step
+        {
+            (history.committed_step, history.committed_at) =
+                (replica.get_committed_step(), self.now);
+        }
+    }
+
+    fn is_host_usable(&self, host: usize) -> bool {
+        let agent = self.hosts[host].agent.as_ref();
+        agent.is_some_and(|agent| agent.is_running(self.now) && agent.isolated_until <= self.now)
+    }
+
+    /// Returns whether a running member can reach the arbiter and another host with room.
+    fn is_resumption_promised(&self, match_index: usize) -> bool {
+        let Some(record) = self.arbiter.get_record(match_index) else { return false };
+        let members = self.find_members(record).map(|slot| &self.slots[slot]);
+        let has_other_host = |own_host| {
+            (0..self.hosts.len()).any(|host| {
+                host != own_host
+                    && self.is_host_usable(host)
+                    && self.get_agent(host).cordoned_until <= self.now
+            })
+        };
+        self.disturbances.excused_until <= self.now
+            && members.iter().all(|slot| slot.process.program.exit_status.is_none())
+            && members.iter().any(|slot| {
+                !slot.history.is_destroyed
+                    && slot.process.stopped_until <= self.now
+                    && self.is_host_usable(slot.host)
+                    && has_other_host(slot.host)
+            })
+    }
+
+    /// Checks P5 for a match that ticks. The 3 s count from the latest fault.
+    pub fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
+        if !self.is_resumption_promised(match_index) {
+            self.matches[match_index].history.excused_at = self.now;
+        }
+        let state = &self.matches[match_index];
+        let promised_since = state.history.excused_at.max(self.disturbances.injected_at);
+        let is_timely = |time: Time| self.now - time.max(promised_since) <= RESUMPTION_LIMIT;
+        check!(
+            is_timely(state.history.committed_at),
+            P5,
+            "match {match_index} has committed nothing since {} ns",
+            state.history.committed_at
+        );
+        for (index, player) in state.players.iter().map(|index| (index, &self.players[*index])) {
+            check!(
+                player.is_leaving || is_timely(player.history.updated_at),
+                P5,
+                "player {index} has received no update since {} ns",
+                player.history.updated_at
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks that a match has recovered from the faults, which ended at `calm_since`. If so, its
+    /// members must not change again.
+    pub fn check_recovery(
+        &mut self,
+        match_index: usize,
+        calm_since: Time,
+    ) -> Result<(), Violation> {
+        for player in &self.matches[match_index].players {
+            let player = &mut self.players[*player];
+            player.history.input_count_at_calm.get_or_insert(player.input_count);
+        }
+        let state = &self.matches[match_index];
+        let Some(record) = self.arbiter.get_record(match_index) else {
+            check!(state.slots.is_empty(), NoLeak, "slots {:?} remain of a start", state.slots);
+            return Ok(());
+        };
+        let members = self.find_members(record);
+        if record.end.is_some() {
+            check!(state.slots.is_empty(), NoLeak, "slots {:?} outlive the match", state.slots);
+            for player in &state.players {
+                let is_told = self.players[*player].connection.get_disconnect_reason().is_some();
+                check!(is_told, Recovery, "player {player} has not learned of the end");
+            }
+            return Ok(());
+        }
+        if members.iter().all(|slot| self.slots[*slot].history.is_destroyed) {
+            // Without an answer from the host of the other member, only the operator API records the loss.
+            let can_record_loss = members.iter().any(|slot| self.slots[*slot].replica.is_some())
+                && members.iter().all(|slot| self.is_host_usable(self.slots[*slot].host));
+            check!(!can_record_loss, Recovery, "the loss of match {match_index} is not recorded");
+            return Ok(());
+        }
+        for (slot, role) in members.into_iter().zip([Role::Primary, Role::Backup]) {
+            let is_protected = self.slots[slot].replica.as_ref().is_some_and(|replica| {
+                (replica.get_role(), replica.get_epoch()) == (role, record.epoch)
+                    && replica.is_protected()
+                    && (role == Role::Backup || replica.is_staging_settled())
+                    && self.slots[slot].process.program.exit_status.is_none()
+            });
+            check!(
+                is_protected,
+                Recovery,
+                "the {role:?} in slot {slot} is not protected and staged"
+            );
+        }
+        check!(state.slots.len() == 2, NoLeak, "slots {:?} are not all members", state.slots);
+        check!(state.history.committed_at > calm_since, Recovery, "nothing has been committed");
+        for (index, player) in state.players.iter().map(|index| (index, &self.players[*index])) {
+            let acknowledged_count = player.connection.get_acknowledged_input_count() as u32;
+            let is_served = player.history.updated_at > calm_since
+                && Some(acknowledged_count) >= player.history.input_count_at_calm;
+            check!(player.is_leaving || is_served, Recovery, "player {index} is not served");
+        }
+        Ok(())
+    }
+
+    /// Forbids further changes of the members of every match.
+    pub fn mark_settled(&mut self) {
+        self.matches.iter_mut().for_each(|state| state.history.is_settled = true);
+    }
+}

@@ -1,0 +1,119 @@
+//! The checks. They read the packets, the records of the arbiter and the state of the match
+//! processes, and trust no replica's own account of what is committed.
+
+mod liveness;
+mod safety;
+
+use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+
+use crate::time::Time;
+
+/// What a check establishes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Property {
+    /// Both members of the current record hold every byte that has been released.
+    P1,
+    /// An acknowledged input is applied exactly once.
+    P2,
+    /// Updates arrive in order, with no duplicate or gap.
+    P3,
+    /// At most one replica is authorised to send at any true time.
+    P4,
+    /// Output resumes within 3 s while a member can reach the arbiter and another host.
+    P5,
+    /// Each record has the next epoch, and its primary was a member of the preceding one.
+    OrderedEpochs,
+    /// A process gets its records in order, with their file content, and no timer is passed.
+    OrderedLog,
+    /// A member disappears only through a fault, and a match is lost only with both members.
+    NoLoss,
+    /// A session ends only with its match or at the request of its player.
+    NoDisconnection,
+    /// Once the faults stop, every match is protected and staged, and every input is acknowledged.
+    Recovery,
+    /// Once the faults stop, no replica remains that is not a member.
+    NoLeak,
+    /// No deadline stays in the past, and the rate of events is bounded.
+    NoBusyLoop,
+    /// The members change only after a fault or a request.
+    NoFalseReconfiguration,
+}
+
+impl Property {
+    pub(crate) fn describe(self, message: String) -> Violation {
+        Violation { property: self, time: 0, message }
+    }
+}
+
+/// A failed check.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{property:?} is violated at {:.6} s: {message}", *time as f64 / 1e9)]
+pub struct Violation {
+    /// The property.
+    pub property: Property,
+    /// The true time.
+    pub time: Time,
+    /// The evidence.
+    pub message: String,
+}
+
+/// Returns a violation of `$property` from the enclosing function unless `$condition` holds.
+macro_rules! check {
+    ($condition:expr, $property:ident, $($argument:tt)*) => {
+        if !$condition {
+            return Err($crate::checker::Property::$property.describe(format!($($argument)*)));
+        }
+    };
+}
+use check;
+
+#[derive(Debug, Default)]
+pub(crate) struct MatchHistory {
+    /// The console output that any host has written.
+    console: Vec<u8>,
+    /// The epoch and the slot of the latest sender.
+    latest_sender: Option<(Epoch, usize)>,
+    committed_step: Step,
+    committed_at: Time,
+    /// The latest time at which the conditions of P5 did not hold.
+    excused_at: Time,
+    /// Whether the match has recovered from all faults.
+    is_settled: bool,
+    pub reconfiguration_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ReplicaHistory {
+    /// Whether a fault has destroyed the process.
+    pub is_destroyed: bool,
+    /// Whether the replica has removed itself.
+    has_completed: bool,
+    /// The latest epoch in which the replica has promised to send no more.
+    pub surrendered_epoch: Option<Epoch>,
+    /// The true time at which the lease from each follower ends.
+    leases: Vec<(ReplicaId, Time)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PlayerHistory {
+    /// The prefix of the update stream that any replica has sent.
+    released_stream: Vec<u8>,
+    /// The length of the prefix of the input stream that any replica has acknowledged.
+    acknowledged_offset: u64,
+    /// The length of the prefix of the update stream that the player has read.
+    read_offset: usize,
+    pub update_count: u32,
+    tick: u32,
+    /// The arrival of the latest update, or the start of the join.
+    pub updated_at: Time,
+    /// The longest time between two updates.
+    pub longest_gap: Time,
+    /// The number of inputs that had been sent when the faults stopped.
+    input_count_at_calm: Option<u32>,
+}
+
+impl PlayerHistory {
+    pub fn new(now: Time) -> Self {
+        Self { updated_at: now, ..Self::default() }
+    }
+}

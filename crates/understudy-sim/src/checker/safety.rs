@@ -1,0 +1,325 @@
+//! The checks that run on every packet, update, record and completion.
+
+use understudy_client::{CloseReason, DisconnectReason};
+use understudy_core::replica::{Completion, Role};
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::peer::{PeerBody, PeerMessage};
+use understudy_protocol::player::message::{Close, decode_server_data};
+use understudy_protocol::player::packet::{PacketHeader, PacketType};
+use understudy_protocol::player::stream::Frame;
+use understudy_protocol::records::{MatchOutcome, MatchRecord, ReconfigurationCause};
+
+use super::{PlayerHistory, Violation, check};
+use crate::program::Update;
+use crate::time::Time;
+use crate::world::World;
+
+impl PlayerHistory {
+    /// Checks an update that the client library has delivered.
+    pub fn check_update(
+        &mut self,
+        now: Time,
+        player: usize,
+        payload: &[u8],
+    ) -> Result<(), Violation> {
+        self.read_offset += Frame::Message(payload).get_encoded_length() as usize;
+        let released = self.released_stream.get(..self.read_offset);
+        check!(
+            released.is_some_and(|stream| stream.ends_with(payload)),
+            P1,
+            "update {} of player {player} differs from the released stream",
+            self.update_count
+        );
+        let update = Update::decode_update(payload).expect("released updates are well-formed");
+        check!(
+            update.index == self.update_count && update.tick >= self.tick,
+            P3,
+            "player {player} got {update:?} after {} updates and tick {}",
+            self.update_count,
+            self.tick
+        );
+        if self.update_count > 0 {
+            self.longest_gap = self.longest_gap.max(now - self.updated_at);
+        }
+        (self.update_count, self.tick, self.updated_at) = (update.index + 1, update.tick, now);
+        Ok(())
+    }
+}
+
+/// Appends `bytes` at `offset` to `stream`. Returns whether they adjoin it and agree with it.
+fn extend_stream(stream: &mut Vec<u8>, offset: usize, bytes: &[u8]) -> bool {
+    let Some(known) = stream.get(offset..) else { return false };
+    let overlap = known.len().min(bytes.len());
+    let agrees = known[..overlap] == bytes[..overlap];
+    stream.extend(&bytes[overlap..]);
+    agrees
+}
+
+impl World {
+    /// Returns the slots of the primary and the backup in `record`.
+    pub fn find_members(&self, record: &MatchRecord) -> [usize; 2] {
+        [&record.primary, &record.backup].map(|member| self.slots_by_replica[&member.replica])
+    }
+
+    /// Notes the lease in a message for the replica in `slot`.
+    pub fn observe_message(&mut self, slot: usize, message: &PeerMessage<'_>) {
+        let PeerBody::Acknowledgement(acknowledgement) = &message.body else { return };
+        let lease = acknowledgement.lease;
+        let clock = self.get_agent(self.slots[slot].host).clock;
+        let expiry = clock.get_true_time(lease.requested_at + lease.duration);
+        let leases = &mut self.slots[slot].history.leases;
+        match leases.iter_mut().rfind(|(follower, _)| *follower == message.sender) {
+            Some((_, known_expiry)) => *known_expiry = expiry.max(*known_expiry),
+            None => leases.push((message.sender, expiry)),
+        }
+    }
+
+    /// Returns the epoch in which the replica in `slot` is a primary that holds an unexpired lease
+    /// from its backup, and has not given it up.
+    fn get_authorized_epoch(&self, slot: usize) -> Option<Epoch> {
+        let (replica, history) = (self.slots[slot].replica.as_ref()?, &self.slots[slot].history);
+        let backup = replica.get_peer().filter(|_| replica.get_role() == Role::Primary)?.replica;
+        let has_lease = history
+            .leases
+            .iter()
+            .any(|(follower, expiry)| *follower == backup && self.now < *expiry);
+        Some(replica.get_epoch())
+            .filter(|epoch| has_lease && history.surrendered_epoch != Some(*epoch))
+    }
+
+    /// Checks a packet that the replica in `slot` sends to `player`.
+    pub fn check_packet(
+        &mut self,
+        slot: usize,
+        player: usize,
+        packet: &[u8],
+    ) -> Result<(), Violation> {
+        let (header, header_length) = PacketHeader::decode(packet).expect("packets have a header");
+        self.check_sender(slot, header.epoch)?;
+
+        let mut packet = packet.to_vec();
+        let state = &mut self.players[player];
+        let body = state.key.open_packet(&header, header_length, &mut packet);
+        let body = body.expect("a packet goes to the player of its session");
+        let (consumed_offset, offset, bytes) = match header.packet_type {
+            PacketType::ServerData => {
+                let (_, data) = decode_server_data(body).expect("data packets are well-formed");
+                (data.acknowledgement.consumed_offset, data.offset as usize, data.bytes)
+            }
+            PacketType::Close => {
+                let close = Close::decode(body).expect("close packets are well-formed");
+                (close.consumed_offset, 0, &[][..])
+            }
+            _ => return Ok(()),
+        };
+        let history = &mut state.history;
+        history.acknowledged_offset = history.acknowledged_offset.max(consumed_offset);
+        check!(
+            extend_stream(&mut history.released_stream, offset, bytes),
+            P1,
+            "slot {slot} sent player {player} bytes at offset {offset} that fork or skip the stream"
+        );
+        let record = self.arbiter.get_record(self.slots[slot].match_index);
+        let members = self.find_members(record.expect("the sender has been checked"));
+        members.into_iter().try_for_each(|member| self.check_member_holds(member, player, offset))
+    }
+
+    fn check_sender(&mut self, slot: usize, epoch: Epoch) -> Result<(), Violation> {
+        let match_index = self.slots[slot].match_index;
+        let stored_epoch = self.arbiter.get_record(match_index).map(|record| record.epoch);
+        check!(
+            self.get_authorized_epoch(slot) == Some(epoch) && stored_epoch >= Some(epoch),
+            P4,
+            "slot {slot} sent in epoch {epoch} without a lease or a record"
+        );
+        let state = &self.matches[match_index];
+        for &other in state.slots.iter().filter(|other| **other != slot) {
+            let other_epoch = self.get_authorized_epoch(other);
+            check!(
+                other_epoch.is_none_or(|other_epoch| other_epoch > epoch),
+                P4,
+                "slot {slot} sent in epoch {epoch} while slot {other} may send in {other_epoch:?}"
+            );
+        }
+        let latest = self.matches[match_index].history.latest_sender.replace((epoch, slot));
+        check!(
+            latest.is_none_or(|latest| latest.0 < epoch || latest == (epoch, slot)),
+            P4,
+            "slot {slot} sent in epoch {epoch} after the epoch and slot {latest:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks that the process in slot `member` has produced the stream of `player` from `offset` on,
+    /// and has consumed its acknowledged inputs.
+    fn check_member_holds(
+        &self,
+        member: usize,
+        player: usize,
+        offset: usize,
+    ) -> Result<(), Violation> {
+        let history = &self.players[player].history;
+        let session = self.slots[member].process.program.find_session(player);
+        let released = &history.released_stream[offset..];
+        let range = offset as u64..history.released_stream.len() as u64;
+        check!(
+            released.is_empty()
+                || session.is_some_and(|session| {
+                    range.end <= session.updates.get_end_offset()
+                        && session.updates.get_bytes(range.clone()) == released
+                }),
+            P1,
+            "the member in slot {member} lacks the released bytes {range:?} of player {player}"
+        );
+        check!(
+            history.acknowledged_offset <= session.map_or(0, |session| session.consumed_offset),
+            P2,
+            "the member in slot {member} has not applied an acknowledged input of player {player}"
+        );
+        Ok(())
+    }
+
+    /// Checks console output that the replica in `slot` writes to its disk.
+    pub fn check_console(
+        &mut self,
+        slot: usize,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let (host, match_index) = (self.slots[slot].host, self.slots[slot].match_index);
+        let length = self.hosts[host].disk.console_lengths.entry(match_index).or_default();
+        check!(
+            offset <= *length,
+            P1,
+            "slot {slot} wrote at {offset} of a console file of {length}"
+        );
+        *length = (offset + bytes.len() as u64).max(*length);
+        check!(
+            extend_stream(&mut self.matches[match_index].history.console, offset as usize, bytes),
+            P1,
+            "slot {slot} wrote console output at offset {offset} that forks or skips it"
+        );
+        let record = self.arbiter.get_record(match_index);
+        check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
+        let mut members = record.into_iter().flat_map(|record| self.find_members(record));
+        members.try_for_each(|member| self.check_member_console(member))
+    }
+
+    fn check_member_console(&self, member: usize) -> Result<(), Violation> {
+        let released = &self.matches[self.slots[member].match_index].history.console;
+        check!(
+            self.slots[member].process.program.console.starts_with(released),
+            P1,
+            "the member in slot {member} lacks released console output"
+        );
+        Ok(())
+    }
+
+    /// Checks a `record` that the arbiter is about to store.
+    pub fn check_claim(
+        &mut self,
+        match_index: usize,
+        record: &MatchRecord,
+    ) -> Result<(), Violation> {
+        let (previous, members) = (self.arbiter.get_record(match_index), self.find_members(record));
+        check!(
+            previous.map_or(record.epoch == Epoch(1), |previous| {
+                record.epoch == previous.epoch.get_next()
+                    && previous.end.is_none()
+                    && self.find_members(previous).contains(&members[0])
+            }),
+            OrderedEpochs,
+            "{record:?} follows {previous:?}"
+        );
+        for member in members {
+            self.check_member_console(member)?;
+            for player in &self.matches[match_index].players {
+                self.check_member_holds(member, *player, 0)?;
+            }
+            let history = &self.slots[member].history;
+            match record.end.as_ref().map(|end| &end.outcome) {
+                None => check!(
+                    !history.has_completed || history.is_destroyed,
+                    NoLoss,
+                    "the record names slot {member}, which has discarded itself"
+                ),
+                Some(MatchOutcome::Lost) => check!(
+                    history.is_destroyed,
+                    NoLoss,
+                    "the match is recorded as lost, but slot {member} was not destroyed"
+                ),
+                Some(MatchOutcome::Ended(status)) => check!(
+                    self.slots[member].process.program.exit_status.as_ref() == Some(status),
+                    P1,
+                    "the match is recorded as ended, but slot {member} has not reached the exit"
+                ),
+            }
+        }
+        if record.end.is_some() || previous.is_none() {
+            return Ok(());
+        }
+        let state = &mut self.matches[match_index];
+        state.history.reconfiguration_count += 1;
+        let is_disturbed = self.disturbances.ends_at.is_some() && !state.history.is_settled;
+        let is_preempted = state.plan.preemption_tick.is_some()
+            && matches!(record.cause, ReconfigurationCause::Preemption);
+        check!(
+            is_disturbed || is_preempted,
+            NoFalseReconfiguration,
+            "epoch {} of match {match_index} has the cause {:?}",
+            record.epoch,
+            record.cause
+        );
+        Ok(())
+    }
+
+    /// Checks that the replica in `slot` may remove itself.
+    pub fn check_completion(
+        &mut self,
+        slot: usize,
+        completion: &Completion,
+    ) -> Result<(), Violation> {
+        self.slots[slot].history.has_completed = true;
+        let Some(record) = self.arbiter.get_record(self.slots[slot].match_index) else {
+            let has_exited = self.slots[slot].process.program.exit_status.is_some();
+            check!(
+                self.disturbances.ends_at.is_some()
+                    || has_exited
+                    || *completion == Completion::Retired,
+                NoLoss,
+                "a start without a fault ended with {completion:?}"
+            );
+            return Ok(());
+        };
+        check!(
+            record.end.is_some()
+                || self.slots[slot].history.is_destroyed
+                || !self.find_members(record).contains(&slot),
+            NoLoss,
+            "the member in slot {slot} completed with {completion:?}"
+        );
+        Ok(())
+    }
+
+    pub fn check_disconnection(
+        &self,
+        player: usize,
+        reason: &DisconnectReason,
+    ) -> Result<(), Violation> {
+        let state = &self.players[player];
+        let record = self.arbiter.get_record(state.match_index).expect("players need a record");
+        let members = self.find_members(record).map(|slot| &self.slots[slot]);
+        let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some());
+        let is_lost = members.iter().all(|slot| slot.history.is_destroyed);
+        let is_justified = match reason {
+            _ if state.is_leaving => true,
+            DisconnectReason::Closed(CloseReason::MatchEnded(_)) => has_exited,
+            DisconnectReason::Closed(CloseReason::MatchLost) | DisconnectReason::JoinTimeout => {
+                is_lost
+            }
+            _ => false,
+        };
+        check!(is_justified, NoDisconnection, "player {player} was disconnected: {reason}");
+        Ok(())
+    }
+}

@@ -1,0 +1,263 @@
+//! Injects the faults of a scenario, and records when they are active.
+
+use std::sync::Arc;
+
+use understudy_core::replica::ReplicaEvent;
+
+use crate::arbiter::Call;
+use crate::host::Disk;
+use crate::network::{Node, Rule, Selector, get_address_index};
+use crate::program::TERMINATION_SIGNAL;
+use crate::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage, Target, Trigger};
+use crate::time::{SECOND, Time};
+use crate::world::{Event, World, trace_event};
+
+/// The time after `not_before` for which a fault waits for its stage.
+const TRIGGER_LIFETIME: Time = 3 * SECOND;
+
+/// The end of a fault.
+pub(crate) enum Recovery {
+    Restart(usize),
+    Uncordon(usize),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Disturbances {
+    /// The faults that wait for a stage.
+    armed_faults: Vec<usize>,
+    /// The faults that are queued.
+    queued_count: usize,
+    pub injected_count: usize,
+    /// The start of the latest fault.
+    pub injected_at: Time,
+    /// The time at which all faults so far are over.
+    pub ends_at: Option<Time>,
+    /// The time until which a condition of P5 may not hold for any host.
+    pub excused_until: Time,
+}
+
+impl Disturbances {
+    /// Returns the time at which the last fault ends, unless further ones are queued.
+    pub fn get_end(&self) -> Option<Time> {
+        (self.queued_count == 0).then_some(self.ends_at.unwrap_or(0))
+    }
+
+    pub fn disarm_faults(&mut self) {
+        self.armed_faults.clear();
+    }
+}
+
+impl World {
+    pub fn schedule_faults(&mut self) {
+        for index in 0..self.scenario.faults.len() {
+            match self.scenario.faults[index].trigger {
+                Trigger::At(time) => self.queue_fault(time, index),
+                Trigger::Stage { .. } => self.disturbances.armed_faults.push(index),
+            }
+        }
+    }
+
+    fn queue_fault(&mut self, time: Time, index: usize) {
+        self.disturbances.queued_count += 1;
+        self.queue.push_event(time, Event::Fault(index));
+    }
+
+    /// Notes that the replica in `slot` has reached `reached_stage`, and queues the faults aimed at it.
+    pub fn reach_stage(&mut self, slot: usize, reached_stage: Stage) {
+        trace_event!(self, "slot {slot}: {reached_stage:?}");
+        let match_index = self.slots[slot].match_index;
+        self.matches[match_index].latest_seeder = Some(slot);
+        for index in std::mem::take(&mut self.disturbances.armed_faults) {
+            let planned = self.scenario.faults[index];
+            match planned.trigger {
+                Trigger::Stage { stage, not_before, delay }
+                    if (stage, planned.match_index) == (reached_stage, match_index)
+                        && (not_before..not_before + TRIGGER_LIFETIME).contains(&self.now) =>
+                {
+                    self.queue_fault(self.now + delay, index)
+                }
+                _ => self.disturbances.armed_faults.push(index),
+            }
+        }
+    }
+
+    /// Notes a fault that starts now and ends at `ends_at`.
+    pub fn note_disturbance(&mut self, ends_at: Time) {
+        self.disturbances.injected_at = self.now;
+        self.disturbances.ends_at = self.disturbances.ends_at.max(Some(ends_at));
+    }
+
+    /// Returns the host of `target` if it is up, and its replica of the match.
+    fn resolve_target(&self, match_index: usize, target: Target) -> Option<(usize, Option<usize>)> {
+        let (state, record) = (&self.matches[match_index], self.arbiter.get_record(match_index));
+        let host = match target {
+            Target::Primary => get_address_index(record?.primary.host.peer_address),
+            Target::Backup => get_address_index(record?.backup.host.peer_address),
+            Target::Seeder => self.slots[state.latest_seeder?].host,
+            Target::Candidate => state.latest_candidate_host?,
+            Target::Spare => state.latest_spare_host?,
+            Target::Host(host) => host,
+        };
+        let slot = state.slots.iter().copied().rfind(|slot| self.slots[*slot].host == host);
+        self.hosts[host].agent.is_some().then_some((host, slot))
+    }
+
+    pub fn inject_fault(&mut self, index: usize) {
+        self.disturbances.queued_count -= 1;
+        let PlannedFault { match_index, target, fault, duration, .. } = self.scenario.faults[index];
+        let Some((host, slot)) = self.resolve_target(match_index, target) else { return };
+        trace_event!(self, "FAULT {fault:?} on host {host}, slot {slot:?}, for {duration} ns");
+        let (now, ends_at) = (self.now, self.now + duration);
+        let mut is_lasting = true;
+        match (fault, slot) {
+            (Fault::Crash, _) if self.hosts.iter().flat_map(|host| &host.agent).count() > 2 => {
+                self.crash_host(host);
+                is_lasting = false;
+            }
+            (Fault::Crash | Fault::Restart { .. }, _) => {
+                self.crash_host(host);
+                if fault != (Fault::Restart { keeps_disk: true }) {
+                    self.hosts[host].disk = Disk::default();
+                }
+                self.queue.push_event(ends_at, Event::Recovery(Recovery::Restart(host)));
+            }
+            (Fault::Pause, _) => {
+                let agent = self.get_agent_mut(host);
+                agent.paused_until = agent.paused_until.max(ends_at);
+            }
+            (Fault::KillProcess, Some(slot)) => {
+                self.slots[slot].process.is_dead = true;
+                self.slots[slot].history.is_destroyed = true;
+                self.schedule_event(now, slot, ReplicaEvent::ProcessFailed("killed".into()));
+                is_lasting = false;
+            }
+            (Fault::StopProcess, Some(slot)) => {
+                let process = &mut self.slots[slot].process;
+                process.stopped_until = process.stopped_until.max(ends_at);
+            }
+            (Fault::Network(remote, direction, impairment), _) => {
+                self.impair_host(match_index, host, (remote, direction, impairment), ends_at)
+            }
+            (Fault::GlobalNetwork(impairment), _) => {
+                self.add_rule(Selector::All, Selector::All, impairment, ends_at)
+            }
+            (Fault::ArbiterOutage, _) => self.stop_arbiter(ends_at),
+            (Fault::Drift, Some(slot)) => {
+                self.slots[slot].process.program.perturb_state(self.random.u64(..));
+                is_lasting = false;
+            }
+            (Fault::PersistentDrift, _) => {
+                let drifts_until = &mut self.matches[match_index].drifts_until;
+                *drifts_until = ends_at.max(*drifts_until);
+                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
+            }
+            (Fault::DamageSpare(damage), _) => {
+                self.get_agent_mut(host).spares.damage_spare(match_index, damage);
+                is_lasting = false;
+            }
+            (Fault::Migrate { destination }, Some(slot)) => {
+                let name = destination.map(|host| format!("host-{host}"));
+                self.schedule_event(now, slot, ReplicaEvent::RequestMigration(name));
+                self.schedule_event(ends_at + 1, slot, ReplicaEvent::CancelMigration);
+            }
+            (Fault::Cordon, _) => {
+                let agent = self.get_agent_mut(host);
+                agent.cordoned_until = agent.cordoned_until.max(ends_at);
+                self.update_cordon(host);
+                self.queue.push_event(ends_at, Event::Recovery(Recovery::Uncordon(host)));
+            }
+            (Fault::Terminate, Some(slot)) => {
+                return self.schedule_event(now, slot, ReplicaEvent::Signal(TERMINATION_SIGNAL));
+            }
+            (Fault::Join, _) => return self.add_player(match_index),
+            (Fault::Leave, _) => {
+                let player = self.random.choice(&self.matches[match_index].players).copied();
+                return player.into_iter().for_each(|player| self.close_player(player));
+            }
+            (Fault::StartMatch, _) => {
+                let next_index = (self.matches.iter())
+                    .position(|state| state.plan.start_at.is_none() && state.descriptor.is_none());
+                return next_index.into_iter().for_each(|index| self.start_match(index, host));
+            }
+            (_, None) => return,
+        }
+        self.disturbances.injected_count += 1;
+        self.note_disturbance(if is_lasting { ends_at } else { now });
+    }
+
+    pub fn crash_host(&mut self, host: usize) {
+        for slot in self.hosts[host].agent.take().into_iter().flat_map(|agent| agent.slots) {
+            self.slots[slot].history.is_destroyed = true;
+            self.remove_replica(slot);
+        }
+    }
+
+    pub fn stop_arbiter(&mut self, ends_at: Time) {
+        self.add_rule(Selector::All, Selector::One(Node::Arbiter), Impairment::PARTITION, ends_at);
+    }
+
+    fn impair_host(
+        &mut self,
+        match_index: usize,
+        host: usize,
+        (remote, direction, impairment): (Remote, Direction, Impairment),
+        ends_at: Time,
+    ) {
+        let remote_nodes = match remote {
+            Remote::All => Selector::All,
+            Remote::Hosts => Selector::Hosts,
+            Remote::Players => Selector::One(Node::Players),
+            Remote::Arbiter => Selector::One(Node::Arbiter),
+            Remote::Host(target) => match self.resolve_target(match_index, target) {
+                Some((other, _)) => Selector::One(Node::Host(other)),
+                None => return,
+            },
+        };
+        let (local_node, excused_until) =
+            (Selector::One(Node::Host(host)), self.disturbances.excused_until);
+        if direction != Direction::Inbound {
+            self.add_rule(local_node, remote_nodes, impairment, ends_at);
+        }
+        if direction != Direction::Outbound {
+            self.add_rule(remote_nodes, local_node, impairment, ends_at);
+        }
+        // A host that is cut off entirely is as good as dead, so P5 holds for the other member.
+        if (remote, direction, impairment) == (Remote::All, Direction::Both, Impairment::PARTITION)
+        {
+            self.disturbances.excused_until = excused_until;
+            let agent = self.get_agent_mut(host);
+            agent.isolated_until = agent.isolated_until.max(ends_at);
+        }
+    }
+
+    fn add_rule(
+        &mut self,
+        source: Selector,
+        destination: Selector,
+        impairment: Impairment,
+        ends_at: Time,
+    ) {
+        self.network.rules.push(Rule { source, destination, impairment, ends_at });
+        let drained_at = ends_at + impairment.delay + impairment.jitter;
+        self.disturbances.excused_until = self.disturbances.excused_until.max(drained_at);
+        self.note_disturbance(drained_at);
+    }
+
+    fn update_cordon(&mut self, host: usize) {
+        let Some(agent) = &mut self.hosts[host].agent else { return };
+        agent.detector.set_cordoned(self.now < agent.cordoned_until);
+        let record = Arc::new(agent.detector.get_local_record().clone());
+        self.call_arbiter(host, [Call::RegisterHost(record)]);
+    }
+
+    pub fn apply_recovery(&mut self, recovery: Recovery) {
+        match recovery {
+            Recovery::Restart(host) => {
+                trace_event!(self, "host {host} restarts");
+                self.start_agent(host);
+                self.join_cluster(host);
+            }
+            Recovery::Uncordon(host) => self.update_cordon(host),
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! A host, and the part of its agent that drives the failure detector and placement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, PROBE_INTERVAL};
+use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
+use understudy_core::replica::{ReplicaContext, Role};
+use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
+use understudy_protocol::ids::{AgentId, ContentHash};
+use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::time::HostTime;
+
+use crate::arbiter::{ArbiterClient, Call};
+use crate::network::{Node, PEER_PORT, PLAYER_PORT, get_address_index, get_host_address};
+use crate::queue::{Timer, TimerState};
+use crate::spare::SparePool;
+use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
+use crate::transfer::TransferScheduler;
+use crate::world::{Work, World, trace_event};
+
+/// The time over which the work that a pause has held back is spread.
+pub(crate) const RESUMPTION_TIME: Time = 500 * MICROSECOND;
+
+/// The intervals of the agent for reads of the host list.
+const MIN_POLL_INTERVAL: Time = 500 * MILLISECOND;
+const POLL_INTERVAL_PER_HOST: Time = 25 * MILLISECOND;
+const POLLS_PER_LIVENESS_SCAN: u32 = 4;
+
+/// Room for twice the 300 replicas of a busy host.
+const REPLICA_CAPACITY: u32 = 600;
+const MEMORY_CAPACITY_BYTES: u64 = 256 << 30;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub contents: HashSet<ContentHash>,
+    /// The length of the console output of each match.
+    pub console_lengths: BTreeMap<usize, u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Host {
+    /// Absent while the host is down.
+    pub agent: Option<Box<Agent>>,
+    pub disk: Disk,
+    pub sent_heartbeat_count: u64,
+    pub arbiter_request_count: u64,
+}
+
+pub(crate) struct Agent {
+    pub identity: HostIdentity,
+    pub clock: Clock,
+    pub paused_until: Time,
+    pub isolated_until: Time,
+    pub cordoned_until: Time,
+    pub detector: Detector,
+    pub placement: Placement,
+    detector_timer: Timer,
+    /// The latest time that the detector has been given.
+    detector_time: HostTime,
+    /// Heartbeats that are on their way or unread, with their arrival times.
+    heartbeats: Vec<(Time, AgentId, Heartbeat)>,
+    /// Whether the arbiter has answered with the host list.
+    pub has_joined: bool,
+    pub listed_revision: u64,
+    polled_at: Time,
+    poll_count: u32,
+    next_renewal_at: Time,
+    pub is_load_stale: bool,
+    /// The slots that have a replica.
+    pub slots: Vec<usize>,
+    pub spares: SparePool,
+    pub transfers: TransferScheduler,
+    pub arbiter: ArbiterClient,
+}
+
+impl Agent {
+    pub fn is_running(&self, now: Time) -> bool {
+        self.has_joined && self.paused_until <= now
+    }
+
+    /// Gives the detector the heartbeats that have arrived, and returns the time on the local clock.
+    ///
+    /// The agent reads them every 5 ms. Passing each with its arrival time has nearly that effect,
+    /// and needs no event for it.
+    pub fn read_heartbeats(&mut self, now: Time) -> HostTime {
+        self.heartbeats.sort_by_key(|(arrival, ..)| *arrival);
+        let arrived_count = self.heartbeats.partition_point(|(arrival, ..)| *arrival <= now);
+        for (arrival, sender, heartbeat) in self.heartbeats.drain(..arrived_count) {
+            let read_at = self.clock.get_host_time(arrival.max(self.paused_until).min(now));
+            self.detector.handle_heartbeat(read_at.max(self.detector_time), sender, heartbeat);
+        }
+        self.detector_time = self.clock.get_host_time(now);
+        self.detector_time
+    }
+
+    /// Returns the time on the local clock.
+    pub fn synchronize_placement(&mut self, now: Time) -> HostTime {
+        let host_time = self.read_heartbeats(now);
+        self.placement.synchronize_detector(host_time, &mut self.detector);
+        host_time
+    }
+
+    pub fn is_cordoned(&self, agent: AgentId) -> bool {
+        if agent == self.identity.agent {
+            return self.detector.get_local_record().is_cordoned;
+        }
+        self.detector.list_reports().any(|(peer, report)| {
+            peer == agent && report.status.is_some_and(|status| status.is_cordoned)
+        })
+    }
+
+    fn get_liveness(&self) -> HostLiveness {
+        HostLiveness { agent: self.identity.agent, load: self.detector.get_local_status().load }
+    }
+}
+
+impl World {
+    pub fn get_agent(&self, host: usize) -> &Agent {
+        self.hosts[host].agent.as_ref().expect("only a host that is up does work")
+    }
+
+    pub fn get_agent_mut(&mut self, host: usize) -> &mut Agent {
+        self.hosts[host].agent.as_mut().expect("only a host that is up does work")
+    }
+
+    pub fn create_context(&mut self, host: usize) -> ReplicaContext<'_> {
+        let random_seed = self.random.u64(..);
+        ReplicaContext {
+            host: &self.get_agent(host).identity,
+            cluster_key: &self.cluster_key,
+            random_seed,
+        }
+    }
+
+    /// Starts all agents, which know each other from the beginning.
+    pub fn start_cluster(&mut self) {
+        for host in 0..self.hosts.len() {
+            self.start_agent(host);
+            let agent = self.get_agent(host);
+            let (record, liveness) =
+                (Arc::new(agent.detector.get_local_record().clone()), agent.get_liveness());
+            self.arbiter.register_host(host, record);
+            self.arbiter.renew_liveness(0, host, liveness);
+        }
+        for host in 0..self.hosts.len() {
+            let (revision, records) = self.arbiter.list_hosts(0);
+            self.receive_host_list(host, revision, records);
+        }
+    }
+
+    pub fn start_agent(&mut self, host: usize) {
+        let identity = HostIdentity {
+            agent: AgentId(self.random.u64(..)),
+            name: format!("host-{host}"),
+            rack: format!("rack-{}", host % self.scenario.cluster.rack_count),
+            peer_address: get_host_address(host, PEER_PORT),
+            player_address: get_host_address(host, PLAYER_PORT),
+        };
+        let record = HostRecord {
+            identity: identity.clone(),
+            api_address: identity.peer_address,
+            compatibility_class: String::new(),
+            replica_capacity: REPLICA_CAPACITY,
+            memory_capacity_bytes: MEMORY_CAPACITY_BYTES,
+            is_cordoned: false,
+        };
+        let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
+        let now = clock.get_host_time(self.now);
+        self.hosts[host].agent = Some(Box::new(Agent {
+            detector: Detector::new(now, record.clone(), DEFAULT_FAILURE_TIMEOUT),
+            placement: Placement::new(now, Arc::new(record), identity.agent.0),
+            identity,
+            clock,
+            paused_until: 0,
+            isolated_until: 0,
+            cordoned_until: 0,
+            detector_timer: Timer::default(),
+            detector_time: now,
+            heartbeats: Vec::new(),
+            has_joined: false,
+            listed_revision: 0,
+            polled_at: self.now,
+            poll_count: 0,
+            next_renewal_at: self.now + self.random.u64(..get_renewal_interval()),
+            is_load_stale: false,
+            slots: Vec::new(),
+            spares: SparePool::default(),
+            transfers: TransferScheduler::default(),
+            arbiter: ArbiterClient::default(),
+        }));
+        let first_poll_at = self.now + self.random.u64(..20 * MILLISECOND);
+        self.wake_detector(host, first_poll_at);
+        let first_refresh_at = self.now + self.random.u64(..MIN_POLL_INTERVAL);
+        self.schedule_work(first_refresh_at, host, Work::RefreshMembership);
+    }
+
+    /// Registers the agent of `host`, and reads the host list.
+    pub fn join_cluster(&mut self, host: usize) {
+        let agent = self.get_agent(host);
+        let record = Arc::new(agent.detector.get_local_record().clone());
+        let calls = [
+            Call::RenewLiveness(agent.get_liveness()),
+            Call::RegisterHost(record),
+            Call::ListHosts { changed_since: 0 },
+            Call::ListLiveness,
+        ];
+        self.call_arbiter(host, calls);
+    }
+
+    pub fn receive_host_list(&mut self, host: usize, revision: u64, records: Vec<Arc<HostRecord>>) {
+        let now = self.now;
+        let agent = self.get_agent_mut(host);
+        agent.has_joined = true;
+        agent.listed_revision = revision;
+        agent.placement.update_hosts(agent.clock.get_host_time(now), records);
+        agent.synchronize_placement(now);
+    }
+
+    pub fn refresh_membership(&mut self, host: usize) {
+        let now = self.now;
+        let delay = self.random.u64(MIN_POLL_INTERVAL * 4 / 5..MIN_POLL_INTERVAL * 6 / 5);
+        self.schedule_work(now + delay, host, Work::RefreshMembership);
+        let agent = self.get_agent_mut(host);
+        if !agent.has_joined {
+            return self.join_cluster(host);
+        }
+        agent.synchronize_placement(now);
+        agent.spares.remove_expired_spares(now);
+        agent.is_load_stale = true;
+        let mut calls = Vec::new();
+        if agent.next_renewal_at <= now {
+            agent.next_renewal_at = now + get_renewal_interval();
+            calls.push(Call::RenewLiveness(agent.get_liveness()));
+        }
+        if now - agent.polled_at >= POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64
+        {
+            agent.polled_at = now;
+            agent.poll_count += 1;
+            calls.push(Call::ListHosts { changed_since: agent.listed_revision });
+            let is_scan_due = agent.poll_count.is_multiple_of(POLLS_PER_LIVENESS_SCAN);
+            calls.extend(is_scan_due.then_some(Call::ListLiveness));
+        }
+        // The agent sends these one after the other, so they share no request.
+        for call in calls {
+            self.call_arbiter(host, [call]);
+        }
+    }
+
+    fn wake_detector(&mut self, host: usize, time: Time) {
+        if let Some(time) = self.get_agent_mut(host).detector_timer.limit_deadline(time) {
+            self.schedule_work(time, host, Work::PollDetector);
+        }
+    }
+
+    pub fn poll_detector(&mut self, host: usize) {
+        let now = self.now;
+        if let TimerState::Pending(time) = self.get_agent_mut(host).detector_timer.poll_timer(now) {
+            return time
+                .into_iter()
+                .for_each(|at| self.schedule_work(at, host, Work::PollDetector));
+        }
+        if std::mem::take(&mut self.get_agent_mut(host).is_load_stale) {
+            let load = self.measure_load(host);
+            self.get_agent_mut(host).detector.set_load(load);
+        }
+        let mut outgoing = std::mem::take(&mut self.heartbeat_buffer);
+        let agent = self.get_agent_mut(host);
+        let host_time = agent.read_heartbeats(now);
+        agent.detector.handle_timeout(host_time, |address, heartbeat| {
+            outgoing.push((get_address_index(address), heartbeat));
+        });
+        let (sender, health_changes) = (agent.identity.agent, agent.detector.take_health_changes());
+        let next_poll_at = agent.clock.get_true_time(agent.detector.get_next_deadline());
+        let pending_probes = agent.heartbeats.iter().filter(|(.., heartbeat)| is_probe(heartbeat));
+        let next_poll_at = pending_probes.fold(next_poll_at, |earliest, (arrival, ..)| {
+            earliest.min(arrival + PROBE_INTERVAL.as_nanos() as u64 / 2)
+        });
+        self.wake_detector(host, next_poll_at);
+
+        self.hosts[host].sent_heartbeat_count += outgoing.len() as u64;
+        for (receiver, heartbeat) in outgoing.drain(..) {
+            self.send_heartbeat(host, sender, receiver, heartbeat);
+        }
+        self.heartbeat_buffer = outgoing;
+        if !health_changes.is_empty() {
+            trace_event!(self, "host {host} judges {health_changes:?}");
+            for slot in self.get_agent(host).slots.clone() {
+                self.schedule_advance(slot);
+            }
+        }
+    }
+
+    fn send_heartbeat(&mut self, host: usize, sender: AgentId, receiver: usize, beat: Heartbeat) {
+        for arrival in self.network.route_packet(self.now, Node::Host(host), Node::Host(receiver)) {
+            let Some(agent) = &mut self.hosts[receiver].agent else { return };
+            agent.heartbeats.push((arrival, sender, beat.clone()));
+            if is_probe(&beat) && agent.paused_until <= arrival {
+                self.wake_detector(receiver, arrival + PROBE_INTERVAL.as_nanos() as u64 / 2);
+            }
+        }
+    }
+
+    fn measure_load(&self, host: usize) -> HostLoad {
+        let agent = self.get_agent(host);
+        let mut load = agent.spares.measure_load();
+        for slot in agent.slots.iter().map(|slot| &self.slots[*slot]) {
+            match slot.replica.as_ref().map(|replica| replica.get_role()) {
+                Some(Role::Primary) => load.primary_count += 1,
+                _ => load.backup_count += 1,
+            }
+            load.memory_bytes += self.matches[slot.match_index].plan.memory_bytes;
+        }
+        load
+    }
+}
+
+fn is_probe(heartbeat: &Heartbeat) -> bool {
+    matches!(&heartbeat.body, HeartbeatBody::Report(report) if report.is_probe)
+}
+
+fn get_renewal_interval() -> Time {
+    LIVENESS_RENEWAL_INTERVAL.as_nanos() as u64
+}

@@ -1,0 +1,25 @@
+//! A deterministic simulator of a cluster. It drives the production state machines of
+//! `understudy-core` and `understudy-client`, and models everything that does I/O. `docs/simulator.md`
+//! lists the faults and the checks.
+
+mod arbiter;
+mod checker;
+mod defects;
+mod faults;
+mod generator;
+mod host;
+mod network;
+mod player;
+mod program;
+mod queue;
+mod runner;
+pub mod scenario;
+mod slot;
+mod spare;
+pub mod time;
+mod transfer;
+mod world;
+
+pub use self::checker::{Property, Violation};
+pub use self::generator::generate_scenario;
+pub use self::runner::{Campaign, Outcome, run_scenario, run_seeds};

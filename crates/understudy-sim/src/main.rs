@@ -1,0 +1,79 @@
+//! The command line of the simulator.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use understudy_sim::time::SECOND;
+use understudy_sim::{generate_scenario, run_scenario, run_seeds};
+
+/// Simulates clusters of Understudy under faults, on the production state machines.
+#[derive(Parser)]
+enum Command {
+    /// Runs a range of seeds, and lists those that fail.
+    Run {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        /// The number of seeds.
+        #[arg(long, default_value_t = 10_000)]
+        seed_count: u64,
+        /// The number of threads.
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+        threads: u16,
+    },
+    /// Prints the scenario and the trace of one seed.
+    Replay {
+        /// The seed.
+        seed: u64,
+        /// Also prints every message between replicas.
+        #[arg(short, long)]
+        verbose: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Run { first_seed, seed_count, threads } => {
+            run_range(first_seed, seed_count, threads.into())
+        }
+        Command::Replay { seed, verbose } => replay_seed(seed, verbose),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_range(first_seed: u64, seed_count: u64, thread_count: usize) -> bool {
+    let started_at = Instant::now();
+    let campaign = run_seeds(first_seed..first_seed.saturating_add(seed_count), thread_count);
+    for (seed, violation) in &campaign.failures {
+        println!("seed {seed}: {violation}");
+    }
+    println!(
+        "{} seeds passed and {} failed in {:.1?}: {} simulated seconds, {} faults, {} \
+         reconfigurations, {} updates",
+        campaign.passed_count,
+        campaign.failures.len(),
+        started_at.elapsed(),
+        campaign.duration / SECOND,
+        campaign.fault_count,
+        campaign.reconfiguration_count,
+        campaign.update_count
+    );
+    campaign.failures.is_empty()
+}
+
+fn replay_seed(seed: u64, is_verbose: bool) -> bool {
+    let level = if is_verbose { tracing::Level::TRACE } else { tracing::Level::DEBUG };
+    let subscriber = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
+    subscriber.without_time().with_target(false).with_level(false).init();
+    let scenario = generate_scenario(seed);
+    println!("{:?}", scenario.cluster);
+    scenario.matches.iter().for_each(|plan| println!("{plan:?}"));
+    scenario.faults.iter().for_each(|fault| println!("{fault:?}"));
+    let result = run_scenario(scenario);
+    match &result {
+        Ok(outcome) => println!("{outcome:?}"),
+        Err(violation) => println!("{violation}"),
+    }
+    result.is_ok()
+}

@@ -1,0 +1,283 @@
+//! The state of a simulated match process: a function of its log, unless a fault perturbs it.
+
+use twox_hash::XxHash3_64;
+use understudy_protocol::codec::{encode_into, encode_value};
+use understudy_protocol::files::{FileRequest, FileResult};
+use understudy_protocol::ids::{ContentHash, PlayerIndex, Step};
+use understudy_protocol::log::{Event, Record};
+use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::player::stream::{Frame, StreamBuffer};
+use understudy_protocol::program::{ExitStatus, Port, Transport};
+use understudy_protocol::time::GuestTime;
+
+use crate::checker::{Property, Violation};
+use crate::scenario::{Defect, MatchPlan};
+
+pub(crate) const PORT: Port = Port { transport: Transport::Udp, number: 27_960 };
+
+/// Ends the program.
+pub(crate) const TERMINATION_SIGNAL: u8 = 15;
+
+/// Starts or stops the ticks.
+pub(crate) const TICK_SIGNAL: u8 = 10;
+
+const TICKS_PER_CONSOLE_LINE: u32 = 8;
+
+/// The index of the input or the update that a defect hits.
+const DEFECTIVE_INDEX: u32 = 3;
+
+/// The payload of an update.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Update {
+    /// The number of earlier updates to the same player.
+    pub index: u32,
+    pub tick: u32,
+    /// The number of inputs of the player that the program has applied.
+    pub input_count: u32,
+    state_hash: u64,
+}
+
+impl Update {
+    fn encode_update(&self) -> Vec<u8> {
+        encode_value(&(self.index, self.tick, self.input_count, self.state_hash))
+    }
+
+    pub fn decode_update(payload: &[u8]) -> Option<Self> {
+        let (index, tick, input_count, state_hash) =
+            understudy_protocol::codec::decode_value(payload).ok()?;
+        Some(Self { index, tick, input_count, state_hash })
+    }
+}
+
+/// What the program has done for one player. It outlives the session, for the checkers.
+#[derive(Debug, Clone)]
+pub(crate) struct Session {
+    /// The index of the player in the simulation.
+    player: usize,
+    index: PlayerIndex,
+    has_left: bool,
+    unread_inputs: Vec<u32>,
+    input_count: u32,
+    /// The length of the consumed prefix of the input stream.
+    pub consumed_offset: u64,
+    update_count: u32,
+    /// The whole update stream, framed as on the wire.
+    pub updates: StreamBuffer,
+}
+
+/// What a step needs besides its record.
+pub(crate) struct StepContext<'a> {
+    pub plan: &'a MatchPlan,
+    /// A value that differs between processes.
+    pub noise: u64,
+    /// Whether every tick depends on `noise`.
+    pub is_drifting: bool,
+    pub defect: Option<Defect>,
+    pub has_content: &'a dyn Fn(ContentHash) -> bool,
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Program {
+    pub step: Step,
+    /// A hash chain over all records.
+    state_hash: u64,
+    tick: u32,
+    next_tick_at: Option<GuestTime>,
+    is_listening: bool,
+    pub exit_status: Option<ExitStatus>,
+    sessions: Vec<Session>,
+    /// All console output.
+    pub console: Vec<u8>,
+}
+
+impl Program {
+    pub fn perturb_state(&mut self, noise: u64) {
+        self.state_hash = XxHash3_64::oneshot_with_seed(self.state_hash, &noise.to_le_bytes());
+    }
+
+    pub fn find_session(&self, player: usize) -> Option<&Session> {
+        self.sessions.iter().find(|session| session.player == player)
+    }
+
+    /// Runs `encoded_record`, and writes the step output to `output`.
+    pub fn run_step(
+        &mut self,
+        encoded_record: &[u8],
+        context: &StepContext<'_>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), Violation> {
+        let record = Record::decode(encoded_record).expect("the core submits valid records");
+        let (plan, header) = (context.plan, record.header);
+        if header.step != self.step.get_next()
+            || self.next_tick_at.is_some_and(|tick_at| header.time > tick_at)
+        {
+            return Err(Property::OrderedLog.describe(format!(
+                "{header:?} follows step {} with the timer {:?}",
+                self.step, self.next_tick_at
+            )));
+        }
+        self.step = header.step;
+        let mut status = StepStatus { step: self.step, ..StepStatus::default() };
+        let mut outputs = Vec::new();
+        if self.exit_status.is_none() {
+            self.state_hash = XxHash3_64::oneshot_with_seed(self.state_hash, encoded_record);
+            for event in record.iterate_events() {
+                let event = event.expect("the core submits valid events");
+                self.apply_event(event, header.time, context, &mut status)?;
+            }
+            if status.file_request.is_none() && !std::mem::replace(&mut self.is_listening, true) {
+                encode_into(&Output::Listening(PORT), &mut outputs);
+            }
+            let is_tick = self.next_tick_at == Some(header.time);
+            if is_tick {
+                self.run_tick(header.time, context, &mut status, &mut outputs);
+            }
+            self.serve_players(is_tick, context, &mut outputs)?;
+        }
+        if self.exit_status.is_some() {
+            self.next_tick_at = None;
+            status.file_request = None;
+        }
+        status.next_timer = self.next_tick_at;
+        status.wakes_on_input = plan.answers_inputs;
+        status.exit_status = self.exit_status.clone();
+        output.clear();
+        encode_into(&status, output);
+        output.extend(outputs);
+        Ok(())
+    }
+
+    fn apply_event(
+        &mut self,
+        event: Event<'_>,
+        time: GuestTime,
+        context: &StepContext<'_>,
+        status: &mut StepStatus,
+    ) -> Result<(), Violation> {
+        let first_tick_at = GuestTime(time.0 + context.plan.tick_interval);
+        match event {
+            Event::Start { .. } => {
+                self.next_tick_at = context.plan.is_ticking.then_some(first_tick_at);
+                status.file_request = context.plan.ticks_per_file.map(|_| self.request_file());
+            }
+            Event::Join { player: index, identity, .. } => {
+                let identity = SessionIdentity::decode(identity).expect("joins carry an identity");
+                let player = identity.claims.player_id as usize;
+                if self.find_session(player).is_some() {
+                    return Err(Property::P2.describe(format!("player {player} joined twice")));
+                }
+                self.sessions.push(Session {
+                    player,
+                    index,
+                    has_left: false,
+                    unread_inputs: Vec::new(),
+                    input_count: 0,
+                    consumed_offset: 0,
+                    update_count: 0,
+                    updates: StreamBuffer::default(),
+                });
+            }
+            Event::Input { player, payload } => {
+                let sequence = payload.try_into().map_or(u32::MAX, u32::from_le_bytes);
+                let is_doubled =
+                    context.defect == Some(Defect::DoubledInput) && sequence == DEFECTIVE_INDEX;
+                let copies = std::iter::repeat_n(sequence, 1 + usize::from(is_doubled));
+                self.get_session_mut(player).unread_inputs.extend(copies);
+            }
+            Event::Leave { player } => self.get_session_mut(player).has_left = true,
+            Event::Signal(TICK_SIGNAL) => {
+                self.next_tick_at = self.next_tick_at.xor(Some(first_tick_at))
+            }
+            Event::Signal(signal) => self.exit_status = Some(ExitStatus::Signaled(signal)),
+            Event::FileResult(FileResult::Content(content))
+                if !(context.has_content)(content.hash) =>
+            {
+                let message = format!("step {} ran without content {}", self.step, content.hash);
+                return Err(Property::OrderedLog.describe(message));
+            }
+            Event::DigestMemory => status.memory_digest = Some(self.state_hash),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_session_mut(&mut self, index: PlayerIndex) -> &mut Session {
+        let session = self.sessions.iter_mut().find(|session| session.index == index);
+        session.expect("the core logs events only for players that have joined")
+    }
+
+    fn request_file(&self) -> FileRequest {
+        FileRequest::Content(self.state_hash.to_le_bytes().to_vec())
+    }
+
+    fn run_tick(
+        &mut self,
+        time: GuestTime,
+        context: &StepContext<'_>,
+        status: &mut StepStatus,
+        outputs: &mut Vec<u8>,
+    ) {
+        let plan = context.plan;
+        self.tick += 1;
+        self.next_tick_at = Some(GuestTime(time.0 + plan.tick_interval));
+        status.was_preempted = plan.preemption_tick == Some(self.tick);
+        if status.was_preempted || context.is_drifting {
+            self.perturb_state(context.noise);
+        }
+        if plan.ticks_per_file.is_some_and(|period| self.state_hash.is_multiple_of(period)) {
+            status.file_request = Some(self.request_file());
+        }
+        if self.tick.is_multiple_of(TICKS_PER_CONSOLE_LINE) {
+            let bytes = &self.state_hash.to_le_bytes();
+            self.console.extend(bytes);
+            encode_into(&Output::Console { stream: ConsoleStream::Stdout, bytes }, outputs);
+        }
+        if plan.exit_tick == Some(self.tick) {
+            self.exit_status = Some(ExitStatus::Exited(0));
+        }
+    }
+
+    fn serve_players(
+        &mut self,
+        is_tick: bool,
+        context: &StepContext<'_>,
+        outputs: &mut Vec<u8>,
+    ) -> Result<(), Violation> {
+        for session in self.sessions.iter_mut().filter(|session| !session.has_left) {
+            let player = session.index;
+            let has_inputs = !session.unread_inputs.is_empty();
+            if !(is_tick || (has_inputs && context.plan.answers_inputs)) {
+                continue;
+            }
+            for sequence in session.unread_inputs.drain(..) {
+                if sequence != session.input_count {
+                    return Err(Property::P2.describe(format!(
+                        "the program read input {sequence} of player {}, expected {}",
+                        session.player, session.input_count
+                    )));
+                }
+                session.input_count += 1;
+                session.consumed_offset +=
+                    Frame::Message(&sequence.to_le_bytes()).get_encoded_length();
+            }
+            if has_inputs {
+                let input_count = session.input_count.into();
+                encode_into(&Output::InputsConsumed { player, input_count }, outputs);
+            }
+            let update = Update {
+                index: session.update_count,
+                tick: self.tick,
+                input_count: session.input_count,
+                state_hash: self.state_hash,
+            };
+            session.update_count += 1;
+            if context.defect != Some(Defect::OmittedUpdate) || update.index != DEFECTIVE_INDEX {
+                let payload = &update.encode_update();
+                session.updates.push_frame(Frame::Message(payload));
+                encode_into(&Output::Update { player, payload }, outputs);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! Runs one scenario to its end, or many seeds on several threads.
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::checker::{Property, Violation};
+use crate::generator::generate_scenario;
+use crate::scenario::Scenario;
+use crate::time::{MILLISECOND, SECOND, Time};
+use crate::world::World;
+
+const CHECK_INTERVAL: Time = 50 * MILLISECOND;
+
+/// Every run lasts at least this long.
+const MIN_DURATION: Time = 1_500 * MILLISECOND;
+
+/// The time after the last fault in which a match must be staged again. A transfer may first need the
+/// 20 s timeout of its link.
+const RECOVERY_TIMEOUT: Time = 30 * SECOND;
+
+/// The same for the candidate of an abandoned start, which waits 60 s for a claim.
+const START_RECOVERY_TIMEOUT: Time = 70 * SECOND;
+
+/// The time for which every match must look recovered before its members may no longer change. A
+/// drift, or a request for a migration, takes a while to show.
+const SETTLING_TIME: Time = 600 * MILLISECOND;
+
+/// The time for which the run then continues.
+const OBSERVATION_TIME: Time = 300 * MILLISECOND;
+
+/// Several times the events that a check interval of the busiest scenario needs.
+const MAX_EVENTS_PER_INTERVAL: u64 = 20_000;
+
+/// The summary of a run that has passed all checks.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Outcome {
+    /// The simulated time.
+    pub duration: Time,
+    /// The number of events.
+    pub event_count: u64,
+    /// A hash of the times of all events.
+    pub trace_digest: u64,
+    /// The number of faults that found their target.
+    pub fault_count: u64,
+    /// The number of changes of members.
+    pub reconfiguration_count: u64,
+    /// The number of updates that players have received.
+    pub update_count: u64,
+    /// The longest time between two updates of a player.
+    pub longest_gap: Time,
+}
+
+/// Runs `scenario` until its faults are over and all matches have recovered.
+pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
+    let mut world = World::new(scenario);
+    let mut recovered_since = None;
+    loop {
+        let previous_event_count = world.event_count;
+        world.run_until(world.now + CHECK_INTERVAL)?;
+        let event_count = world.event_count - previous_event_count;
+        if event_count > MAX_EVENTS_PER_INTERVAL {
+            world.report_violation(Property::NoBusyLoop, format!("{event_count} events in 50 ms"));
+        }
+        for match_index in 0..world.matches.len() {
+            let result = world.check_resumption(match_index);
+            world.record_result(result);
+        }
+        let now = world.now;
+        let calm_since = world.disturbances.get_end().filter(|end| *end < now);
+        let has_recovered = calm_since.is_some_and(|since| check_recovery(&mut world, since));
+        recovered_since = has_recovered.then(|| recovered_since.unwrap_or(now));
+        let recovered_time = recovered_since.map_or(0, |since| now - since);
+        if now >= MIN_DURATION && recovered_time >= SETTLING_TIME {
+            break;
+        }
+    }
+    world.disturbances.disarm_faults();
+    world.mark_settled();
+    world.run_until(world.now + OBSERVATION_TIME)?;
+    let histories = || world.players.iter().map(|player| &player.history);
+    Ok(Outcome {
+        duration: world.now,
+        event_count: world.event_count,
+        trace_digest: world.trace_digest,
+        fault_count: world.disturbances.injected_count as u64,
+        reconfiguration_count: (world.matches.iter())
+            .map(|state| state.history.reconfiguration_count)
+            .sum(),
+        update_count: histories().map(|history| u64::from(history.update_count)).sum(),
+        longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
+    })
+}
+
+/// Returns whether all matches have recovered, and reports one that is overdue.
+fn check_recovery(world: &mut World, calm_since: Time) -> bool {
+    let mut has_recovered = true;
+    for match_index in 0..world.matches.len() {
+        let result = world.check_recovery(match_index, calm_since);
+        has_recovered &= result.is_ok();
+        let has_record = world.arbiter.get_record(match_index).is_some();
+        let timeout = if has_record { RECOVERY_TIMEOUT } else { START_RECOVERY_TIMEOUT };
+        if world.now - calm_since > timeout {
+            world.record_result(result);
+        }
+    }
+    has_recovered
+}
+
+/// The totals of many seeds.
+#[derive(Debug, Default)]
+pub struct Campaign {
+    /// The number of seeds that have passed.
+    pub passed_count: u64,
+    /// The seeds that have failed, in increasing order.
+    pub failures: Vec<(u64, Violation)>,
+    /// The simulated time of the passed seeds.
+    pub duration: Time,
+    /// Their faults.
+    pub fault_count: u64,
+    /// Their changes of members.
+    pub reconfiguration_count: u64,
+    /// The updates that their players have received.
+    pub update_count: u64,
+}
+
+/// Runs the generated scenario of each of `seeds`. Each thread is named after the seed that it runs, so
+/// a panic identifies it.
+pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Campaign {
+    let (next_seed, campaign) = (AtomicU64::new(seeds.start), Mutex::new(Campaign::default()));
+    let run_seed = |seed| {
+        let result = run_scenario(generate_scenario(seed));
+        let mut campaign = campaign.lock().expect("no code panics while it holds the lock");
+        match result {
+            Ok(outcome) => {
+                campaign.passed_count += 1;
+                campaign.duration += outcome.duration;
+                campaign.fault_count += outcome.fault_count;
+                campaign.reconfiguration_count += outcome.reconfiguration_count;
+                campaign.update_count += outcome.update_count;
+            }
+            Err(violation) => campaign.failures.push((seed, violation)),
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                while let seed = next_seed.fetch_add(1, Ordering::Relaxed)
+                    && seeds.contains(&seed)
+                {
+                    std::thread::scope(|scope| {
+                        let builder = std::thread::Builder::new().name(format!("seed {seed}"));
+                        builder
+                            .spawn_scoped(scope, || run_seed(seed))
+                            .expect("cannot start a thread");
+                    });
+                }
+            });
+        }
+    });
+    let mut campaign = campaign.into_inner().expect("no code panics while it holds the lock");
+    campaign.failures.sort_by_key(|(seed, _)| *seed);
+    campaign
+}

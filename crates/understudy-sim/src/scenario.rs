@@ -1,0 +1,320 @@
+//! The description of one run: a cluster, its matches and its faults.
+
+use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+
+/// One mebibyte.
+pub const MEBIBYTE: u64 = 1 << 20;
+
+/// Everything that determines a run.
+#[derive(Debug, Clone)]
+pub struct Scenario {
+    /// The seed of all delays, losses and identifiers.
+    pub seed: u64,
+    /// The hosts and their network.
+    pub cluster: Cluster,
+    /// The matches.
+    pub matches: Vec<MatchPlan>,
+    /// The faults and the operator's commands.
+    pub faults: Vec<PlannedFault>,
+    /// A deliberate error in the simulated environment, which a checker must report.
+    pub defect: Option<Defect>,
+}
+
+impl Scenario {
+    /// Creates a scenario with one match of two players, on `host_count` hosts in separate racks.
+    pub fn new(seed: u64, host_count: usize, faults: Vec<PlannedFault>) -> Self {
+        let cluster = Cluster { host_count, rack_count: host_count, ..Cluster::default() };
+        Self { seed, cluster, matches: vec![MatchPlan::default()], faults, defect: None }
+    }
+}
+
+/// The hosts and their network.
+#[derive(Debug, Clone)]
+pub struct Cluster {
+    /// The number of hosts.
+    pub host_count: usize,
+    /// The number of racks. Host `i` is in rack `i % rack_count`.
+    pub rack_count: usize,
+    /// The mean one-way delay between hosts. A packet takes from half to one and a half times this.
+    pub latency: Time,
+    /// The same between a host and a player.
+    pub player_latency: Time,
+    /// The bandwidth of each host for seeding and staging, in each direction.
+    pub link_bytes_per_second: u64,
+    /// The largest relative error of the rate of a clock.
+    pub max_clock_rate_error: f64,
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            host_count: 4,
+            rack_count: 4,
+            latency: MILLISECOND,
+            player_latency: 10 * MILLISECOND,
+            link_bytes_per_second: 100 * MEBIBYTE,
+            max_clock_rate_error: 0.000_1,
+        }
+    }
+}
+
+/// One match and the behaviour of its program.
+#[derive(Debug, Clone, Copy)]
+pub struct MatchPlan {
+    /// The time of the start request, unless [`Fault::StartMatch`] makes it.
+    pub start_at: Option<Time>,
+    /// The number of players that join when the match has started.
+    pub player_count: usize,
+    /// The interval between ticks.
+    pub tick_interval: Time,
+    /// Whether the program ticks from its start. Otherwise a signal starts the ticks.
+    pub is_ticking: bool,
+    /// Whether the program answers each input at once. Otherwise it reads inputs once a tick.
+    pub answers_inputs: bool,
+    /// The CPU time of a step.
+    pub step_duration: Time,
+    /// The mean number of ticks between requests for a file.
+    pub ticks_per_file: Option<u64>,
+    /// The tick in which the program exits.
+    pub exit_tick: Option<u32>,
+    /// The tick in which a thread is preempted.
+    pub preemption_tick: Option<u32>,
+    /// The size of a whole snapshot.
+    pub memory_bytes: u64,
+    /// The part of the memory that differs from a staged spare.
+    pub changing_bytes: u64,
+}
+
+impl Default for MatchPlan {
+    fn default() -> Self {
+        Self {
+            start_at: Some(50 * MILLISECOND),
+            player_count: 2,
+            tick_interval: SECOND / 30,
+            is_ticking: true,
+            answers_inputs: false,
+            step_duration: 100 * MICROSECOND,
+            ticks_per_file: None,
+            exit_tick: None,
+            preemption_tick: None,
+            memory_bytes: 4 * MEBIBYTE,
+            changing_bytes: MEBIBYTE / 2,
+        }
+    }
+}
+
+/// A fault with its time and its target.
+#[derive(Debug, Clone, Copy)]
+pub struct PlannedFault {
+    /// When it happens.
+    pub trigger: Trigger,
+    /// The match that `trigger` and `target` refer to.
+    pub match_index: usize,
+    /// Whom it hits.
+    pub target: Target,
+    /// What happens.
+    pub fault: Fault,
+    /// How long it lasts, if it is not instantaneous.
+    pub duration: Time,
+}
+
+/// The time of a fault.
+#[derive(Debug, Clone, Copy)]
+pub enum Trigger {
+    /// A fixed time.
+    At(Time),
+    /// A delay after the first time that a reconfiguration reaches a stage.
+    Stage {
+        /// The stage.
+        stage: Stage,
+        /// Earlier occurrences of the stage are ignored.
+        not_before: Time,
+        /// The delay.
+        delay: Time,
+    },
+}
+
+/// The stages of a reconfiguration that are visible outside a replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// A member has chosen the host of its candidate.
+    SeedingStarted,
+    /// It has ordered the snapshot.
+    SnapshotOrdered,
+    /// The candidate runs.
+    CandidateCreated,
+    /// The member has sealed the epoch.
+    Sealed,
+    /// It has sent its claim.
+    ClaimSent,
+    /// The arbiter has stored the claim.
+    ClaimStored,
+    /// The member has resumed output.
+    Resumed,
+    /// The primary has started the first pass to a spare.
+    StagingStarted,
+}
+
+impl Stage {
+    /// All stages, in order.
+    pub const ALL: [Self; 8] = [
+        Self::SeedingStarted,
+        Self::SnapshotOrdered,
+        Self::CandidateCreated,
+        Self::Sealed,
+        Self::ClaimSent,
+        Self::ClaimStored,
+        Self::Resumed,
+        Self::StagingStarted,
+    ];
+}
+
+/// A host, and its replica of the match if it has one. A fault without a target does not happen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    /// The primary in the record of the arbiter.
+    Primary,
+    /// The backup in that record.
+    Backup,
+    /// The replica that most recently reached a [`Stage`].
+    Seeder,
+    /// The target of the latest seeding.
+    Candidate,
+    /// The target of the latest staging.
+    Spare,
+    /// The host with this index.
+    Host(usize),
+}
+
+/// The directions in which a network fault affects its target.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    /// Packets from the target.
+    Outbound,
+    /// Packets to the target.
+    Inbound,
+    /// Both.
+    Both,
+}
+
+/// The other end of the paths that a network fault affects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Remote {
+    /// Hosts, players and the arbiter.
+    All,
+    /// All other hosts.
+    Hosts,
+    /// One host.
+    Host(Target),
+    /// All players.
+    Players,
+    /// The arbiter.
+    Arbiter,
+}
+
+/// What a faulty path does to packets.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Impairment {
+    /// The probability that a packet is lost.
+    pub loss: f64,
+    /// The probability that a packet arrives twice.
+    pub duplication: f64,
+    /// The delay that every packet gets.
+    pub delay: Time,
+    /// The bound on a further random delay, which reorders packets.
+    pub jitter: Time,
+}
+
+impl Impairment {
+    /// A path that loses every packet.
+    pub const PARTITION: Self = Self { loss: 1.0, duplication: 0.0, delay: 0, jitter: 0 };
+}
+
+/// The damage to a spare.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SpareDamage {
+    /// The process has died.
+    Dead,
+    /// The process does not answer.
+    Stopped,
+    /// No page is current.
+    Stale,
+    /// Half of the pages are missing.
+    HalfStaged,
+    /// A page is wrong, and the end of the load detects it.
+    Unloadable,
+    /// A page is wrong, and only the outputs show it.
+    Corrupt,
+}
+
+/// A fault, or a command of an operator or a player.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Fault {
+    /// The host stops silently. It stays down if at least two others are up, and restarts if not.
+    Crash,
+    /// The host stops silently, and starts a new agent after the duration.
+    Restart {
+        /// Whether the content cache and the console output survive.
+        keeps_disk: bool,
+    },
+    /// The agent and the match processes of the host do not run.
+    Pause,
+    /// The match process dies.
+    KillProcess,
+    /// The match process does not run.
+    StopProcess,
+    /// Paths of the host are impaired.
+    Network(Remote, Direction, Impairment),
+    /// All paths are impaired.
+    GlobalNetwork(Impairment),
+    /// The arbiter receives no request.
+    ArbiterOutage,
+    /// The state of the match process changes once, outside the log.
+    Drift,
+    /// Every tick of the match differs between its processes.
+    PersistentDrift,
+    /// The spare on the host is damaged.
+    DamageSpare(SpareDamage),
+    /// The replica asks to be replaced, until the duration is over.
+    Migrate {
+        /// The host for the new backup.
+        destination: Option<usize>,
+    },
+    /// The host refuses new replicas and spares.
+    Cordon,
+    /// The program gets SIGTERM, and exits.
+    Terminate,
+    /// A player joins.
+    Join,
+    /// A player leaves.
+    Leave,
+    /// The next match without a start time starts on the host.
+    StartMatch,
+}
+
+/// A deliberate error in the simulated environment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Defect {
+    /// The network replaces the step and the digest of a follower with those of its leader.
+    ForgedAcknowledgement,
+    /// A program applies one input twice.
+    DoubledInput,
+    /// A program omits one update.
+    OmittedUpdate,
+    /// The network extends every lease in its grant.
+    ExtendedLease,
+    /// The arbiter ignores the expected revision.
+    UnconditionalSwap,
+    /// The arbiter takes 4 s for a claim after the first.
+    SlowArbiter,
+    /// The network dismisses every candidate when it is claimed.
+    ForgedDismissal,
+    /// A host keeps its retired replicas.
+    RetainedReplica,
+    /// A host gives its replicas a clock that stops after 1 s.
+    StoppedClock,
+    /// A host reports a healthy peer as failed.
+    FalseVerdict,
+    /// No staging pass ever finishes.
+    StuckStaging,
+}

@@ -1,0 +1,500 @@
+//! Drives one replica and its process, as a shard of the agent does.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use understudy_core::detector::PeerHealth;
+use understudy_core::digest::extend_digest;
+use understudy_core::placement::PlacementRequest;
+use understudy_core::replica::{
+    Action, ArtifactKind, Completion, Environment, Replica, ReplicaEvent,
+    answer_for_missing_replica,
+};
+use understudy_core::sink::PacketSink;
+use understudy_protocol::codec::{decode_value, encode_value};
+use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
+use understudy_protocol::ids::{AgentId, ContentHash, OutputDigest};
+use understudy_protocol::output::StepOutput;
+use understudy_protocol::peer::{PeerBody, PeerMessage};
+use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::{HostTime, WallTime};
+
+use crate::arbiter::Call;
+use crate::checker::{Property, ReplicaHistory};
+use crate::host::Agent;
+use crate::network::{Node, get_address_index};
+use crate::program::{Program, StepContext};
+use crate::queue::{Timer, TimerState};
+use crate::scenario::{Defect, Stage};
+use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use crate::transfer::{Purpose, Task};
+use crate::world::{Event, Work, World, trace_event};
+
+/// The bound on the lateness of a timer, and on the time for which inputs accumulate in a busy shard.
+const MAX_SCHEDULING_DELAY: Time = 200 * MICROSECOND;
+
+/// This many consecutive deadlines that are already due are a busy loop.
+const MAX_OVERDUE_COUNT: u32 = 8;
+
+pub(crate) struct Process {
+    pub program: Program,
+    /// The records that have been submitted and have not run. The replica bounds them.
+    records: VecDeque<Vec<u8>>,
+    /// The running digest of the outputs, which only a defect needs.
+    pub digest: OutputDigest,
+    pub stopped_until: Time,
+    pub is_dead: bool,
+}
+
+pub(crate) struct Slot {
+    pub host: usize,
+    pub match_index: usize,
+    /// Absent once the replica has completed or its host has crashed.
+    pub replica: Option<Box<Replica>>,
+    /// It keeps its last state, for the checkers.
+    pub process: Process,
+    pub seeding: Option<Task>,
+    pub staging: Option<Task>,
+    pub history: ReplicaHistory,
+    watched_agents: [Option<AgentId>; 3],
+    timer: Timer,
+    overdue_count: u32,
+}
+
+impl Slot {
+    pub fn get_replica(&self) -> &Replica {
+        self.replica.as_ref().expect("only a slot with a replica has effects")
+    }
+}
+
+/// One call of a replica on its environment.
+pub(crate) enum Effect {
+    Packet(SocketAddr, Vec<u8>),
+    Message { host: usize, bytes: Vec<u8>, is_seal: bool },
+    Record(Vec<u8>),
+    Console { offset: u64, bytes: Vec<u8> },
+    Action(Action),
+}
+
+struct SlotEnvironment<'a> {
+    now: Time,
+    agent: &'a mut Agent,
+    effects: &'a mut Vec<Effect>,
+    has_false_verdict: bool,
+}
+
+impl PacketSink for SlotEnvironment<'_> {
+    fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
+        self.effects.push(Effect::Packet(destination, packet.to_vec()));
+    }
+}
+
+impl Environment for SlotEnvironment<'_> {
+    fn get_wall_time(&self) -> WallTime {
+        self.agent.clock.get_wall_time(self.now)
+    }
+
+    fn get_health(&self, agent: AgentId) -> PeerHealth {
+        let health = self.agent.detector.get_health(agent);
+        if self.has_false_verdict && agent.0.is_multiple_of(2) {
+            PeerHealth::Failed
+        } else {
+            health
+        }
+    }
+
+    fn is_cordoned(&self, agent: AgentId) -> bool {
+        self.agent.is_cordoned(agent)
+    }
+
+    fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
+        let now = self.agent.synchronize_placement(self.now);
+        self.agent.placement.choose_host(now, request)
+    }
+
+    fn find_host(&self, name: &str) -> Option<HostIdentity> {
+        let hosts = self.agent.placement.list_hosts().into_iter();
+        hosts.map(|host| host.record.identity).find(|identity| identity.name == name)
+    }
+
+    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
+        self.effects.push(Effect::Message {
+            host: get_address_index(host.peer_address),
+            bytes: encode_value(message),
+            is_seal: message.body == PeerBody::Sealed,
+        });
+    }
+
+    fn submit_record(&mut self, record: &[u8]) {
+        self.effects.push(Effect::Record(record.to_vec()));
+    }
+
+    fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
+        if kind == ArtifactKind::Console {
+            self.effects.push(Effect::Console { offset, bytes: bytes.to_vec() });
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        self.effects.push(Effect::Action(action));
+    }
+}
+
+impl World {
+    pub fn add_slot(&mut self, host: usize, replica: Replica, program: Program) {
+        let (slot, match_index) = (self.slots.len(), replica.get_descriptor().id.0 as usize);
+        trace_event!(self, "slot {slot} on host {host} is replica {}", replica.get_id());
+        self.slots_by_replica.insert(replica.get_id(), slot);
+        self.slots.push(Slot {
+            host,
+            match_index,
+            replica: Some(Box::new(replica)),
+            process: Process {
+                program,
+                records: VecDeque::new(),
+                digest: OutputDigest::default(),
+                stopped_until: 0,
+                is_dead: false,
+            },
+            seeding: None,
+            staging: None,
+            history: ReplicaHistory::default(),
+            watched_agents: [None; 3],
+            timer: Timer::default(),
+            overdue_count: 0,
+        });
+        self.matches[match_index].slots.push(slot);
+        let agent = self.get_agent_mut(host);
+        agent.slots.push(slot);
+        agent.is_load_stale = true;
+        self.schedule_advance(slot);
+    }
+
+    /// Calls `handle` with the replica in `slot` and the time on its host, and lets it advance.
+    fn visit_replica<T>(
+        &mut self,
+        slot: usize,
+        handle: impl FnOnce(&mut Replica, HostTime) -> T,
+    ) -> Option<T> {
+        let Slot { replica, host, .. } = &mut self.slots[slot];
+        let replica = replica.as_mut()?;
+        let result =
+            handle(replica, self.hosts[*host].agent.as_ref()?.clock.get_host_time(self.now));
+        self.schedule_advance(slot);
+        Some(result)
+    }
+
+    pub fn deliver_event(&mut self, slot: usize, event: ReplicaEvent) {
+        tracing::trace!("{:>11.6} slot {slot}: {event:?}", self.now as f64 / 1e9);
+        self.visit_replica(slot, |replica, now| replica.handle_event(now, event));
+    }
+
+    /// Queues `event` for the replica in `slot`, if it exists.
+    pub fn schedule_event(&mut self, time: Time, slot: usize, event: ReplicaEvent) {
+        if self.slots[slot].replica.is_some() {
+            self.schedule_work(time, self.slots[slot].host, Work::ReplicaEvent(slot, event.into()));
+        }
+    }
+
+    pub fn send_datagram(&mut self, source: usize, host: usize, mut bytes: Vec<u8>) {
+        let mut arrivals =
+            self.network.route_packet(self.now, Node::Host(source), Node::Host(host)).peekable();
+        while let Some(arrival) = arrivals.next() {
+            let bytes =
+                if arrivals.peek().is_some() { bytes.clone() } else { std::mem::take(&mut bytes) };
+            let work = Work::PeerDatagram { source, bytes };
+            self.queue.push_event(arrival, Event::Host { host, agent: None, work });
+        }
+    }
+
+    pub fn receive_datagram(&mut self, host: usize, source: usize, bytes: &[u8]) {
+        let mut message: PeerMessage<'_> = decode_value(bytes).expect("datagrams stay intact");
+        let slot = (self.slots_by_replica.get(&message.receiver).copied())
+            .filter(|slot| self.slots[*slot].replica.is_some());
+        tracing::trace!("{:>11.6} host {host}, slot {slot:?}: {message:?}", self.now as f64 / 1e9);
+        let reply = match slot {
+            Some(slot) => {
+                if self.scenario.defect.is_some() {
+                    self.tamper_with_message(slot, &mut message);
+                }
+                self.observe_message(slot, &message);
+                self.visit_replica(slot, |replica, now| replica.handle_message(now, message))
+                    .flatten()
+            }
+            None => answer_for_missing_replica(&message),
+        };
+        if let Some(reply) = reply {
+            if let (Some(slot), PeerBody::LeaseReturned) = (slot, &reply.body) {
+                self.slots[slot].history.surrendered_epoch = Some(reply.epoch);
+            }
+            self.send_datagram(host, source, encode_value(&reply));
+        }
+    }
+
+    pub fn receive_player_packet(&mut self, host: usize, source: SocketAddr, bytes: Vec<u8>) {
+        match classify_packet(&bytes) {
+            Some((id, PacketClass::Session)) => {
+                let wall_time = self.get_agent(host).clock.get_wall_time(self.now);
+                let mut slots = self.matches[id.0 as usize].slots.clone();
+                slots.retain(|slot| self.slots[*slot].host == host);
+                for slot in slots {
+                    self.visit_replica(slot, |replica, now| {
+                        replica.handle_player_packet(now, wall_time, source, &mut bytes.clone())
+                    });
+                }
+            }
+            Some((_, PacketClass::Locate)) => {
+                let request = decode_locate_request(&self.cluster_key, &bytes).map(Box::new);
+                self.call_arbiter(host, request.map(|request| Call::Locate { request, source }));
+            }
+            None => {}
+        }
+    }
+
+    pub fn finish_step(&mut self, slot: usize) {
+        let Slot { process, replica: Some(_), host, match_index, .. } = &mut self.slots[slot]
+        else {
+            return;
+        };
+        let (host, state) = (*host, &self.matches[*match_index]);
+        if process.is_dead {
+            return;
+        }
+        if self.now < process.stopped_until {
+            let continued_at = process.stopped_until;
+            return self.schedule_work(continued_at, host, Work::FinishStep(slot));
+        }
+        let record = process.records.pop_front().expect("a step is queued only with its record");
+        let context = StepContext {
+            plan: &state.plan,
+            noise: slot as u64,
+            is_drifting: self.now < state.drifts_until,
+            defect: self.scenario.defect,
+            has_content: &|hash| self.hosts[host].disk.contents.contains(&hash),
+        };
+        let mut output = std::mem::take(&mut self.output_buffer);
+        let result = process.program.run_step(&record, &context, &mut output);
+        if context.defect.is_some()
+            && let Ok(output) = StepOutput::decode(&output)
+        {
+            process.digest = extend_digest(process.digest, &output);
+        }
+        if !process.records.is_empty() {
+            self.start_step(slot);
+        }
+        if result.is_ok() {
+            self.visit_replica(slot, |replica, now| replica.handle_step_output(now, &output));
+        }
+        self.record_result(result);
+        self.output_buffer = output;
+    }
+
+    fn start_step(&mut self, slot: usize) {
+        let duration = self.matches[self.slots[slot].match_index].plan.step_duration;
+        let finished_at = self.now + self.random.u64(duration / 2..=duration * 3 / 2);
+        self.schedule_work(finished_at, self.slots[slot].host, Work::FinishStep(slot));
+    }
+
+    /// Advances the replica at once or, as a busy shard would, after further inputs.
+    pub fn schedule_advance(&mut self, slot: usize) {
+        let is_resuming = self.now
+            < self.get_agent(self.slots[slot].host).paused_until + crate::host::RESUMPTION_TIME;
+        if !is_resuming && self.random.u8(..8) != 0 {
+            return self.advance_replica(slot);
+        }
+        let time = self.now + self.random.u64(..MAX_SCHEDULING_DELAY);
+        if let Some(time) = self.slots[slot].timer.limit_deadline(time) {
+            self.schedule_work(time, self.slots[slot].host, Work::ReplicaTimer(slot));
+        }
+    }
+
+    pub fn handle_replica_timer(&mut self, slot: usize) {
+        match self.slots[slot].timer.poll_timer(self.now) {
+            TimerState::Expired => self.advance_replica(slot),
+            TimerState::Pending(Some(time)) => {
+                self.schedule_work(time, self.slots[slot].host, Work::ReplicaTimer(slot))
+            }
+            TimerState::Pending(None) => {}
+        }
+    }
+
+    fn advance_replica(&mut self, slot: usize) {
+        let is_defect_due = self.now > SECOND;
+        let has_false_verdict = is_defect_due && self.has_defect(Defect::FalseVerdict);
+        let has_stopped_clock = is_defect_due && self.has_defect(Defect::StoppedClock);
+        let state = &mut self.slots[slot];
+        let (Some(replica), host) = (&mut state.replica, state.host) else { return };
+        let agent = self.hosts[host].agent.as_mut().expect("a host with replicas is up");
+        let now = agent.clock.get_host_time(self.now);
+        let replica_time = if has_stopped_clock { agent.clock.get_host_time(SECOND) } else { now };
+        let mut effects = std::mem::take(&mut self.effects);
+        let environment =
+            &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, has_false_verdict };
+        let deadline = replica.advance(replica_time, environment);
+
+        let watched_hosts = replica.list_watched_hosts();
+        let watched_agents = watched_hosts.map(|host| host.map(|host| host.agent));
+        if watched_agents != state.watched_agents {
+            agent.read_heartbeats(self.now);
+            for watched_host in watched_hosts.into_iter().flatten() {
+                agent.detector.watch_host(now, watched_host);
+            }
+            let previous_agents = std::mem::replace(&mut state.watched_agents, watched_agents);
+            previous_agents.into_iter().flatten().for_each(|old| agent.detector.unwatch_host(old));
+        }
+        let is_overdue = deadline.is_some_and(|deadline| deadline <= now);
+        state.overdue_count = if is_overdue { state.overdue_count + 1 } else { 0 };
+        let is_busy_loop = state.overdue_count > MAX_OVERDUE_COUNT;
+        let completion = replica.get_completion().cloned();
+        // The lateness depends only on the deadline, so that an unchanged one needs no new event.
+        let wake_time = deadline.map(|deadline| {
+            let due_at = agent.clock.get_true_time(deadline).max(self.now + 1);
+            due_at.saturating_add(deadline.0 % MAX_SCHEDULING_DELAY)
+        });
+        if let Some(time) = state.timer.set_deadline(wake_time) {
+            self.schedule_work(time, host, Work::ReplicaTimer(slot));
+        }
+        if is_busy_loop {
+            let message = format!("slot {slot} keeps returning a past deadline, now {deadline:?}");
+            self.report_violation(Property::NoBusyLoop, message);
+        }
+
+        self.observe_replica(slot);
+        for effect in effects.drain(..) {
+            self.apply_effect(slot, effect);
+        }
+        self.effects = effects;
+        match completion {
+            Some(Completion::Retired) if self.has_defect(Defect::RetainedReplica) => {}
+            Some(completion) => self.release_replica(slot, &completion),
+            None => {}
+        }
+    }
+
+    fn apply_effect(&mut self, slot: usize, effect: Effect) {
+        let host = self.slots[slot].host;
+        match effect {
+            Effect::Packet(destination, bytes) => {
+                let result = self.check_packet(slot, get_address_index(destination), &bytes);
+                self.record_result(result);
+                self.send_to_player(host, destination, bytes);
+            }
+            Effect::Message { host: destination, bytes, is_seal } => {
+                let state = &mut self.slots[slot];
+                let epoch = Some(state.get_replica().get_epoch());
+                if is_seal
+                    && std::mem::replace(&mut state.history.surrendered_epoch, epoch) != epoch
+                {
+                    self.reach_stage(slot, Stage::Sealed);
+                }
+                self.send_datagram(host, destination, bytes);
+            }
+            Effect::Record(record) => {
+                let records = &mut self.slots[slot].process.records;
+                records.push_back(record);
+                if records.len() == 1 {
+                    self.start_step(slot);
+                }
+            }
+            Effect::Console { offset, bytes } => {
+                let result = self.check_console(slot, offset, &bytes);
+                self.record_result(result);
+            }
+            Effect::Action(action) => self.perform_action(slot, action),
+        }
+    }
+
+    fn perform_action(&mut self, slot: usize, action: Action) {
+        let Slot { host, match_index, .. } = self.slots[slot];
+        match action {
+            Action::ReadRecord => self.call_arbiter(host, [Call::ReadRecord { slot }]),
+            Action::SwapRecord { expected, record } => {
+                self.reach_stage(slot, Stage::ClaimSent);
+                if self.has_defect(Defect::ForgedDismissal) {
+                    self.forge_dismissal(&record);
+                }
+                self.call_arbiter(host, [Call::SwapRecord { slot, expected, record }]);
+            }
+            Action::ResolveFile { request, .. } => {
+                let (FileRequest::Metadata(path)
+                | FileRequest::Listing(path)
+                | FileRequest::Content(path)) = request;
+                let mut hash = ContentHash([0; 32]);
+                hash.0[..path.len()].copy_from_slice(&path);
+                self.hosts[host].disk.contents.insert(hash);
+                let result = FileResult::Content(ContentReference { hash, size: 1, path });
+                let resolved_at = self.now + self.random.u64(..20 * MILLISECOND);
+                self.schedule_event(resolved_at, slot, ReplicaEvent::FileResolved(result));
+            }
+            Action::FetchContent { source, content } => {
+                self.start_transfer(slot, Purpose::Fetching(content.hash), &source, None)
+            }
+            Action::StartSeeding { candidate, target, prerequisites, should_precopy } => {
+                trace_event!(self, "slot {slot} seeds {}", target.name);
+                self.matches[match_index].latest_candidate_host =
+                    Some(get_address_index(target.peer_address));
+                self.reach_stage(slot, Stage::SeedingStarted);
+                let purpose = Purpose::Seeding { candidate, should_precopy };
+                self.start_transfer(slot, purpose, &target, Some(prerequisites));
+            }
+            Action::SendSnapshot { state, prerequisites, .. } => {
+                self.reach_stage(slot, Stage::SnapshotOrdered);
+                self.order_snapshot(slot, state, prerequisites);
+            }
+            Action::CancelSeeding => self.end_seeding(slot),
+            Action::StageSpare { target, prerequisites, is_first_pass } => {
+                trace_event!(self, "slot {slot} stages {}", target.name);
+                self.matches[match_index].latest_spare_host =
+                    Some(get_address_index(target.peer_address));
+                if is_first_pass {
+                    self.reach_stage(slot, Stage::StagingStarted);
+                }
+                let purpose = Purpose::Staging { is_first_pass };
+                self.start_transfer(slot, purpose, &target, Some(prerequisites));
+            }
+            Action::CancelStaging => self.end_staging(slot),
+            Action::DropSpare(target) => {
+                let epoch = self.slots[slot].get_replica().get_epoch();
+                let target = (get_address_index(target.peer_address), target.agent);
+                self.send_work(host, target, Work::DropSpare { match_index, epoch });
+            }
+            Action::ExportFiles => {}
+            Action::ReportReconfiguration(_) => {
+                self.reach_stage(slot, Stage::Resumed);
+                self.call_arbiter(host, [Call::PublishStatus]);
+            }
+            Action::PublishStatus => self.call_arbiter(host, [Call::PublishStatus]),
+        }
+    }
+
+    fn release_replica(&mut self, slot: usize, completion: &Completion) {
+        trace_event!(self, "slot {slot} completes: {completion:?}");
+        let result = self.check_completion(slot, completion);
+        self.record_result(result);
+        self.end_seeding(slot);
+        self.end_staging(slot);
+        let Slot { host, match_index, watched_agents, .. } = self.slots[slot];
+        let (now, epoch) = (self.now, self.slots[slot].get_replica().get_epoch());
+        let is_reusable =
+            *completion == Completion::Retired && epoch.0 > 0 && !self.slots[slot].process.is_dead;
+        let memory_bytes = self.matches[match_index].plan.memory_bytes;
+        let agent = self.get_agent_mut(host);
+        watched_agents
+            .into_iter()
+            .flatten()
+            .for_each(|watched| agent.detector.unwatch_host(watched));
+        agent.slots.retain(|other| *other != slot);
+        agent.is_load_stale = true;
+        if is_reusable && agent.cordoned_until <= now {
+            agent.spares.insert_spare(now, match_index, epoch, memory_bytes, memory_bytes);
+        }
+        self.remove_replica(slot);
+    }
+
+    pub fn remove_replica(&mut self, slot: usize) {
+        let state = &mut self.slots[slot];
+        state.replica = None;
+        self.matches[state.match_index].slots.retain(|other| *other != slot);
+    }
+}

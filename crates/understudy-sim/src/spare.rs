@@ -1,0 +1,133 @@
+//! A model of the spare pool of an agent.
+
+use std::collections::BTreeMap;
+
+use understudy_core::replica::MAX_REFRESH_INTERVAL;
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::records::HostLoad;
+
+use crate::scenario::SpareDamage;
+use crate::time::{SECOND, Time};
+use crate::transfer::LINK_TIMEOUT;
+
+const SPARE_LIFETIME: Time = 3 * MAX_REFRESH_INTERVAL.as_nanos() as u64;
+const RETIRED_LIFETIME: Time = 5 * SECOND;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Writer {
+    pub transfer_id: u64,
+    pub is_seeding: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Spare {
+    pub epoch: Epoch,
+    memory_bytes: u64,
+    /// The memory that has been copied at least once.
+    pub staged_bytes: u64,
+    pub damage: Option<SpareDamage>,
+    pub writer: Option<Writer>,
+    /// When the writer times out or, without one, the spare is dropped.
+    expires_at: Time,
+}
+
+/// The spares of one host, by the index of their match.
+#[derive(Debug, Default)]
+pub(crate) struct SparePool(BTreeMap<usize, Spare>);
+
+impl SparePool {
+    pub fn has_spare(&self, match_index: usize) -> bool {
+        self.0.contains_key(&match_index)
+    }
+
+    /// Returns the spare of the match, after starting one that holds `staged_bytes` if there is none.
+    pub fn insert_spare(
+        &mut self,
+        now: Time,
+        match_index: usize,
+        epoch: Epoch,
+        memory_bytes: u64,
+        staged_bytes: u64,
+    ) -> &mut Spare {
+        self.0.entry(match_index).or_insert(Spare {
+            epoch,
+            memory_bytes,
+            staged_bytes,
+            damage: None,
+            writer: None,
+            expires_at: now + RETIRED_LIFETIME,
+        })
+    }
+
+    /// Returns the spare of the match, unless another transfer has taken it.
+    pub fn find_written_spare(
+        &mut self,
+        now: Time,
+        match_index: usize,
+        transfer_id: u64,
+    ) -> Option<&mut Spare> {
+        let spare = self.0.get_mut(&match_index)?;
+        spare.writer.filter(|writer| writer.transfer_id == transfer_id)?;
+        spare.expires_at = now + LINK_TIMEOUT;
+        Some(spare)
+    }
+
+    pub fn release_writer(&mut self, now: Time, match_index: usize, transfer_id: u64) {
+        if let Some(spare) = self.find_written_spare(now, match_index, transfer_id) {
+            spare.writer = None;
+            spare.expires_at = now + SPARE_LIFETIME;
+        }
+    }
+
+    pub fn take_spare(&mut self, match_index: usize) -> Option<Spare> {
+        self.0.remove(&match_index)
+    }
+
+    /// Drops the spare at the request of the primary of `epoch`, unless another member relies on it.
+    pub fn remove_spare(&mut self, match_index: usize, epoch: Epoch) {
+        if (self.0.get(&match_index))
+            .is_some_and(|spare| spare.epoch <= epoch && !spare.is_seeded())
+        {
+            self.0.remove(&match_index);
+        }
+    }
+
+    pub fn remove_expired_spares(&mut self, now: Time) {
+        self.0.retain(|_, spare| {
+            if spare.expires_at <= now && spare.writer.take().is_some() {
+                spare.expires_at = now + SPARE_LIFETIME;
+            }
+            now < spare.expires_at
+        });
+    }
+
+    pub fn damage_spare(&mut self, match_index: usize, damage: SpareDamage) {
+        let Some(spare) = self.0.get_mut(&match_index) else { return };
+        match damage {
+            SpareDamage::Stale => spare.staged_bytes = 0,
+            SpareDamage::HalfStaged => spare.staged_bytes /= 2,
+            _ => spare.damage = Some(damage),
+        }
+    }
+
+    /// Returns whether the host receives a seed.
+    pub fn is_seeded(&self) -> bool {
+        self.0.values().any(Spare::is_seeded)
+    }
+
+    pub fn measure_load(&self) -> HostLoad {
+        let backup_count = self.0.values().filter(|spare| spare.is_seeded()).count() as u32;
+        HostLoad {
+            primary_count: 0,
+            backup_count,
+            spare_count: self.0.len() as u32 - backup_count,
+            memory_bytes: self.0.values().map(|spare| spare.memory_bytes).sum(),
+        }
+    }
+}
+
+impl Spare {
+    pub fn is_seeded(&self) -> bool {
+        self.writer.is_some_and(|writer| writer.is_seeding)
+    }
+}
