@@ -141,6 +141,9 @@ impl HostLimits {
         if let Some(count) = self.shard_count.filter(|count| count.get() > MAX_SHARD_COUNT) {
             return Err(format!("shard_count is {count}; the maximum is {MAX_SHARD_COUNT}"));
         }
+        if let Some(size) = self.memory_capacity.filter(|&size| size < ByteSize::mib(1)) {
+            return Err(format!("memory_capacity is {size}; expected a unit, as in \"48 GiB\""));
+        }
         Ok(())
     }
 }

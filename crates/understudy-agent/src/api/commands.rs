@@ -25,9 +25,6 @@ use crate::node::CommandError;
 const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
 const SIGKILL: u8 = 9;
 const SIGTERM: u8 = 15;
-const KILL_INTERVAL: Duration = Duration::from_secs(2);
-/// Enough to outlast a step that hangs for the default timeout.
-const MAX_KILL_COUNT: usize = 40;
 const MAX_STOP_TIMEOUT_SECONDS: u32 = 3600;
 /// How long a command waits for a match that is recovering.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,7 +33,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 #[utoipa::path(
     post, path = "/v1/matches/{name}/signal", params(("name" = String, Path)),
     request_body = SignalRequest,
-    responses((status = NO_CONTENT, description = "The signal is in the log")),
+    responses((status = NO_CONTENT, description = "Both members have the signal")),
 )]
 pub(super) async fn signal_match(
     State(state): SharedState,
@@ -125,10 +122,8 @@ async fn terminate_program(
     grace_period: Duration,
 ) -> ApiResult<MatchInfo> {
     let id = state.read_match(&name, None).await?.get_record().descriptor.id.to_string();
-    // A signal is lost if the primary fails before the backup has it, so SIGKILL is repeated.
-    let termination = (!grace_period.is_zero()).then_some((SIGTERM, grace_period));
-    let kills = std::iter::repeat_n((SIGKILL, KILL_INTERVAL), MAX_KILL_COUNT);
-    for (signal, phase_timeout) in termination.into_iter().chain(kills) {
+    let phases = [(SIGTERM, grace_period), (SIGKILL, COMMAND_TIMEOUT)];
+    for (signal, phase_timeout) in phases.into_iter().filter(|(_, timeout)| !timeout.is_zero()) {
         match deliver_signal(&state, state.read_match(&name, Some(&id)).await?, signal).await {
             // A conflict means that the match is over already.
             Err(error) if !error.has_code(ErrorCode::Conflict) => return Err(error),
@@ -143,7 +138,7 @@ async fn terminate_program(
             sleep((signaled_at.elapsed() / 4).clamp(POLL_INTERVAL / 10, POLL_INTERVAL * 10)).await;
         }
     }
-    let message = format!("match {name} has not ended after {MAX_KILL_COUNT} SIGKILLs");
+    let message = format!("match {name} has not ended {COMMAND_TIMEOUT:?} after SIGKILL");
     Err(RequestError::new(ErrorCode::Timeout, message))
 }
 

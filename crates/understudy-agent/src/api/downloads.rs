@@ -16,6 +16,7 @@ use tokio_util::io::ReaderStream;
 use understudy_operator::api::{ErrorCode, LOG_COMPLETE_HEADER, LogsQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::records::MatchRecord;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName, UrlQuery};
@@ -23,6 +24,7 @@ use super::forward::SHORT_PROBE_TIMEOUT;
 use super::host_table::{AgentCondition, HostEntry};
 use super::records::MatchView;
 use super::{ApiState, POLL_INTERVAL, SharedState};
+use crate::node::{ReplicaRole, ReplicaSummary};
 
 const MAX_LOG_CHUNK_BYTES: u64 = 1 << 20;
 /// How long a log request waits for output. The client then asks again, which also lets it notice
@@ -161,9 +163,8 @@ async fn read_local_artifact(
             ("output", Err(io::ErrorKind::NotFound.into()))
         }
         Artifact::Logs(query) => {
-            // The record was read first, so the file is complete if the match is over.
-            let is_over = view.get_record().end.is_some();
-            ("output", read_console(directory.join("console"), query, is_over).await)
+            let is_complete = is_output_complete(state, view).await;
+            ("output", read_console(directory.join("console"), query, is_complete).await)
         }
         Artifact::Recording => {
             let file = tokio::fs::File::open(directory.join("recording")).await;
@@ -189,6 +190,16 @@ async fn read_local_artifact(
             format!("cannot read the {description} of match {name} on host {host}: {error}");
         RequestError::new(code, message)
     })
+}
+
+/// The primary writes all output before it records the end, but the backup may write it later.
+async fn is_output_complete(state: &ApiState, view: &MatchView) -> bool {
+    let MatchRecord { descriptor, primary, end, .. } = view.get_record();
+    let is_executing =
+        |it: &ReplicaSummary| it.id == descriptor.id && it.role == ReplicaRole::Backup;
+    end.is_some()
+        && (primary.host.name == state.host_name
+            || !state.node.list_replicas().await.iter().any(is_executing))
 }
 
 async fn read_console(path: PathBuf, query: &LogsQuery, is_over: bool) -> io::Result<Response> {

@@ -77,8 +77,8 @@ impl HostTable {
         }
     }
 
-    pub(super) fn is_host_live(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|entry| entry.condition == AgentCondition::Live)
+    pub(super) fn is_host_up(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|entry| entry.get_state() == HostState::Up)
     }
 }
 

@@ -13,7 +13,7 @@ const MAX_LABEL_COUNT: usize = 16;
 const MAX_LABEL_VALUE_BYTES: usize = 128;
 /// The limit on the program, arguments, environment and paths together.
 const MAX_COMMAND_BYTES: usize = 128 << 10;
-const MIN_MEMORY_LIMIT_BYTES: u64 = 1 << 20;
+const MIN_MEMORY_BYTES: u64 = 1_000_000;
 
 /// A request to start a match. Repeating an equal request starts no second match.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -106,9 +106,16 @@ impl StartMatchRequest {
         let program = self.create_program_spec();
         validate_ports(&program.ports)?;
         validate_command(&program)?;
-        if program.memory_limit_bytes < self.memory_request_bytes.max(MIN_MEMORY_LIMIT_BYTES) {
+        // A number that small has lost its unit.
+        if (1..MIN_MEMORY_BYTES).contains(&self.memory_request_bytes) {
+            let byte_count = self.memory_request_bytes;
             return Err(format!(
-                "the memory limit of {} bytes must be at least 1 MiB and at least the memory \
+                "the memory request is {byte_count} bytes; expected 0 or at least 1 MB"
+            ));
+        }
+        if program.memory_limit_bytes < self.memory_request_bytes.max(MIN_MEMORY_BYTES) {
+            return Err(format!(
+                "the memory limit of {} bytes must be at least 1 MB and at least the memory \
                  request of {} bytes",
                 program.memory_limit_bytes, self.memory_request_bytes
             ));

@@ -30,6 +30,9 @@ pub(super) struct Manifest {
     pub(super) key_prefix: String,
     /// Empty for the built-in arbiter.
     pub(super) etcd_endpoints: Vec<String>,
+    /// A random loopback address. With a shared one, clusters that start at the same time would
+    /// choose the same ports, and a new cluster could take the ports of a dead agent.
+    ip: Ipv4Addr,
     rack_count: Option<usize>,
     limits: HostLimits,
     pub(super) hosts: Vec<LocalHost>,
@@ -43,6 +46,7 @@ impl Manifest {
             version: FORMAT_VERSION,
             key_prefix: format!("understudy-local-{}/", &generate_secret()[..16]),
             etcd_endpoints: options.etcd_endpoints.clone(),
+            ip: Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255)),
             rack_count: options.rack_count,
             limits: HostLimits::default(),
             hosts: Vec::new(),
@@ -82,7 +86,7 @@ impl Manifest {
         let mut ports = self.find_free_ports()?;
         let mut new_hosts = Vec::new();
         for index in new_indexes {
-            let ip = options.namespaces.get(index).map_or(Ipv4Addr::LOCALHOST.into(), |it| it.ip);
+            let ip = options.namespaces.get(index).map_or(self.ip.into(), |it| it.ip);
             let mut take_address = || {
                 let port = ports.next().ok_or("no port below the ephemeral range is free")?;
                 Ok::<_, String>(SocketAddr::new(ip, port))
@@ -126,8 +130,9 @@ impl Manifest {
         let mut ports: Vec<_> =
             (FIRST_PORT..end).filter(|port| !assigned_ports.contains(port)).collect();
         fastrand::shuffle(&mut ports);
-        Ok(ports.into_iter().filter(|&port| {
-            let address = (Ipv4Addr::LOCALHOST, port);
+        let ip = self.ip;
+        Ok(ports.into_iter().filter(move |&port| {
+            let address = (ip, port);
             TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
         }))
     }

@@ -1,0 +1,200 @@
+//! The HTTP API through `curl`, the metrics through `promtool`, and the status page in Chromium.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use understudy_operator::AdminConfig;
+
+use crate::support::{TIMEOUT, TestCluster, expect_success, get_text, wait_until};
+
+fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
+    AdminConfig::load(cluster.get_path("cluster/admin.toml")).unwrap()
+}
+
+/// Sends `METHOD PATH` to the first host, and returns the status and the body.
+fn send_request(cluster: &TestCluster, request: &str, token: &str, body: &str) -> (u16, String) {
+    let (method, path) = request.split_once(' ').unwrap();
+    let address = load_admin_config(cluster).endpoints[0];
+    let mut command = Command::new("curl");
+    command.args(["--silent", "--show-error", "--noproxy", "*", "--write-out", "\n%{http_code}"]);
+    command.arg("--cacert").arg(cluster.get_path("cluster/authority/ca.pem"));
+    command.args(["--request", method, "--header", &format!("Authorization: Bearer {token}")]);
+    if !body.is_empty() {
+        command.args(["--http1.1", "--data-raw", body]);
+    }
+    let output = expect_success(command.arg(format!("https://{address}{path}")));
+    let (body, status) = output.rsplit_once('\n').unwrap();
+    (status.parse().unwrap(), body.to_owned())
+}
+
+fn fetch_json(cluster: &TestCluster, request: &str, body: &str) -> (u16, Value) {
+    let (status, body) = send_request(cluster, request, &load_admin_config(cluster).token, body);
+    (status, serde_json::from_str(&body).unwrap())
+}
+
+#[test]
+fn every_documented_operation_exists_and_requires_its_token() {
+    let cluster = TestCluster::start("--hosts 1");
+    let (_, document) = fetch_json(&cluster, "GET /openapi.json", "");
+    let mut operation_count = 0;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            let request = format!("{} {}", method.to_uppercase(), path.replace("{name}", "host-1"));
+            let expected_status = if operation["security"].is_null() { 401 } else { 200 };
+            assert_eq!(
+                send_request(&cluster, &request, "wrong", "").0,
+                expected_status,
+                "{request}"
+            );
+            assert_eq!(path.starts_with("/v1/"), expected_status == 401, "{request}");
+            operation_count += 1;
+        }
+    }
+    assert_eq!(operation_count, 21);
+    for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");
+    }
+}
+
+#[test]
+fn starts_and_pages_matches_and_rejects_bad_requests() {
+    let cluster = TestCluster::start("--hosts 2");
+    for name in ["a", "b", "c"] {
+        let request = json!({
+            "name": name, "udp_ports": [7000], "program": cluster.get_path("counter"),
+            "arguments": ["handling"],
+        });
+        let (status, summary) = fetch_json(&cluster, "POST /v1/matches", &request.to_string());
+        assert_eq!((status, &summary["state"]), (200, &json!("protected")), "{summary}");
+    }
+    let (_, page) = fetch_json(&cluster, "GET /v1/matches?limit=2", "");
+    assert_eq!(
+        (page["matches"].as_array().unwrap().len(), &page["next_start_after"]),
+        (2, &json!("b"))
+    );
+    let (_, page) = fetch_json(&cluster, "GET /v1/matches?limit=2&start_after=b", "");
+    assert_eq!(
+        (&page["matches"][0]["name"], &page["next_start_after"]),
+        (&json!("c"), &Value::Null)
+    );
+    assert_eq!(fetch_json(&cluster, "POST /v1/matches/a/stop", "").1["state"], "ended");
+
+    for (request, body, expected_status, expected_text) in [
+        ("POST /v1/matches", "{", 400, "invalid JSON body"),
+        (
+            "POST /v1/matches",
+            r#"{"name":"d","program":"/x","udp":[1]}"#,
+            400,
+            "unknown field `udp`",
+        ),
+        ("POST /v1/matches", r#"{"name":"d","program":"x","udp_ports":[1]}"#, 400, "not absolute"),
+        (
+            "POST /v1/matches",
+            r#"{"name":"b","program":"/x","udp_ports":[1]}"#,
+            409,
+            "name is taken",
+        ),
+        ("POST /v1/matches/b/signal", r#"{"signal":0}"#, 400, "expected 1 to 64"),
+        ("POST /v1/matches/b/signal", r#"{"signal":15,"id":"0"}"#, 404, "does not exist"),
+        ("GET /v1/matches?limit=0", "", 400, "limit is 0"),
+        ("GET /v1/matches?state=paused", "", 400, "unknown variant `paused`"),
+        ("GET /v1/matches/a%2Fb", "", 400, "invalid name"),
+        ("GET /v2/matches", "", 404, "no route"),
+    ] {
+        let (status, error) = fetch_json(&cluster, request, body);
+        assert_eq!(status, expected_status, "{request}: {error}");
+        assert!(get_text(&error["message"]).contains(expected_text), "{request}: {error}");
+    }
+}
+
+#[test]
+fn metrics_and_alert_rules_pass_promtool() {
+    let cluster = TestCluster::start("--hosts 2 --failure-timeout 10s");
+    cluster.start_match("secret-name", "--primary-host host-1");
+    let (_, metrics) = send_request(&cluster, "GET /metrics", "", "");
+    for line in [
+        "understudy_replicas{role=\"primary\"} 1",
+        "understudy_reconfigurations_total{cause=\"start\"} 1",
+        "understudy_unprotected_replicas 0",
+        "understudy_arbiter_reachable 1",
+    ] {
+        assert!(metrics.lines().any(|it| it == line), "expected {line} in {metrics}");
+    }
+    assert!(!metrics.contains("secret-name"));
+
+    // promtool lints the Prometheus text format, in which a counter is declared with its suffix.
+    let mut text = metrics.clone();
+    for line in metrics.lines() {
+        if let Some(name) = line.strip_prefix("# TYPE ").and_then(|it| it.strip_suffix(" counter"))
+        {
+            text = text.replace(&format!(" {name} "), &format!(" {name}_total "));
+        }
+    }
+    fs::write(cluster.get_path("metrics"), text).unwrap();
+    let input = File::open(cluster.get_path("metrics")).unwrap();
+    expect_success(Command::new("promtool").args(["check", "metrics"]).stdin(input));
+
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/prometheus");
+    for arguments in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts_test.yml"]] {
+        expect_success(Command::new("promtool").args(arguments).current_dir(&directory));
+    }
+    let rules = fs::read_to_string(directory.join("alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
+    for name in words.filter(|word| word.starts_with("understudy_")) {
+        assert!(metrics.lines().any(|line| line.starts_with(name)), "no metric is named {name}");
+    }
+}
+
+/// Returns the document of the status page after its script has run.
+fn render_status_page(cluster: &TestCluster, fragment: &str) -> String {
+    let profile_directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("chromium");
+    command.args([
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--no-proxy-server",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+        "--ignore-certificate-errors",
+        "--virtual-time-budget=1500",
+        "--dump-dom",
+    ]);
+    if rustix::process::geteuid().is_root() {
+        command.arg("--no-sandbox");
+    }
+    command.arg(format!("--user-data-dir={}", profile_directory.path().display()));
+    let address = load_admin_config(cluster).endpoints[0];
+    expect_success(command.arg(format!("https://{address}/{fragment}")))
+}
+
+#[test]
+fn status_page_shows_racks_hosts_and_failovers() {
+    let cluster = TestCluster::start("--hosts 3");
+    cluster.start_match("final", "--primary-host host-3");
+    cluster.signal_host("host-3", Signal::STOP);
+    cluster.wait_until_moved("final", "host-3");
+    wait_until(|| cluster.run_command("match show final").contains("primary_lost"), TIMEOUT);
+
+    let page =
+        render_status_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
+    for expected_text in [
+        "<h3>rack-2</h3>",
+        "<td>host-1</td><td><span class=\"up\">",
+        "<td>host-3</td><td><span class=\"down\">",
+        "<strong>1</strong>protected",
+        "<td>final</td><td>primary_lost</td>",
+    ] {
+        assert!(page.contains(expected_text), "expected {expected_text} in {page}");
+    }
+    let page = render_status_page(&cluster, "#token=wrong");
+    assert!(page.contains("missing or wrong") && page.contains("<form id=\"login\">"), "{page}");
+    assert!(!page.contains("host-1"));
+}

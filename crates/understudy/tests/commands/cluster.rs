@@ -1,0 +1,164 @@
+//! `cluster up`, `down` and `init`.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Signal, getpgid};
+use tempfile::TempDir;
+use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+
+use crate::support::{
+    TIMEOUT, TestCluster, build_counter, create_command, expect_failure, expect_success,
+    is_process_alive, wait_until,
+};
+
+struct KillOnDrop(Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+fn starts_group_leaders_in_racks_and_protects_secrets() {
+    let cluster = TestCluster::start("--hosts 3 --racks 2");
+    let hosts: Vec<_> = (cluster.list_items("host list").iter())
+        .map(|host| format!("{} {} {}", host["name"], host["rack"], host["state"]).replace('"', ""))
+        .collect();
+    assert_eq!(hosts, ["host-1 rack-1 up", "host-2 rack-2 up", "host-3 rack-1 up"]);
+    let pid = cluster.read_agent_pid("host-2");
+    assert_eq!(getpgid(Some(pid)).unwrap(), pid);
+    for path in [
+        "admin.toml",
+        "authority/ca.key",
+        "authority/cluster.key",
+        "hosts/host-1/credentials/host.key",
+        "hosts/host-1/credentials/operator.token",
+    ] {
+        let metadata = fs::metadata(cluster.get_path("cluster").join(path)).unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, 0o600, "{path}");
+    }
+    cluster.expect_failure("cluster up --hosts 3 --racks 3 --state-dir cluster", "has 2 racks");
+
+    cluster.run_command("cluster up --hosts 4 --state-dir cluster");
+    assert_eq!(cluster.list_items("host list")[3]["rack"], "rack-2");
+    assert_eq!(cluster.read_agent_pid("host-2"), pid);
+}
+
+#[test]
+fn restarts_only_dead_agents_at_the_same_addresses() {
+    let cluster = TestCluster::start("--hosts 3");
+    let hosts_before = cluster.list_items("host list");
+    let stopped_pid = cluster.read_agent_pid("host-1");
+    cluster.signal_host("host-1", Signal::STOP);
+    cluster.signal_host("host-2", Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("cluster/hosts/host-2")).unwrap();
+
+    cluster.restart_dead_agents();
+
+    assert_eq!(cluster.read_agent_pid("host-1"), stopped_pid);
+    let hosts = cluster.list_items("host list");
+    assert_ne!(hosts[1]["agent_id"], hosts_before[1]["agent_id"]);
+    assert_eq!(hosts[2]["agent_id"], hosts_before[2]["agent_id"]);
+    for key in ["name", "rack", "api_address", "peer_address", "player_address"] {
+        assert_eq!(hosts[1][key], hosts_before[1][key]);
+    }
+}
+
+#[test]
+fn down_ends_stopped_agents_and_spares_a_reused_pid() {
+    let cluster = TestCluster::start("--hosts 2");
+    let pids = ["hosts/host-1", "hosts/host-2", "arbiter"].map(|name| cluster.read_pid(name));
+    cluster.signal_host("host-1", Signal::STOP);
+    cluster.signal_host("host-2", Signal::KILL);
+    let mut unrelated =
+        KillOnDrop(Command::new("sleep").arg("600").process_group(0).spawn().unwrap());
+    let manifest_path = cluster.get_path("cluster/cluster.toml");
+    let manifest = fs::read_to_string(&manifest_path).unwrap();
+    let (old_line, new_line) =
+        (format!("pid = {}\n", pids[1]), format!("pid = {}\n", unrelated.0.id()));
+    assert!(manifest.contains(&old_line));
+    fs::write(&manifest_path, manifest.replace(&old_line, &new_line)).unwrap();
+
+    cluster.run_command("cluster down --state-dir cluster");
+
+    wait_until(|| !pids.into_iter().any(is_process_alive), TIMEOUT);
+    assert_eq!(unrelated.0.try_wait().unwrap(), None);
+    cluster.expect_failure("host list", "no agent is reachable");
+}
+
+#[test]
+fn failed_up_names_the_cause_and_leaves_nothing() {
+    let directory = TempDir::new().unwrap();
+    let silent_etcd = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_etcd.local_addr().unwrap();
+    for (options, expected_text) in [
+        ("--hosts 0", "the host count is 0"),
+        ("--hosts 2 --racks 3", "the rack count is 3"),
+        ("--hosts 2 --failure-timeout 1ms", "failure_timeout is 1ms"),
+        ("--hosts 2 --etcd ftp://127.0.0.1", "is not of the form"),
+        (&format!("--hosts 2 --etcd {address}"), "arbiter unavailable"),
+    ] {
+        let arguments = format!("cluster up --state-dir . {options}");
+        expect_failure(&mut create_command(directory.path(), &arguments), expected_text);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0, "{options}");
+    }
+
+    fs::write(directory.path().join("hosts"), "unrelated").unwrap();
+    let run_command = |arguments| create_command(directory.path(), arguments);
+    expect_failure(&mut run_command("cluster up --hosts 2 --state-dir ."), "not part of a local");
+    expect_failure(&mut run_command("cluster down --state-dir ."), "holds no local cluster");
+    assert_eq!(fs::read_to_string(directory.path().join("hosts")).unwrap(), "unrelated");
+}
+
+#[tokio::test]
+async fn clusters_share_one_etcd() {
+    let etcd = LocalEtcd::start(LocalEtcdOptions::default()).await.unwrap();
+    let options = format!("--hosts 2 --etcd {}", etcd.get_endpoints().join(","));
+    let clusters = [TestCluster::start(&options), TestCluster::start(&options)];
+    let ids = clusters.each_ref().map(|cluster| cluster.start_match("shared", "")["id"].clone());
+    assert_ne!(ids[0], ids[1]);
+    assert!(clusters.iter().all(|cluster| cluster.list_items("match list").len() == 1));
+}
+
+/// Each host and the etcd member get a loopback address of their own, and the default ports.
+#[test]
+fn init_creates_a_working_fleet_with_etcd_over_tls() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    let subnet = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
+    // The second call adds a host to the cluster of the first.
+    for number in 1..=2 {
+        let arguments = format!(
+            "cluster init --output-dir cluster --state-dir state --etcd https://{subnet}.9:12379 \
+             --shard-count 1 --host node-{number},rack-{number},{subnet}.{number}"
+        );
+        expect_success(&mut create_command(path, &arguments));
+    }
+    let member_directory = path.join(format!("cluster/etcd/{subnet}.9"));
+    let settings = fs::read_to_string(member_directory.join("etcd.env")).unwrap();
+    let settings = settings.replace("/etc/etcd/understudy", member_directory.to_str().unwrap());
+    let mut etcd = Command::new("etcd");
+    etcd.envs(settings.lines().filter_map(|line| line.split_once('=')));
+    let _etcd = KillOnDrop(
+        etcd.env("ETCD_DATA_DIR", path.join("etcd")).stderr(Stdio::null()).spawn().unwrap(),
+    );
+    let _agents = [1, 2].map(|number| {
+        let arguments = format!("agent --config cluster/hosts/node-{number}/agent.toml");
+        KillOnDrop(create_command(path, &arguments).stderr(Stdio::null()).spawn().unwrap())
+    });
+
+    build_counter(path);
+    let arguments = "match start --name first --udp 7000 -- ./counter handling";
+    wait_until(|| create_command(path, arguments).output().unwrap().status.success(), TIMEOUT);
+    let listing = expect_success(&mut create_command(path, "match list"));
+    assert!(
+        ["protected", "node-1", "node-2"].iter().all(|text| listing.contains(text)),
+        "{listing}"
+    );
+}

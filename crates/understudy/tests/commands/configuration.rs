@@ -1,0 +1,95 @@
+//! Configuration files as people save them, and their errors.
+
+use std::fs;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use understudy_operator::AgentConfig;
+
+use crate::support::{TestCluster, create_command, expect_failure, expect_success};
+
+const AGENT_CONFIG: &str = r#"name = "node-1"
+rack = "rack-1"
+advertised_ip = "127.0.0.1"
+state_directory = "state"
+credentials_directory = "credentials"
+
+[arbiter]
+backend = "etcd"
+endpoints = ["http://127.0.0.1:2379"]
+
+[limits]
+memory_capacity = "2 GiB"
+retention = "1h 30m"
+"#;
+
+#[test]
+fn reads_windows_line_endings_and_byte_order_marks() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("agent.toml");
+    let windows_text = format!("\u{feff}{}", AGENT_CONFIG.replace('\n', "\r\n"));
+    let utf16_bytes: Vec<u8> = windows_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [AGENT_CONFIG.as_bytes(), windows_text.as_bytes(), &utf16_bytes] {
+        fs::write(&path, bytes).unwrap();
+        let config = AgentConfig::load(&path).unwrap();
+        assert_eq!(config.name, "node-1");
+        assert_eq!(config.state_directory, directory.path().join("state"));
+        assert_eq!(config.api_address.port(), 7400);
+        assert_eq!(config.limits.get_memory_capacity_bytes(), 2 << 30);
+        assert_eq!(config.limits.get_retention(), Duration::from_secs(5400));
+    }
+}
+
+#[test]
+fn names_the_cause_of_a_bad_agent_config() {
+    let directory = TempDir::new().unwrap();
+    let mut command = create_command(directory.path(), "agent --config agent.toml");
+    expect_failure(&mut command, "cannot read agent.toml");
+    for (original, replacement, expected_text) in [
+        ("rack =", "rak =", "unknown field `rak`"),
+        ("retention", "retain", "unknown field `retain`"),
+        ("endpoints", "urls", "unknown field `urls`"),
+        ("name = \"node-1\"", "", "missing field `name`"),
+        ("node-1", "node/1", "invalid host name \"node/1\""),
+        ("\"1h 30m\"", "90", "expected a duration"),
+        ("\"2 GiB\"", "64", "memory_capacity is 64 B"),
+        ("advertised_ip", "# advertised_ip", "advertised_ip must be"),
+        ("http:", "https:", "arbiter.tls"),
+        ("[limits]", "[limits", "line 11"),
+        ("[limits]", "[limits]", "credentials/ca.pem"),
+    ] {
+        let text = AGENT_CONFIG.replace(original, replacement);
+        fs::write(directory.path().join("agent.toml"), text).unwrap();
+        expect_failure(&mut command, expected_text);
+    }
+    assert!(!directory.path().join("state").exists());
+}
+
+#[test]
+fn names_the_cause_of_a_bad_admin_config() {
+    let cluster = TestCluster::start("--hosts 1");
+    expect_failure(
+        cluster.create_command("host list").env_remove("UNDERSTUDY_CONFIG"),
+        "set UNDERSTUDY_CONFIG",
+    );
+    cluster.expect_failure("host list --config absent.toml", "cannot read absent.toml");
+    let text = fs::read_to_string(cluster.get_path("cluster/admin.toml")).unwrap();
+    for (original, replacement, expected_text) in [
+        ("token = \"", "token = \"0", "the operator token is missing or wrong"),
+        ("endpoints", "endpoint", "unknown field `endpoint`"),
+        ("BEGIN", "START", "ca_certificate is not a PEM certificate"),
+    ] {
+        fs::write(cluster.get_path("edited.toml"), text.replace(original, replacement)).unwrap();
+        cluster.expect_failure("host list --config edited.toml", expected_text);
+    }
+    cluster.expect_failure("agent --config cluster/hosts/host-1/agent.toml", "api_address");
+}
+
+#[test]
+fn prints_shell_completions() {
+    for shell in ["bash", "zsh", "fish"] {
+        let arguments = format!("completions {shell}");
+        let script = expect_success(&mut create_command("/".as_ref(), &arguments));
+        assert!(script.contains("uncordon") && script.contains("primary-host"), "{shell}");
+    }
+}

@@ -1,0 +1,49 @@
+// A server for the tests of the commands. It prints consecutive numbers, one for each 5 ms tick.
+//
+// Usage: counter MODE
+//   handling   on SIGTERM, writes result.txt and exits with code 7
+//   ignoring   ignores SIGTERM
+//   failing    prints a message and exits with code 3 before it listens
+#include <netinet/in.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static volatile sig_atomic_t is_terminating;
+
+static void handle_termination(int signal_number) {
+    (void)signal_number;
+    is_terminating = 1;
+}
+
+static void write_file(const char *path, const char *text) {
+    FILE *file = fopen(path, "w");
+    if (!file || fputs(text, file) < 0 || fclose(file) != 0) abort();
+}
+
+int main(int argument_count, char **arguments) {
+    if (argument_count != 2) return 2;
+    if (strcmp(arguments[1], "failing") == 0) {
+        fputs("the map is missing\n", stderr);
+        return 3;
+    }
+    signal(SIGTERM, strcmp(arguments[1], "ignoring") == 0 ? SIG_IGN : handle_termination);
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    mkdir("saves", 0755);
+    write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");
+
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
+    struct pollfd descriptor = {.fd = socket(AF_INET, SOCK_DGRAM, 0), .events = POLLIN};
+    if (bind(descriptor.fd, (struct sockaddr *)&address, sizeof address) != 0) abort();
+    for (unsigned long tick = 0; !is_terminating; tick++) {
+        printf("%lu\n", tick);
+        poll(&descriptor, 1, 5);
+    }
+    write_file("result.txt", "finished");
+    puts("end");
+    return 7;
+}

@@ -1,0 +1,72 @@
+//! The `host` commands, and the termination of an agent.
+
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::support::{TIMEOUT, TestCluster, is_process_alive, wait_until};
+
+#[test]
+fn drains_and_uncordons_a_host() {
+    let cluster = TestCluster::start("--hosts 3");
+    cluster.start_match("primary", "--primary-host host-1");
+    cluster.start_match("backup", "--backup-host host-1");
+    cluster.start_match("spare", "--primary-host host-2 --backup-host host-3");
+
+    cluster.run_command("host drain host-1");
+
+    assert!(cluster.list_items("host replicas host-1").is_empty());
+    assert!(cluster.list_items("match list --host host-1").is_empty());
+    assert_eq!(cluster.get_host_state("host-1"), "cordoned");
+    assert_eq!(cluster.list_items("match list --state protected").len(), 3);
+    cluster.expect_failure("host drain host-2", "a match needs 2 hosts");
+    assert_eq!(cluster.get_host_state("host-2"), "up");
+    cluster.expect_failure("host drain host-9", "host host-9 does not exist");
+
+    cluster.run_command("host uncordon host-1");
+    assert_eq!(cluster.start_match("new", "--primary-host host-1")["primary"], "host-1");
+}
+
+#[test]
+fn rolling_restart_with_sigterm_needs_no_takeover() {
+    // A long timeout keeps a busy test machine from causing a takeover of its own.
+    let cluster = TestCluster::start("--hosts 3 --failure-timeout 10s");
+    let id = cluster.start_match("one", "")["id"].clone();
+    for host in ["host-1", "host-2", "host-3"] {
+        let pid = cluster.read_agent_pid(host);
+        kill_process(pid, Signal::TERM).unwrap();
+        wait_until(|| !is_process_alive(pid), TIMEOUT);
+        let log = fs::read_to_string(cluster.get_path(format!("cluster/hosts/{host}/agent.log")));
+        assert!(log.unwrap().contains("agent is drained"));
+        cluster.restart_dead_agents();
+    }
+    let details = cluster.get_match("one");
+    assert_eq!((&details["id"], &details["state"]), (&id, &"protected".into()));
+    assert!(!details["history"].to_string().contains("_lost"), "{details}");
+}
+
+#[test]
+fn commands_work_while_any_one_agent_is_stopped() {
+    let cluster = TestCluster::start("--hosts 3");
+    for host in ["host-1", "host-2", "host-3"] {
+        cluster.signal_host(host, Signal::STOP);
+        let summary = cluster.start_match(host, "");
+        assert!(summary["primary"] != host && summary["backup"] != host, "{summary}");
+        wait_until(|| cluster.get_host_state(host) == "down", TIMEOUT);
+        assert!(cluster.run_command(&format!("match logs {host}")).starts_with("0\n"));
+        assert_eq!(cluster.read_json(&format!("match stop {host}"))["state"], "ended");
+        cluster.signal_host(host, Signal::CONT);
+        wait_until(|| cluster.get_host_state(host) == "up", TIMEOUT);
+    }
+}
+
+#[test]
+fn removes_only_a_host_that_is_down() {
+    let cluster = TestCluster::start("--hosts 2");
+    cluster.expect_failure("host remove host-2", "host host-2 is running");
+    cluster.signal_host("host-2", Signal::KILL);
+    cluster.expect_failure("host drain host-2", "host host-2 is");
+    let remove_host = || cluster.create_command("host remove host-2").output().unwrap();
+    wait_until(|| remove_host().status.success(), TIMEOUT);
+    assert_eq!(cluster.list_items("host list").len(), 1);
+}

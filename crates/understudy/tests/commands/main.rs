@@ -1,0 +1,8 @@
+//! The operator commands and the API, run as a user runs them, against real clusters.
+
+mod api;
+mod cluster;
+mod configuration;
+mod hosts;
+mod matches;
+mod support;

@@ -1,0 +1,176 @@
+//! A cluster that is driven through the command line.
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_understudy");
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {timeout:?}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Runs `command`, asserts that it succeeds, and returns its standard output.
+#[track_caller]
+pub fn expect_success(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().expect("the command starts");
+    assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+/// Runs `command`, and asserts that it fails with a message that contains `expected_text`.
+#[track_caller]
+pub fn expect_failure(command: &mut Command, expected_text: &str) {
+    let Output { status, stderr, .. } = command.output().expect("the command starts");
+    let message = String::from_utf8_lossy(&stderr);
+    assert!(matches!(status.code(), Some(1 | 2)), "{command:?} ended with {status}: {message}");
+    assert!(message.contains(expected_text), "expected {expected_text:?} in: {message}");
+}
+
+/// Returns `understudy` with the space-separated `arguments`, to run in `directory`.
+pub fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(arguments.split_whitespace()).current_dir(directory).stdin(Stdio::null());
+    command.env("UNDERSTUDY_CONFIG", directory.join("cluster/admin.toml"));
+    command
+}
+
+/// Builds `counter.c` as `directory/counter`.
+pub fn build_counter(directory: &Path) {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/counter.c");
+    expect_success(Command::new("cc").arg("-o").arg(directory.join("counter")).arg(source));
+}
+
+/// Returns whether `pid` exists and is not a zombie.
+pub fn is_process_alive(pid: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+pub fn get_text(value: &Value) -> &str {
+    value.as_str().unwrap_or_else(|| panic!("expected a string, but found {value}"))
+}
+
+/// A local cluster in `cluster/` of a temporary directory, beside the `counter` server.
+pub struct TestCluster {
+    directory: TempDir,
+    up_arguments: String,
+}
+
+impl TestCluster {
+    pub fn start(options: &str) -> Self {
+        let cluster = Self {
+            directory: TempDir::new().unwrap(),
+            up_arguments: format!("cluster up --state-dir cluster --shard-count 1 {options}"),
+        };
+        build_counter(cluster.directory.path());
+        cluster.restart_dead_agents();
+        cluster
+    }
+
+    pub fn restart_dead_agents(&self) {
+        self.run_command(&self.up_arguments);
+    }
+
+    pub fn get_path(&self, relative_path: impl AsRef<OsStr>) -> PathBuf {
+        self.directory.path().join(relative_path.as_ref())
+    }
+
+    pub fn create_command(&self, arguments: &str) -> Command {
+        create_command(self.directory.path(), arguments)
+    }
+
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> String {
+        expect_success(&mut self.create_command(arguments))
+    }
+
+    #[track_caller]
+    pub fn read_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&expect_success(self.create_command(arguments).arg("--json"))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn list_items(&self, arguments: &str) -> Vec<Value> {
+        serde_json::from_value(self.read_json(arguments)).unwrap()
+    }
+
+    #[track_caller]
+    pub fn expect_failure(&self, arguments: &str, expected_text: &str) {
+        expect_failure(&mut self.create_command(arguments), expected_text);
+    }
+
+    /// Starts `counter handling` as the match `name`, and returns its summary.
+    #[track_caller]
+    pub fn start_match(&self, name: &str, options: &str) -> Value {
+        let arguments =
+            format!("match start --json --name {name} --udp 7000 {options} -- ./counter handling");
+        serde_json::from_str(&self.run_command(&arguments)).unwrap()
+    }
+
+    pub fn get_match(&self, name: &str) -> Value {
+        self.read_json(&format!("match show {name}"))
+    }
+
+    pub fn get_host_state(&self, name: &str) -> String {
+        let hosts = self.list_items("host list");
+        get_text(&hosts.iter().find(|host| host["name"] == name).unwrap()["state"]).to_owned()
+    }
+
+    /// Waits until the match is protected and has no replica or spare on `host`.
+    #[track_caller]
+    pub fn wait_until_moved(&self, name: &str, host: &str) {
+        let has_moved = || {
+            let details = self.get_match(name);
+            details["state"] == "protected"
+                && ["primary", "backup", "spare"].iter().all(|role| details[role] != host)
+        };
+        wait_until(has_moved, TIMEOUT);
+    }
+
+    pub fn read_pid(&self, process_directory: &str) -> Pid {
+        let text = fs::read_to_string(self.get_path(format!("cluster/{process_directory}/pid")));
+        Pid::from_raw(text.unwrap().trim().parse().unwrap()).unwrap()
+    }
+
+    pub fn read_agent_pid(&self, host: &str) -> Pid {
+        self.read_pid(&format!("hosts/{host}"))
+    }
+
+    pub fn signal_host(&self, host: &str, signal: Signal) {
+        kill_process_group(self.read_agent_pid(host), signal).unwrap();
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        let count_on_host = |host: &Value| {
+            self.list_items(&format!("host replicas {}", get_text(&host["name"]))).len()
+        };
+        self.list_items("host list").iter().map(count_on_host).sum()
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for entry in
+                fs::read_dir(self.get_path("cluster/hosts")).into_iter().flatten().flatten()
+            {
+                let log = fs::read_to_string(entry.path().join("agent.log")).unwrap_or_default();
+                eprintln!("--- {}\n{log}", entry.file_name().display());
+            }
+        }
+        let status = self.create_command("cluster down --state-dir cluster").status();
+        assert!(thread::panicking() || status.unwrap().success());
+    }
+}

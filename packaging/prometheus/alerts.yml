@@ -1,0 +1,68 @@
+# Alert rules for a scrape job named "understudy". docs/operations.md says what to do about each.
+groups:
+  - name: understudy
+    rules:
+      - alert: UnderstudyAgentDown
+        expr: up{job="understudy"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The agent on {{ $labels.instance }} does not answer.
+
+      - alert: UnderstudyArbiterUnreachable
+        expr: understudy_arbiter_reachable == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the arbiter, so a failure would pause its matches."
+
+      - alert: UnderstudyMatchesPaused
+        expr: understudy_unprotected_replicas > 0
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} matches on {{ $labels.instance }} are waiting for a new backup."
+
+      - alert: UnderstudyMatchLost
+        expr: sum(increase(understudy_match_ends_total{outcome="lost"}[10m])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A match has lost both of its members.
+
+      - alert: UnderstudyDrift
+        expr: sum by (kind) (increase(understudy_drifts_total[10m])) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: The members of a match differed in their {{ $labels.kind }}.
+
+      - alert: UnderstudyLongFreezes
+        expr: |
+          histogram_quantile(0.99,
+            sum by (le) (rate(understudy_freeze_seconds_bucket{cause!="start"}[10m]))) > 1
+        labels:
+          severity: warning
+        annotations:
+          summary: More than 1% of recent failovers froze a match for over 1 s.
+
+      - alert: UnderstudyRepeatedFailovers
+        expr: sum(increase(understudy_reconfigurations_total{cause=~".+_lost"}[5m])) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: Matches have been failing over for 30 minutes.
+
+      - alert: UnderstudyCapacityLow
+        expr: |
+          sum(understudy_replicas{role!="spare"})
+            / sum(understudy_replica_capacity and understudy_cordoned == 0) > 0.85
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Replicas use more than 85% of the capacity of the uncordoned hosts.

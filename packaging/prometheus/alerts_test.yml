@@ -1,0 +1,44 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a start, a drain and a brief failover raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="understudy",instance="a"}', values: 1x60 }
+      - { series: 'understudy_arbiter_reachable{instance="a"}', values: 1x60 }
+      - { series: 'understudy_unprotected_replicas{instance="a"}', values: 0x60 }
+      - { series: 'understudy_match_ends_total{outcome="ended"}', values: 0+30x60 }
+      - { series: 'understudy_reconfigurations_total{cause="migration"}', values: 0+9x60 }
+      - { series: 'understudy_reconfigurations_total{cause="primary_lost"}', values: 0x55 150x4 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="start",le="1.0"}', values: 0x60 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="start",le="3.0"}', values: 0+9x60 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="start",le="+Inf"}', values: 0+9x60 }
+      - { series: 'understudy_replicas{instance="a",role="primary"}', values: 300x60 }
+      - { series: 'understudy_replicas{instance="a",role="spare"}', values: 200x60 }
+      - { series: 'understudy_replica_capacity{instance="a"}', values: 512x60 }
+      - { series: 'understudy_cordoned{instance="a"}', values: 0x60 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: [] }
+
+  - name: each condition raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="understudy",instance="a"}', values: 0x60 }
+      - { series: 'understudy_arbiter_reachable{instance="b"}', values: 0x60 }
+      - { series: 'understudy_unprotected_replicas{instance="b"}', values: 3x60 }
+      - { series: 'understudy_match_ends_total{outcome="lost"}', values: 0x55 1x4 }
+      - { series: 'understudy_drifts_total{kind="output"}', values: 0x55 1x4 }
+      - { series: 'understudy_reconfigurations_total{cause="backup_lost"}', values: 0+1x60 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="backup_lost",le="1.0"}', values: 0x60 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="backup_lost",le="3.0"}', values: 0+1x60 }
+      - { series: 'understudy_freeze_seconds_bucket{cause="backup_lost",le="+Inf"}', values: 0+1x60 }
+      - { series: 'understudy_replicas{instance="b",role="primary"}', values: 480x60 }
+      - { series: 'understudy_replica_capacity{instance="b"}', values: 512x60 }
+      - { series: 'understudy_cordoned{instance="b"}', values: 0x60 }
+      - { series: 'understudy_replica_capacity{instance="c"}', values: 512x60 }
+      - { series: 'understudy_cordoned{instance="c"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 60m
+        exp_samples: [{ labels: "{}", value: 8 }]
