@@ -107,6 +107,8 @@ impl Replica {
             _ if !is_current_request => {}
             _ if self.epoch > Epoch(0) => self.completion = Some(Completion::MatchOver),
             ArbiterReply::Found(record, _) if self.role == Role::Primary => {
+                self.arbiter.claim = None;
+                self.dismiss_candidate(turn.environment);
                 self.completion = Some(Completion::StartFailed(StartFailure::NameTaken(record)));
             }
             ArbiterReply::Found(..) | ArbiterReply::Missing => {
