@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::thread;
 
 use rustix::process::{Signal, kill_process_group};
-use serde_json::{Value, json};
+use serde_json::json;
 use understudy_protocol::token::ConnectToken;
 
 use crate::support::{TIMEOUT, TestCluster, expect_success, get_text, wait_until};
@@ -197,19 +197,21 @@ fn follows_the_output_exactly_once_across_failovers() {
     let path = cluster.get_path("output");
     let mut command = cluster.create_command("match logs one --follow");
     let mut follower = command.stdout(File::create(&path).unwrap()).spawn().unwrap();
-    for _ in 0..4 {
+    let count_takeovers = || {
+        let history = cluster.get_match("one")["history"].as_array().unwrap().clone();
+        history.iter().filter(|failover| failover["cause"] == "primary_lost").count()
+    };
+    for takeover_count in 1..=4 {
         let length = fs::metadata(&path).unwrap().len();
         wait_until(|| fs::metadata(&path).unwrap().len() > length, TIMEOUT);
         let primary = get_text(&cluster.get_match("one")["primary"]).to_owned();
         cluster.signal_host(&primary, Signal::STOP);
         cluster.wait_until_moved("one", &primary);
+        wait_until(|| count_takeovers() >= takeover_count, TIMEOUT);
         cluster.signal_host(&primary, Signal::KILL);
         fs::remove_dir_all(cluster.get_path(format!("cluster/hosts/{primary}"))).unwrap();
         cluster.restart_dead_agents();
     }
-    let history = cluster.get_match("one")["history"].clone();
-    let is_takeover = |failover: &&Value| failover["cause"] == "primary_lost";
-    assert!(history.as_array().unwrap().iter().filter(is_takeover).count() >= 4, "{history}");
 
     cluster.run_command("match signal one 15");
     assert!(follower.wait().unwrap().success());
