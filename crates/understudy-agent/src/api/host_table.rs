@@ -1,6 +1,7 @@
 //! What the arbiter and the local failure detector know about hosts.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use futures_util::future::try_join_all;
 use understudy_arbiter::{ListOptions, Versioned};
@@ -8,8 +9,8 @@ use understudy_core::detector::PeerHealth;
 use understudy_operator::api::{ErrorCode, HostInfo, HostState};
 use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
 
-use super::ApiState;
 use super::error::{ApiResult, RequestError};
+use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL};
 
 /// The condition of one run of an agent, from best to worst.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,7 +117,12 @@ impl ApiState {
 
     /// Returns the host `name`. It is an error if it does not accept replicas.
     pub(super) async fn read_schedulable_host(&self, name: &str) -> ApiResult<HostRecord> {
-        let entry = self.read_host(name).await?;
+        let started_at = Instant::now();
+        let mut entry = self.read_host(name).await?;
+        while entry.condition == AgentCondition::Silent && started_at.elapsed() < PAUSE_TIMEOUT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            entry = self.read_host(name).await?;
+        }
         let code = match entry.get_state() {
             HostState::Up => return Ok(entry.record.value),
             HostState::Cordoned => ErrorCode::Conflict,

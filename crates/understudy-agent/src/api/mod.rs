@@ -33,6 +33,8 @@ use crate::node::Node;
 
 /// The interval at which a request reads the arbiter again while it waits for a change.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a request waits for a silent host that it needs. Pauses of 2 s are routine.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the handlers share.
 pub struct ApiState {

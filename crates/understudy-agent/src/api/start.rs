@@ -8,23 +8,24 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::Method;
 use rustix::fs::{Access, access};
-use understudy_core::placement::{PlacementRequest, Purpose};
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::{HostSummary, PlacementRequest, Purpose};
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchState, StartMatchRequest};
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{HostRecord, MatchDescriptor};
+use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor};
 use understudy_protocol::token::generate_random_bytes;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
-use super::{ApiState, POLL_INTERVAL, SharedState};
+use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
 use crate::node::StartError;
 
 /// The number of hosts that may refuse a match or fail to answer before the start fails.
 const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 8;
-/// How long a repeated request waits for its match to become protected.
+/// How long a request waits for its match to recover.
 const PROTECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a repeated request waits for the spare, which may have no host with room.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,25 +71,33 @@ async fn find_earlier_start(
     request: &StartMatchRequest,
 ) -> ApiResult<Option<MatchInfo>> {
     let name = &request.name;
+    let Some(view) = state.find_match(name).await? else { return Ok(None) };
+    let reason = match view.require_running() {
+        Err(error) => format!("{}; `understudy match remove {name}` frees it", error.0.message),
+        Ok(()) if view.get_record().descriptor.request_hash != request.compute_hash() => {
+            format!("match {name} runs with other arguments")
+        }
+        Ok(()) => return wait_until_protected(state, name, STAGING_TIMEOUT).await.map(Some),
+    };
+    Err(RequestError::new(ErrorCode::NameTaken, format!("the name is taken: {reason}")))
+}
+
+/// Returns the match once it is protected, and has a spare or has lacked one for `staging_timeout`.
+async fn wait_until_protected(
+    state: &ApiState,
+    name: &str,
+    staging_timeout: Duration,
+) -> ApiResult<MatchInfo> {
     let started_at = Instant::now();
-    while let Some(view) = state.find_match(name).await? {
-        if let Err(error) = view.require_running() {
-            let message = format!(
-                "the name is taken: {}; `understudy match remove {name}` frees it",
-                error.0.message
-            );
-            return Err(RequestError::new(ErrorCode::NameTaken, message));
-        }
-        if view.get_record().descriptor.request_hash != request.compute_hash() {
-            let message = format!("the name is taken: match {name} runs with other arguments");
-            return Err(RequestError::new(ErrorCode::NameTaken, message));
-        }
+    loop {
+        let view = state.read_match(name, None).await?;
+        view.require_running()?;
         let summary = view.summarize_match();
         let elapsed = started_at.elapsed();
         if summary.state == MatchState::Protected {
-            if summary.spare.is_some() || elapsed > STAGING_TIMEOUT || state.count_open_racks() < 3
+            if summary.spare.is_some() || elapsed >= staging_timeout || state.count_open_racks() < 3
             {
-                return Ok(Some(summary));
+                return Ok(summary);
             }
         } else if elapsed > PROTECTION_TIMEOUT {
             let message = format!("match {name} exists, but is still recovering");
@@ -96,7 +105,6 @@ async fn find_earlier_start(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(None)
 }
 
 /// Offers the match to one host after another. If an abandoned host starts it after all, the
@@ -121,7 +129,7 @@ async fn place_match(
         ),
     );
     for _ in 0..MAX_PLACEMENT_ATTEMPT_COUNT {
-        let Some(identity) = state.node.get_membership().choose_host(&placement) else { break };
+        let Some(identity) = choose_primary(state, &placement).await else { break };
         placement.exclude_agents.push(identity.agent);
         let Some(host) = state.arbiter.get_record(&identity.name).await? else { continue };
         match start_on_host(state, &host.value, request, SHORT_PROBE_TIMEOUT).await {
@@ -136,6 +144,25 @@ async fn place_match(
     }
     // A host that failed to answer may have completed the start first.
     find_earlier_start(state, request).await?.ok_or(last_error)
+}
+
+/// Returns `None` at once if the cluster is full, but waits if a paused host may have room.
+async fn choose_primary(state: &ApiState, placement: &PlacementRequest) -> Option<HostIdentity> {
+    let membership = state.node.get_membership();
+    let is_paused = |host: &HostSummary| {
+        host.health != PeerHealth::Alive
+            && !placement.exclude_agents.contains(&host.record.identity.agent)
+    };
+    let started_at = Instant::now();
+    loop {
+        let has_paused_host = || membership.list_hosts().iter().any(is_paused);
+        match membership.choose_host(placement) {
+            None if started_at.elapsed() < PAUSE_TIMEOUT && has_paused_host() => {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            choice => return choice,
+        }
+    }
 }
 
 async fn start_on_host(
@@ -169,7 +196,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
     let program = request.create_program_spec();
     let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await
     {
-        Ok(_) => return Ok(state.read_match(&request.name, None).await?.summarize_match()),
+        Ok(_) => return wait_until_protected(state, &request.name, Duration::ZERO).await,
         Err(error) => error,
     };
     let (code, console_tail) = match &error {

@@ -1,6 +1,7 @@
 //! The `host` commands, and the termination of an agent.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::{Signal, kill_process};
 
@@ -57,6 +58,22 @@ fn commands_work_while_any_one_agent_is_stopped() {
         assert_eq!(cluster.read_json(&format!("match stop {host}"))["state"], "ended");
         cluster.signal_host(host, Signal::CONT);
         wait_until(|| cluster.get_host_state(host) == "up", TIMEOUT);
+    }
+}
+
+#[test]
+fn start_waits_for_a_paused_host_that_it_needs() {
+    let cluster = TestCluster::start("--hosts 2");
+    for (name, options) in [("placed", ""), ("pinned", "--primary-host host-2")] {
+        cluster.signal_host("host-2", Signal::STOP);
+        wait_until(|| cluster.get_host_state("host-2") == "down", TIMEOUT);
+        thread::scope(|scope| {
+            let start = scope.spawn(|| cluster.start_match(name, options));
+            // This is the length of the pause, not a wait for a condition.
+            thread::sleep(Duration::from_secs(1));
+            cluster.signal_host("host-2", Signal::CONT);
+            assert_eq!(start.join().unwrap()["state"], "protected");
+        });
     }
 }
 
