@@ -18,7 +18,7 @@ use understudy_protocol::records::HostRecord;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName};
 use super::forward::LONG_PROBE_TIMEOUT;
-use super::host_table::{AgentCondition, HostEntry};
+use super::host_table::{AgentCondition, HostEntry, HostTable};
 use super::{ApiState, POLL_INTERVAL, SharedState};
 use crate::node::ReplicaRole;
 
@@ -31,6 +31,19 @@ impl ApiState {
         let hosts = self.node.get_membership().list_hosts().into_iter();
         let hosts = hosts.filter(|it| it.health != PeerHealth::Failed && !it.record.is_cordoned);
         hosts.map(|host| host.record.identity.rack).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Describes all hosts of `table`, with the more recent loads that heartbeats carry.
+    pub(super) fn describe_hosts(&self, mut table: HostTable) -> Vec<HostInfo> {
+        for summary in self.node.get_membership().list_hosts() {
+            let identity = &summary.record.identity;
+            if table.get_condition(identity) == AgentCondition::Live
+                && (summary.is_partner || identity.name == self.host_name)
+            {
+                table.0.entry(identity.name.clone()).and_modify(|entry| entry.load = summary.load);
+            }
+        }
+        table.0.values().map(HostEntry::describe_host).collect()
     }
 
     /// Returns the response of the host `name`, or `None` if that is this host.
@@ -79,17 +92,7 @@ impl ApiState {
     responses((status = OK, description = "All hosts, sorted by name", body = Vec<HostInfo>)),
 )]
 pub(super) async fn list_hosts(State(state): SharedState) -> ApiResult<Json<Vec<HostInfo>>> {
-    let mut table = state.read_all_hosts().await?;
-    // Heartbeats carry more recent loads than liveness records do.
-    for summary in state.node.get_membership().list_hosts() {
-        let identity = &summary.record.identity;
-        if table.get_condition(identity) == AgentCondition::Live
-            && (summary.is_partner || identity.name == state.host_name)
-        {
-            table.0.entry(identity.name.clone()).and_modify(|entry| entry.load = summary.load);
-        }
-    }
-    Ok(Json(table.0.values().map(HostEntry::describe_host).collect()))
+    Ok(Json(state.describe_hosts(state.read_all_hosts().await?)))
 }
 
 /// List the replicas and spares on a host.

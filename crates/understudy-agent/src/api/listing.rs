@@ -14,7 +14,6 @@ use understudy_protocol::records::ReconfigurationCause;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
-use super::host_table::HostEntry;
 use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
 use super::{ApiState, SharedState};
 
@@ -118,7 +117,7 @@ async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
         recent_failovers.truncate(RECENT_FAILOVER_COUNT);
         start_after = page.next_start_after;
         if start_after.is_none() {
-            let hosts = page.hosts.0.values().map(HostEntry::describe_host).collect();
+            let hosts = state.describe_hosts(page.hosts);
             return Ok((Overview { hosts, match_counts, recent_failovers }, page_count));
         }
     }

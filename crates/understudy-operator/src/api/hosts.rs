@@ -32,11 +32,11 @@ pub struct HostInfo {
     pub state: HostState,
     /// The identifier of the latest run of the agent. A restart changes it.
     pub agent_id: String,
-    /// The number of primaries at the latest liveness renewal.
+    /// The number of primaries, which may be 3 s old.
     pub primary_count: u32,
-    /// The number of backups at the latest liveness renewal.
+    /// The number of backups, which may be 3 s old.
     pub backup_count: u32,
-    /// The number of spares at the latest liveness renewal.
+    /// The number of spares, which may be 3 s old.
     pub spare_count: u32,
     /// The largest number of primaries and backups together.
     pub replica_capacity: u32,
