@@ -1,0 +1,253 @@
+//! The proxy and the C library against an echo server on a real cluster.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use understudy_bench::testbed::child::ChildProcess;
+use understudy_bench::testbed::{DiskContent, Testbed};
+use understudy_bench::wait::wait_until;
+use understudy_protocol::player::MAX_MESSAGE_BYTES;
+
+use crate::harness::{TestContext, assert_success};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A cluster with the match `echo`.
+struct EchoCluster {
+    testbed: Testbed,
+    context: TestContext,
+}
+
+impl EchoCluster {
+    async fn start_cluster(test_name: &str) -> Self {
+        let context = TestContext::acquire_context(test_name);
+        let cluster = Self { testbed: context.start_testbed(4).await, context };
+        let server = cluster.compile_program("tests/cluster/players/echo_server.c", &[]);
+        let mut command =
+            cluster.create_command("match start --name echo --udp 4000 --tcp 4000 --");
+        assert_success(command.arg(server).output().unwrap());
+        cluster
+    }
+
+    fn compile_program(&self, source: &str, extra_arguments: &[PathBuf]) -> PathBuf {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(source);
+        let program = self.context.output_directory.join(source.file_stem().unwrap());
+        let mut command = Command::new("cc");
+        command
+            .args(["-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-o"])
+            .args([&program, &source]);
+        assert_success(command.args(extra_arguments).output().unwrap());
+        program
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = self.context.create_command(arguments);
+        command.env("UNDERSTUDY_CONFIG", self.testbed.get_admin_config_path());
+        command
+    }
+
+    fn run_command(&self, arguments: &str) -> String {
+        assert_success(self.create_command(arguments).output().unwrap()).trim().to_owned()
+    }
+
+    /// Starts a proxy with `token` alone, or else with operator credentials.
+    async fn start_proxy(&self, token: Option<&str>) -> (ChildProcess, SocketAddr) {
+        // A loopback address of its own keeps the port free for both transports.
+        let address =
+            SocketAddr::from((Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000)), 4000));
+        let mut command = self.create_command(&format!("proxy echo={address}"));
+        if let Some(token) = token {
+            command.env_remove("UNDERSTUDY_CONFIG").env("UNDERSTUDY_TOKEN", token);
+        }
+        (ChildProcess::start_server(&mut command.into(), "ready").await.unwrap().0, address)
+    }
+
+    /// Stops the host of the primary or the backup, waits for the repair, and restarts the host.
+    async fn fail_member(&mut self, fails_primary: bool) {
+        let before = self.testbed.wait_until_settled().await.unwrap().remove(0);
+        let host_name = if fails_primary { &before.primary } else { &before.backup };
+        let host_index = self.testbed.find_host(host_name.as_deref()).unwrap();
+        self.testbed.stop_host(host_index).unwrap();
+        let after = self.testbed.wait_until_settled().await.unwrap().remove(0);
+        assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
+        self.testbed.kill_host(host_index, DiskContent::Empty).unwrap();
+        self.testbed.restart_hosts().await.unwrap();
+    }
+}
+
+fn connect_udp(address: SocketAddr, timeout: Duration) -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(address).unwrap();
+    socket.set_read_timeout(Some(timeout)).unwrap();
+    socket
+}
+
+fn connect_tcp(address: SocketAddr) -> TcpStream {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+fn echo_byte(mut stream: &TcpStream) -> std::io::Result<()> {
+    stream.write_all(b"x")?;
+    stream.read_exact(&mut [0])
+}
+
+/// Sends datagrams, without ever repeating one, until `is_done`. Each must come back once.
+fn echo_datagrams(address: SocketAddr, is_done: &AtomicBool) -> usize {
+    let socket = connect_udp(address, TIMEOUT);
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut buffer = vec![0; MAX_MESSAGE_BYTES + 1];
+    let mut round_count = 0;
+    while !is_done.load(Ordering::Relaxed) {
+        let datagrams = [0, random.usize(..3000), MAX_MESSAGE_BYTES, 1].map(|length| {
+            let mut datagram = vec![0; length];
+            random.fill(&mut datagram);
+            socket.send(&datagram).unwrap();
+            datagram
+        });
+        for datagram in datagrams {
+            let length = socket.recv(&mut buffer).unwrap();
+            assert!(buffer[..length] == datagram, "a datagram of round {round_count} differs");
+        }
+        round_count += 1;
+    }
+    round_count
+}
+
+/// Writes at full speed until `is_done`, then half-closes. Every byte must come back once.
+fn echo_stream(address: SocketAddr, is_done: &AtomicBool) -> usize {
+    const BLOCK_BYTES: usize = 50_000;
+    let stream = connect_tcp(address);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut random = fastrand::Rng::with_seed(2);
+            let mut block = [0; BLOCK_BYTES];
+            let mut block_count = 0;
+            while !is_done.load(Ordering::Relaxed) {
+                random.fill(&mut block);
+                (&stream).write_all(&block).unwrap();
+                block_count += 1;
+            }
+            stream.shutdown(Shutdown::Write).unwrap();
+            block_count
+        });
+        let mut random = fastrand::Rng::with_seed(2);
+        let mut expected_block = [0; BLOCK_BYTES];
+        let mut block_count = 0;
+        loop {
+            let mut block = Vec::new();
+            (&stream).take(BLOCK_BYTES as u64).read_to_end(&mut block).unwrap();
+            if block == b"end" {
+                assert_eq!(block_count, writer.join().unwrap());
+                return block_count;
+            }
+            random.fill(&mut expected_block);
+            assert!(block == expected_block, "block {block_count} differs");
+            block_count += 1;
+        }
+    })
+}
+
+#[tokio::test]
+async fn proxy_delivers_every_datagram_and_byte_once_across_failovers() {
+    let mut cluster = EchoCluster::start_cluster("proxy-failover").await;
+    let (_proxy, address) = cluster.start_proxy(None).await;
+    let is_done = Arc::new(AtomicBool::new(false));
+    let clients = [echo_datagrams, echo_stream].map(|run_client| {
+        let is_done = is_done.clone();
+        thread::spawn(move || run_client(address, &is_done))
+    });
+    let idle_stream = connect_tcp(address);
+    echo_byte(&idle_stream).unwrap();
+    for fails_primary in [true, false, true] {
+        cluster.fail_member(fails_primary).await;
+        echo_byte(&connect_tcp(address)).unwrap();
+    }
+    is_done.store(true, Ordering::Relaxed);
+    for client in clients {
+        assert!(client.join().unwrap() > 0);
+    }
+    echo_byte(&idle_stream).unwrap();
+
+    cluster.run_command("match stop echo");
+    assert_eq!((&idle_stream).read(&mut [0]).unwrap(), 0);
+}
+
+#[tokio::test]
+async fn proxy_with_a_token_alone_keeps_to_its_session_limit() {
+    let cluster = EchoCluster::start_cluster("proxy-token").await;
+    let token = cluster.run_command("match token echo --session-limit 2");
+    let (proxy, address) = cluster.start_proxy(Some(&token)).await;
+    let streams = [connect_tcp(address), connect_tcp(address)];
+    streams.iter().for_each(|stream| echo_byte(stream).unwrap());
+    let error = connect_tcp(address).read(&mut [0]).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+
+    // The sessions of a terminated proxy end before the idle timeout, and free the token.
+    kill_process(Pid::from_raw(proxy.get_process_id()).unwrap(), Signal::TERM).unwrap();
+    for mut stream in &streams {
+        assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+    let (_proxy, address) = cluster.start_proxy(Some(&token)).await;
+    // The third client replaces the first, which has fallen silent.
+    for _ in 0..3 {
+        let socket = connect_udp(address, Duration::from_millis(50));
+        let exchange_datagram = async || {
+            socket.send(b"x")?;
+            ensure!(socket.recv(&mut [0; 2])? == 1);
+            Ok(())
+        };
+        wait_until(exchange_datagram, Duration::from_secs(20)).await.unwrap();
+    }
+
+    for (arguments, expected) in [
+        ("missing=127.0.0.1:0".to_owned(), "cannot get a token for match \"missing\""),
+        (format!("other=127.0.0.1:0 --token {token}"), "no token is for match \"other\""),
+        (format!("echo=127.0.0.1:0 --token {}", &token[..29]), "truncated or corrupt"),
+        ("echo:1=127.0.0.1:0".to_owned(), "does not have the requested port"),
+        (format!("echo={address}"), "Address already in use"),
+    ] {
+        let output = cluster.create_command(&format!("proxy {arguments}")).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected), "{message}");
+        assert!(output.stdout.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn c_example_receives_every_echo_across_a_takeover() {
+    let mut cluster = EchoCluster::start_cluster("c-example").await;
+    // Cargo puts the library of the dev-dependency beside this test's executable.
+    let library = std::env::current_exe().unwrap().with_file_name("libunderstudy_capi.so");
+    let include_directory =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../understudy-capi/include");
+    let arguments = ["-I".into(), include_directory, library];
+    let program = cluster.compile_program("../understudy-capi/examples/echo_client.c", &arguments);
+
+    let mut command = tokio::process::Command::new(program);
+    command
+        .arg("500")
+        .env("UNDERSTUDY_TOKEN", cluster.run_command("match token echo --lifetime 10m"));
+    let mut child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let mut read_line =
+        async || tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap();
+    let mut printed_lines = vec![read_line().await.unwrap()];
+    cluster.fail_member(true).await;
+    while let Some(line) = read_line().await {
+        printed_lines.push(line);
+    }
+    assert!(child.wait().await.unwrap().success(), "{printed_lines:?}");
+    assert_eq!(printed_lines.pop().unwrap(), "500 echoes; the player left");
+    assert!(printed_lines.len() >= 2, "the client saw one epoch only: {printed_lines:?}");
+}
