@@ -31,8 +31,12 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_IDLE_CHECK_COUNT: u32 = 30;
 
 /// A UDP player is disconnected after this many consecutive checks in which it had updates and
-/// read none. For TCP that is ordinary back-pressure, until the match has ended.
+/// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
+/// back-pressure, until the match has ended.
 const MAX_STALLED_CHECK_COUNT: u32 = 15;
+
+/// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
+const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
 
 /// The cost of a packet, an input or a retransmission: a player gets 50,000 of them a second.
 const RATE_LIMIT_COST: Duration = Duration::from_micros(20);
@@ -265,11 +269,15 @@ impl Link {
         let must_read = self.transport == Transport::Udp
             || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));
         let is_stalled = must_read
-            && self.idle_check_count == 0
-            && consumed_offset == self.checked_consumed_offset
-            && consumed_offset < self.updates.get_received_offset();
+            && match self.committed.update_length.saturating_sub(consumed_offset) {
+                0 => false,
+                1..=MAX_SUSTAINED_BACKLOG_BYTES => consumed_offset == self.checked_consumed_offset,
+                _ => true,
+            };
         self.checked_consumed_offset = consumed_offset;
-        self.stalled_check_count = if is_stalled { self.stalled_check_count + 1 } else { 0 };
+        // A player that sends nothing is idle, which has a longer timeout.
+        let increment = u32::from(self.idle_check_count == 0);
+        self.stalled_check_count = if is_stalled { self.stalled_check_count + increment } else { 0 };
         self.idle_check_count += 1;
         if self.idle_check_count > MAX_IDLE_CHECK_COUNT {
             self.leave(CloseReason::IdleTimeout);

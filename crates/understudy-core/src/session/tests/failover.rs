@@ -207,7 +207,7 @@ fn watch_reachability(world: &mut World, duration: Duration) -> bool {
 
 #[test]
 fn reports_a_primary_that_most_players_cannot_hear() {
-    let mut world = World::new(7, Conditions::PERFECT, Behavior::TICKING);
+    let mut world = World::new(7, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(UDP_PORT, 4);
     world.run_for(Duration::from_secs(1));
     world.players[0].is_deaf = true;
@@ -218,6 +218,7 @@ fn reports_a_primary_that_most_players_cannot_hear() {
     // Players that stay deaf stop counting.
     world.run_for(Duration::from_secs(15));
     assert!(!watch_reachability(&mut world, Duration::from_secs(5)));
+    assert_eq!(world.backup.sessions.get_player_count(), 4);
 }
 
 #[test]

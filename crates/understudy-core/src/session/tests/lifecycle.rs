@@ -54,13 +54,30 @@ fn a_player_that_stops_reading_is_disconnected_without_a_gap() {
 }
 
 #[test]
-fn a_player_that_cannot_take_the_rate_of_updates_is_disconnected() {
-    let behavior = Behavior { tick_update_bytes: Some(60_000), ..Behavior::TICKING };
-    let conditions =
-        Conditions { one_way_delay: Duration::from_millis(300), ..Conditions::PERFECT };
-    let mut world = World::new(3, conditions, behavior);
+fn a_player_that_sends_but_does_not_receive_is_disconnected() {
+    let mut world = World::new(7, Conditions::PERFECT, Behavior::TICKING);
     world.connect_players(UDP_PORT, 1);
+    world.players[0].is_deaf = true;
+    world.play_for(Duration::from_secs(20));
+    assert_eq!(world.backup.sessions.get_player_count(), 0);
+    world.players[0].is_deaf = false;
     expect_close(&mut world, 0, CloseReason::TooSlow);
+}
+
+#[test]
+fn a_player_that_cannot_take_the_rate_of_updates_is_disconnected() {
+    // The link carries about 430 kB/s. The first rate reaches the absolute limit of the backlog, and
+    // the second the sustained one.
+    for (update_bytes, timeout_seconds) in [(60_000, 8), (18_000, 24)] {
+        let behavior = Behavior { tick_update_bytes: Some(update_bytes), ..Behavior::TICKING };
+        let conditions =
+            Conditions { one_way_delay: Duration::from_millis(300), ..Conditions::PERFECT };
+        let mut world = World::new(3, conditions, behavior);
+        world.connect_players(UDP_PORT, 1);
+        world.run_for(Duration::from_secs(timeout_seconds));
+        assert_eq!(world.backup.sessions.get_player_count(), 0);
+        expect_close(&mut world, 0, CloseReason::TooSlow);
+    }
 }
 
 #[test]
