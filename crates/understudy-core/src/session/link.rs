@@ -277,7 +277,8 @@ impl Link {
         self.checked_consumed_offset = consumed_offset;
         // A player that sends nothing is idle, which has a longer timeout.
         let increment = u32::from(self.idle_check_count == 0);
-        self.stalled_check_count = if is_stalled { self.stalled_check_count + increment } else { 0 };
+        self.stalled_check_count =
+            if is_stalled { self.stalled_check_count + increment } else { 0 };
         self.idle_check_count += 1;
         if self.idle_check_count > MAX_IDLE_CHECK_COUNT {
             self.leave(CloseReason::IdleTimeout);
