@@ -13,11 +13,8 @@ use crate::threads::{Wait, WaitKind};
 
 const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
 
-/// A thread is first probed for a spin after this many ticks without a syscall, and again whenever
-/// the count has doubled.
-const FIRST_PROBE_TICK_COUNT: u64 = 2;
-/// The instructions that a probe may single-step for each tick that the thread has run. At about
-/// 3 µs a step, probing costs a computing thread at most 5% of its time.
+/// The instructions that a probe may single-step for each tick that the thread has run. A thread is
+/// probed whenever its ticks have doubled, which at about 3 µs a step costs it 5% at most.
 const PROBE_LENGTH_PER_TICK: u64 = 32;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
@@ -104,22 +101,23 @@ impl Executor<'_> {
             }
         }
 
-        let start_tick = cpu::get_tick_count();
-        let mut next_probe_tick_count = FIRST_PROBE_TICK_COUNT;
+        let rip = task.threads.get_current().context.registers.rip;
+        let mut moved_address = task.code.find_moved_instruction(rip);
+        let mut first_tick = None;
+        let mut next_probe_tick_count = 1;
         loop {
             if let Err(reason) = check_resident_memory(self.memory.get_limit_bytes()) {
                 return Stop::Aborted(reason);
             }
             let context = &mut task.threads.get_current_mut().context;
-            let rip = context.registers.rip;
-            let resume_address = task.code.find_moved_instruction(rip).unwrap_or(rip);
-            let tick_limit = cpu::get_tick_count() + FIRST_PROBE_TICK_COUNT;
-            match cpu::run_guest(context, self.memory, resume_address, tick_limit) {
-                Exit::TickLimit => {}
+            let resume_address = moved_address.take().unwrap_or(context.registers.rip);
+            match cpu::run_guest(context, self.memory, resume_address) {
+                Exit::Tick => {}
                 exit => return Stop::Exited(exit),
             }
 
-            let tick_count = cpu::get_tick_count() - start_tick;
+            // The time before the first tick may have been spent elsewhere.
+            let tick_count = cpu::get_tick_count() - *first_tick.get_or_insert(cpu::get_tick_count());
             let is_alone = task.threads.get_thread_count() == 1 && !task.timers.has_armed_timer();
             let thread = task.threads.get_current_mut();
             let timeout = task.hang_timeout_seconds;
@@ -162,7 +160,7 @@ impl Executor<'_> {
                 self.task.threads.get_current_mut().context.registers.rax = -libc::ENOSYS as u64;
             }
             Exit::Fault(fault) => self.handle_fault(fault),
-            Exit::TickLimit => unreachable!("run_until_stop resumes the thread after a tick"),
+            Exit::Tick => unreachable!("run_until_stop resumes the thread after a tick"),
         }
     }
 

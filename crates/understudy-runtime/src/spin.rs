@@ -26,7 +26,7 @@ pub fn find_register_cycle(
 ) -> Probe {
     let start = context.registers;
     for length in 1..=max_length {
-        if let Some(exit) = step_guest(context, memory, context.registers.rip) {
+        if let Some(exit) = step_guest(context, memory) {
             return Probe::Exited(exit);
         }
         if context.registers == start {
@@ -46,7 +46,7 @@ pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: u
     let mut watch = WriteWatch::new(memory);
     let mut states = Vec::with_capacity(length);
     while states.len() < length {
-        match step_guest(context, watch.memory, context.registers.rip) {
+        match step_guest(context, watch.memory) {
             None => states.push(context.registers),
             Some(Exit::Fault(fault)) if watch.allow_write(&fault) => {}
             Some(exit) => return Probe::Exited(exit),
@@ -60,7 +60,7 @@ pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: u
         return Probe::Working;
     };
     for _ in 0..(index + 1) % length {
-        if let Some(exit) = step_guest(context, memory, context.registers.rip) {
+        if let Some(exit) = step_guest(context, memory) {
             return Probe::Exited(exit);
         }
     }

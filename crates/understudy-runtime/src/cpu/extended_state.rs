@@ -1,7 +1,7 @@
 //! The x87, SSE, AVX and AVX-512 registers, in the standard XSAVE format.
 //!
 //! The raw area is not a function of the log: XSAVEOPT leaves stale bytes in unused components, and
-//! the in-use bits and the x87 instruction pointer vary. Only the canonical form leaves this module.
+//! the in-use bits vary. Only the canonical form leaves this module.
 
 use std::ops::Range;
 
@@ -15,6 +15,8 @@ pub const EXTENDED_STATE_BYTES: usize = 2688;
 /// The x87 and SSE components.
 const LEGACY_COMPONENTS: u64 = 0b11;
 const X87_CONTROL: Range<usize> = 0..5;
+/// The opcode, address and operand address of the last x87 instruction, which `fnstenv` reveals.
+const X87_LAST_INSTRUCTION: Range<usize> = 6..24;
 const MXCSR: Range<usize> = 24..28;
 const MXCSR_MASK: Range<usize> = 28..32;
 const X87_REGISTERS: Range<usize> = 32..160;
@@ -46,6 +48,7 @@ impl ExtendedState {
         let stored_components = read_component_bits(area);
         if stored_components & 0b01 != 0 {
             copy_range(X87_CONTROL);
+            copy_range(X87_LAST_INSTRUCTION);
             X87_REGISTERS.step_by(16).for_each(|start| copy_range(start..start + 10));
         }
         if stored_components & 0b10 != 0 {

@@ -24,6 +24,7 @@ const SELECTOR_ALLOW: u8 = 0;
 const SELECTOR_BLOCK: u8 = 1;
 const SYS_USER_DISPATCH: i32 = 2;
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+const PUSHF_OPCODE: u8 = 0x9c;
 const TRAP_FLAG: u64 = 0x100;
 
 /// A synchronous signal of guest code, as the host kernel reported it.
@@ -47,8 +48,8 @@ pub enum Exit {
     LegacySyscall,
     /// A fault or a trap.
     Fault(Fault),
-    /// The CPU timer reached the tick limit, at a point that differs between replicas.
-    TickLimit,
+    /// The CPU timer ticked, at a point that differs between replicas.
+    Tick,
 }
 
 /// The data that the assembly code shares with Rust. Only the main thread and its signal handlers
@@ -60,7 +61,6 @@ pub(super) struct SwitchState {
     runtime_stack: AtomicU64,
     resume_address: AtomicU64,
     tick_count: AtomicU64,
-    tick_limit: AtomicU64,
     pub(super) runtime_fs_base: AtomicU64,
     pub(super) components: AtomicU64,
     /// The selector of Syscall User Dispatch. It blocks exactly while the guest's registers are live.
@@ -73,7 +73,6 @@ pub(super) static SWITCH_STATE: SwitchState = SwitchState {
     runtime_stack: AtomicU64::new(0),
     resume_address: AtomicU64::new(0),
     tick_count: AtomicU64::new(0),
-    tick_limit: AtomicU64::new(0),
     runtime_fs_base: AtomicU64::new(0),
     components: AtomicU64::new(0),
     selector: AtomicU8::new(SELECTOR_ALLOW),
@@ -88,7 +87,6 @@ global_asm!(
     runtime_stack = const offset_of!(SwitchState, runtime_stack),
     resume_address = const offset_of!(SwitchState, resume_address),
     tick_count = const offset_of!(SwitchState, tick_count),
-    tick_limit = const offset_of!(SwitchState, tick_limit),
     runtime_fs_base = const offset_of!(SwitchState, runtime_fs_base),
     components = const offset_of!(SwitchState, components),
     selector = const offset_of!(SwitchState, selector),
@@ -100,6 +98,7 @@ global_asm!(
     gs_base = const offset_of!(Context, gs_base),
     extended_state = const offset_of!(Context, extended_state),
     frame_rip = const offset_of!(libc::ucontext_t, uc_mcontext) + offset_of!(Registers, rip),
+    frame_rflags = const offset_of!(libc::ucontext_t, uc_mcontext) + offset_of!(Registers, rflags),
     guest_end = const GUEST_END,
     allow = const SELECTOR_ALLOW,
     block = const SELECTOR_BLOCK,
@@ -120,29 +119,29 @@ pub fn get_tick_count() -> u64 {
     SWITCH_STATE.tick_count.load(Relaxed)
 }
 
-/// Runs `context` from `resume_address` until it stops or [`get_tick_count`] reaches `tick_limit`.
-/// The guest changes `memory`, so no borrow of it may be live.
-pub fn run_guest(
-    context: &mut Context,
-    memory: &mut AddressSpace,
-    resume_address: u64,
-    tick_limit: u64,
-) -> Exit {
-    SWITCH_STATE.tick_limit.store(tick_limit, Relaxed);
+/// Runs `context` from `resume_address` until it stops or the CPU timer ticks. The guest changes
+/// `memory`, so no borrow of it may be live.
+pub fn run_guest(context: &mut Context, memory: &mut AddressSpace, resume_address: u64) -> Exit {
     enter_guest(context, memory, resume_address, false)
 }
 
-/// Runs the instruction at `resume_address`. Returns `None` if it completes without a trap.
-pub fn step_guest(
-    context: &mut Context,
-    memory: &mut AddressSpace,
-    resume_address: u64,
-) -> Option<Exit> {
-    SWITCH_STATE.tick_limit.store(u64::MAX, Relaxed);
-    match enter_guest(context, memory, resume_address, true) {
-        Exit::Fault(Fault { signal: libc::SIGTRAP, code: libc::TRAP_TRACE, .. }) => None,
-        exit => Some(exit),
+/// Runs one instruction, with the same effect as [`run_guest`]. Returns `None` if the guest goes on.
+pub fn step_guest(context: &mut Context, memory: &mut AddressSpace) -> Option<Exit> {
+    let address = context.registers.rip;
+    let pushes_flags = memory.read_value(address) == Ok(PUSHF_OPCODE);
+    let exit = enter_guest(context, memory, address, true);
+    if !matches!(exit, Exit::Fault(Fault { signal: libc::SIGTRAP, code: libc::TRAP_TRACE, .. })) {
+        return Some(exit);
     }
+    let registers = &mut context.registers;
+    if pushes_flags && let Ok(flags) = memory.read_value::<u64>(registers.rsp) {
+        memory.write_value(registers.rsp, flags & !TRAP_FLAG).expect("the guest has just written it");
+    }
+    // The gate itself cannot be single-stepped, since it uses the context.
+    (registers.rip == CALL_GATE).then(|| {
+        (registers.rip, registers.r11) = (registers.rcx, registers.rflags);
+        Exit::GateCall
+    })
 }
 
 fn enter_guest(
@@ -190,7 +189,7 @@ unsafe extern "C" fn save_signal_context(
         (information.si_addr() as u64, (&raw const *information).cast::<u32>().add(7).read())
     };
     *exit = match (signal, information.si_code) {
-        (TICK_SIGNAL, _) => Exit::TickLimit,
+        (TICK_SIGNAL, _) => Exit::Tick,
         (libc::SIGSYS, SYS_USER_DISPATCH) if architecture == AUDIT_ARCH_X86_64 => Exit::Syscall,
         (libc::SIGSYS, SYS_USER_DISPATCH) => Exit::LegacySyscall,
         // Another process sent the signal, or seccomp did: it is not part of the log.

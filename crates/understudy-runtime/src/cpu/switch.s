@@ -125,10 +125,9 @@ define_function understudy_call_gate
 define_function understudy_handle_tick
     mov eax, [rsi + 20] // si_overrun
     inc rax
-    add rax, [rip + {state} + {tick_count}]
-    mov [rip + {state} + {tick_count}], rax
-    cmp rax, [rip + {state} + {tick_limit}]
-    jb .Lignore_tick
+    add [rip + {state} + {tick_count}], rax
+    test qword ptr [rdx + {frame_rflags}], {trap_flag}
+    jnz .Lignore_tick
     movabs rax, {guest_end}
     cmp [rdx + {frame_rip}], rax
     jb .Lleave_guest
