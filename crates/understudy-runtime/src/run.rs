@@ -117,7 +117,8 @@ impl Executor<'_> {
             }
 
             // The time before the first tick may have been spent elsewhere.
-            let tick_count = cpu::get_tick_count() - *first_tick.get_or_insert(cpu::get_tick_count());
+            let tick_count =
+                cpu::get_tick_count() - *first_tick.get_or_insert(cpu::get_tick_count());
             let is_alone = task.threads.get_thread_count() == 1 && !task.timers.has_armed_timer();
             let thread = task.threads.get_current_mut();
             let timeout = task.hang_timeout_seconds;

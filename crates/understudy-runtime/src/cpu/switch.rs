@@ -135,7 +135,9 @@ pub fn step_guest(context: &mut Context, memory: &mut AddressSpace) -> Option<Ex
     }
     let registers = &mut context.registers;
     if pushes_flags && let Ok(flags) = memory.read_value::<u64>(registers.rsp) {
-        memory.write_value(registers.rsp, flags & !TRAP_FLAG).expect("the guest has just written it");
+        memory
+            .write_value(registers.rsp, flags & !TRAP_FLAG)
+            .expect("the guest has just written it");
     }
     // The gate itself cannot be single-stepped, since it uses the context.
     (registers.rip == CALL_GATE).then(|| {
