@@ -1,6 +1,7 @@
 //! Link establishment: TCP, TLS, then one greeting in each direction.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -24,6 +25,11 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The kernel closes a connection whose data or keepalive probes go unacknowledged for this long.
 const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The socket option of Linux 6.15 that bounds the backoff of retransmissions, and its smallest value.
+/// Without it, a seeding stays idle for as long again as its path has been lossy.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+const MAX_RETRANSMISSION_MILLISECONDS: libc::c_int = 1_000;
 
 pub(super) async fn connect_link(
     tls: &TlsIdentity,
@@ -80,6 +86,17 @@ fn strip_version(greeting: &[u8]) -> Result<&[u8], LinkError> {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // SAFETY: the descriptor is open, and the pointer and the length describe one `c_int`. An older
+    // kernel refuses the option, which leaves its default of 120 s.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            std::ptr::from_ref(&MAX_RETRANSMISSION_MILLISECONDS).cast(),
+            size_of::<libc::c_int>() as libc::socklen_t,
+        );
+    }
     let socket = SockRef::from(socket);
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
