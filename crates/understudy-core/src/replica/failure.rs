@@ -7,6 +7,7 @@ use understudy_protocol::records::{Member, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::environment::Environment;
+use super::seeding::Candidate;
 use super::turn::Turn;
 use super::{Replica, Role};
 use crate::detector::PeerHealth;
@@ -145,8 +146,13 @@ impl Replica {
         Some(since + timeout + running_step.unwrap_or(held).duration)
     }
 
-    /// Returns whether the backup has long finished the step that the local process still runs.
+    /// Returns whether the backup has long finished the step that the local process still runs, or the
+    /// process does not deliver its snapshot. No step follows a snapshot, so the backup cannot notice that.
     fn is_stalled<E>(&self, turn: &mut Turn<'_, E>) -> bool {
+        let candidate = self.reconfiguration.candidate.as_ref();
+        if let Some(started_at) = candidate.and_then(Candidate::get_snapshot_start) {
+            return turn.is_due(started_at.max(self.observing_since) + REPLICA_TIMEOUT);
+        }
         self.backup.as_ref().is_some_and(|backup| {
             let backup_duration = backup.progressed_at - self.execution.started_at;
             backup.get_executed_step() > Some(self.execution.get_executed_step())

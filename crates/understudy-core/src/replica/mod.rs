@@ -257,7 +257,7 @@ impl Replica {
             return;
         }
         let status = &self.execution.facts.status;
-        if status.was_preempted && self.epoch > Epoch(0) {
+        if status.was_preempted {
             self.preempted_step = Some(status.step);
         }
         self.is_status_stale |= summary.has_new_unsupported_feature;

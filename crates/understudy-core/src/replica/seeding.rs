@@ -62,6 +62,7 @@ pub(super) struct Candidate {
     /// The step that was committed when the new replica started. Sealing waits for it to get there.
     catch_up_step: Step,
     pub seeded_bytes: u64,
+    /// When the snapshot was ordered, and then when the new replica was last heard.
     heard_at: HostTime,
 }
 
@@ -77,6 +78,11 @@ impl Candidate {
 
     pub fn has_caught_up(&self) -> bool {
         self.has_confirmed(self.catch_up_step)
+    }
+
+    /// Returns since when the local process has been copying out its snapshot.
+    pub fn get_snapshot_start(&self) -> Option<HostTime> {
+        (self.phase == Phase::Snapshotting).then_some(self.heard_at)
     }
 
     fn start_following(&mut self, now: HostTime, committed_step: Step) {
@@ -178,6 +184,7 @@ impl Replica {
         if candidate.phase == Phase::Quiescing && self.execution.is_idle() {
             let step = self.execution.get_executed_step();
             candidate.phase = Phase::Snapshotting;
+            candidate.heard_at = turn.now;
             candidate.follower = Some(Follower::new(turn.now, step));
             let state = encode_value(&Seed {
                 descriptor: self.descriptor.clone(),
