@@ -10,7 +10,7 @@ use crate::network::{Node, Rule, Selector, get_address_index};
 use crate::program::TERMINATION_SIGNAL;
 use crate::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage, Target, Trigger};
 use crate::time::{SECOND, Time};
-use crate::world::{Event, World, trace_event};
+use crate::world::{Event, Work, World, trace_event};
 
 /// The time after `not_before` for which a fault waits for its stage.
 const TRIGGER_LIFETIME: Time = 3 * SECOND;
@@ -157,8 +157,9 @@ impl World {
             }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
-                self.schedule_event(now, slot, ReplicaEvent::RequestMigration(name));
-                self.schedule_event(ends_at + 1, slot, ReplicaEvent::CancelMigration);
+                self.slots[slot].migration = Some((ends_at, name));
+                self.schedule_work(now, host, Work::UpdateMigration(slot));
+                self.schedule_work(ends_at, host, Work::UpdateMigration(slot));
             }
             (Fault::Cordon, _) => {
                 let agent = self.get_agent_mut(host);

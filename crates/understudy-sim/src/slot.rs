@@ -56,6 +56,8 @@ pub(crate) struct Slot {
     pub process: Process,
     pub seeding: Option<Task>,
     pub staging: Option<Task>,
+    /// The end and the destination of the latest request to migrate.
+    pub migration: Option<(Time, Option<String>)>,
     pub history: ReplicaHistory,
     watched_agents: [Option<AgentId>; 3],
     timer: Timer,
@@ -159,6 +161,7 @@ impl World {
             },
             seeding: None,
             staging: None,
+            migration: None,
             history: ReplicaHistory::default(),
             watched_agents: [None; 3],
             timer: Timer::default(),
@@ -195,6 +198,14 @@ impl World {
         if self.slots[slot].replica.is_some() {
             self.schedule_work(time, self.slots[slot].host, Work::ReplicaEvent(slot, event.into()));
         }
+    }
+
+    pub fn update_migration(&mut self, slot: usize) {
+        let event = match &self.slots[slot].migration {
+            Some((ends_at, name)) if self.now < *ends_at => ReplicaEvent::RequestMigration(name.clone()),
+            _ => ReplicaEvent::CancelMigration,
+        };
+        self.deliver_event(slot, event);
     }
 
     pub fn send_datagram(&mut self, source: usize, host: usize, mut bytes: Vec<u8>) {

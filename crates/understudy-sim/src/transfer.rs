@@ -19,8 +19,9 @@ use crate::world::{Event, Work, World, trace_event};
 /// The time without progress after which a link fails.
 pub(crate) const LINK_TIMEOUT: Time = 20 * SECOND;
 
-/// The first retransmission timeout of TCP. It doubles with each loss.
-const RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
+/// The first retransmission timeout of TCP. It doubles with each loss, up to the bound that links set.
+const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
+const MAX_RETRANSMISSION_TIMEOUT: Time = SECOND;
 
 /// The limits of the agent.
 const PROCESS_TIMEOUT: Time = 1_500 * MILLISECOND;
@@ -257,7 +258,7 @@ impl World {
                 self.schedule_phase(transfer, Phase::Report { is_successful: false }, 0)
             }
             _ => {
-                let delay = (elapsed + RETRANSMISSION_TIMEOUT).min(LINK_TIMEOUT - elapsed);
+                let delay = (elapsed + MIN_RETRANSMISSION_TIMEOUT).min(MAX_RETRANSMISSION_TIMEOUT);
                 self.queue.push_event(self.now + delay, Event::LinkAttempt(transfer));
             }
         }

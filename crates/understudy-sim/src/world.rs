@@ -64,6 +64,8 @@ pub(crate) enum Work {
     },
     ReplicaTimer(usize),
     ReplicaEvent(usize, Box<ReplicaEvent>),
+    /// Tells the replica in this slot whether it should migrate.
+    UpdateMigration(usize),
     /// The process in this slot has run its oldest record.
     FinishStep(usize),
     ArbiterReply {
@@ -220,6 +222,7 @@ impl World {
             Work::PlayerPacket { source, bytes } => self.receive_player_packet(host, source, bytes),
             Work::ReplicaTimer(slot) => self.handle_replica_timer(slot),
             Work::ReplicaEvent(slot, event) => self.deliver_event(slot, *event),
+            Work::UpdateMigration(slot) => self.update_migration(slot),
             Work::FinishStep(slot) => self.finish_step(slot),
             Work::ArbiterReply { batch_id, answers } => self.finish_batch(host, batch_id, answers),
             Work::ArbiterTimeout { batch_id } => self.resend_batch(host, batch_id),
