@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use arena::profile::TICK_INTERVAL;
 use arena::wire::{Input, Pong, ServerMessage, Update, extend_hash};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::time::WallTime;
@@ -160,12 +161,7 @@ impl MatchChecker {
             .filter(|message| message.get_player_id() == player.player_id)
         {
             Some(ServerMessage::Update(update)) => {
-                if let Some(epoch) = epoch
-                    && !player.is_timing_ignored
-                {
-                    self.check_epoch_overlap(epoch, update, received_at);
-                }
-                self.check_update(player, update, received_at, measurements);
+                self.check_update(player, update, delivery, measurements)
             }
             Some(ServerMessage::Pong(pong)) => {
                 self.check_pong(player, pong, received_at, measurements)
@@ -212,9 +208,14 @@ impl MatchChecker {
         }
     }
 
-    fn check_epoch_overlap(&mut self, epoch: Epoch, update: &Update, received_at: WallTime) {
-        let superseded_at =
-            self.timeline.add_delivery(epoch, received_at, WallTime(update.due_at.get()));
+    fn check_epoch_overlap(
+        &mut self,
+        epoch: Epoch,
+        tick: u32,
+        received_at: WallTime,
+        input_sent_at: WallTime,
+    ) {
+        let superseded_at = self.timeline.add_delivery(epoch, tick, received_at, input_sent_at);
         if superseded_at.is_none_or(|superseded_at| received_at <= superseded_at) {
             return;
         }
@@ -257,10 +258,10 @@ impl MatchChecker {
         &mut self,
         player: &mut PlayerHistory,
         update: &Update,
-        received_at: WallTime,
+        delivery: Delivery,
         measurements: &mut Measurements,
     ) {
-        let tick = update.tick.get();
+        let (tick, received_at) = (update.tick.get(), delivery.received_at);
         self.check_state_hash(tick, update.state_hash.get(), received_at);
         if let Some((previous, _)) = player.last_update {
             let kind = match i64::from(tick) - i64::from(previous.tick.get()) {
@@ -287,6 +288,15 @@ impl MatchChecker {
 
         let applied_count = self.check_inputs(player, update, received_at);
         if !player.is_timing_ignored {
+            if let Some(epoch) = delivery.epoch {
+                let newest_input = player.pending_inputs.range(..applied_count).next_back();
+                self.check_epoch_overlap(
+                    epoch,
+                    tick,
+                    received_at,
+                    newest_input.map_or(WallTime(0), |input| input.sent_at),
+                );
+            }
             self.measure_update(player, update, applied_count, received_at, measurements);
         }
         player.pending_inputs.drain(..applied_count);
@@ -362,6 +372,8 @@ impl MatchChecker {
         if tick > self.newest_tick.0 {
             measurements.tick_lateness.add_sample(self.newest_tick.1);
             self.newest_tick = (tick, Duration::ZERO);
+            self.timeline.schedule_origin =
+                WallTime(due_at.0.saturating_sub((TICK_INTERVAL * tick).as_nanos() as u64));
         }
         for input in player.pending_inputs.range(..applied_count) {
             let latency = received_at - input.sent_at;

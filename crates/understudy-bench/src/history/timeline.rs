@@ -46,8 +46,10 @@ pub struct EpochSpan {
     pub first_received_at: WallTime,
     /// When its newest tick first arrived.
     pub last_received_at: WallTime,
-    /// When its newest tick was due, by the clock of the match.
-    pub last_due_at: WallTime,
+    /// Its newest tick.
+    pub last_tick: u32,
+    /// When the newest input that its updates include was sent.
+    pub last_input_sent_at: WallTime,
 }
 
 /// A tick and the time at which it first arrived.
@@ -74,6 +76,9 @@ pub struct Timeline {
     pub worst_input_latency: Duration,
     /// The lowest number of ticks per second over a window of at least 2 s.
     pub slowest_tick_rate: Option<f64>,
+    /// When tick 0 was due, by the wall clock of the match at its newest tick. It is constant
+    /// unless that clock is making up for time in which it stood still.
+    pub schedule_origin: WallTime,
     first_arrival: Option<TickArrival>,
     window_start: Option<TickArrival>,
     last_arrival: Option<TickArrival>,
@@ -123,18 +128,21 @@ impl Timeline {
         }
     }
 
-    /// Records that `epoch` delivered an update, and returns when its successor first did so.
+    /// Records that `epoch` delivered `tick` with an input that was sent at `input_sent_at`. Returns
+    /// when the successor of `epoch` first delivered.
     pub fn add_delivery(
         &mut self,
         epoch: Epoch,
+        tick: u32,
         received_at: WallTime,
-        due_at: WallTime,
+        input_sent_at: WallTime,
     ) -> Option<WallTime> {
         let span = EpochSpan {
             epoch,
             first_received_at: received_at,
             last_received_at: received_at,
-            last_due_at: due_at,
+            last_tick: tick,
+            last_input_sent_at: input_sent_at,
         };
         let index =
             self.epochs.binary_search_by_key(&epoch, |span| span.epoch).unwrap_or_else(|index| {
@@ -142,8 +150,9 @@ impl Timeline {
                 index
             });
         let known = &mut self.epochs[index];
-        if due_at > known.last_due_at {
-            *known = EpochSpan { first_received_at: known.first_received_at, ..span };
+        known.last_input_sent_at = known.last_input_sent_at.max(input_sent_at);
+        if tick > known.last_tick {
+            (known.last_tick, known.last_received_at) = (tick, received_at);
         }
         self.epochs.get(index + 1).map(|successor| successor.first_received_at)
     }

@@ -12,8 +12,8 @@ use crate::history::timeline::{Stall, Timeline};
 use crate::history::violation::{PROMISES, Violation, ViolationKind, ViolationLog};
 use crate::recording::{AffectedMatch, FaultRecord, Recording};
 
-/// Covers the delivery of a stop signal and the rounding of the clock of a match.
-const STOP_MARGIN: Duration = Duration::from_millis(20);
+/// Covers the delivery of a stop signal to a process that runs on another core.
+const STOP_MARGIN: Duration = Duration::from_millis(10);
 /// Output that was committed before a stop reaches a player within this time, retransmissions to a
 /// lossy player included.
 const DELIVERY_MARGIN: Duration = Duration::from_secs(1);
@@ -101,7 +101,7 @@ fn is_too_long(stall: &Stall, blocked_intervals: &[(WallTime, WallTime)]) -> boo
     ended_at - counted_from > RECOVERY_LIMIT
 }
 
-/// Returns whether an epoch released a tick that one of its members, being stopped, cannot have run.
+/// Returns whether an epoch released the result of an input that a stopped member cannot have run.
 fn has_unprotected_output(
     timeline: &Timeline,
     fault: &FaultRecord,
@@ -110,7 +110,7 @@ fn has_unprotected_output(
     let span = timeline.epochs.iter().find(|span| span.epoch == affected.epoch);
     let Some((span, stopped_until)) = span.zip(fault.stopped_until) else { return false };
     if span.last_received_at < stopped_until {
-        return span.last_due_at > fault.started_at + STOP_MARGIN;
+        return span.last_input_sent_at > fault.started_at + STOP_MARGIN;
     }
     // The epoch outlived the stop, so its players must have seen a stall of about that length.
     let silent_from: WallTime = fault.started_at + DELIVERY_MARGIN;

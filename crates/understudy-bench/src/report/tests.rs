@@ -23,10 +23,10 @@ fn create_match(name: &str, stalls: &[(u64, Option<u64>)]) -> MatchRecording {
     timeline.add_tick(1, get_time(1));
     timeline.add_tick(1800, get_time(60_000));
     for (epoch, &(start, end)) in (1..).zip(stalls) {
-        timeline.add_delivery(Epoch(epoch), get_time(start), get_time(start));
+        timeline.add_delivery(Epoch(epoch), start as u32, get_time(start), get_time(start));
         timeline.add_gap(Stall { started_at: get_time(start), ended_at: end.map(get_time) });
         if let Some(end) = end {
-            timeline.add_delivery(Epoch(epoch + 1), get_time(end), get_time(end));
+            timeline.add_delivery(Epoch(epoch + 1), end as u32, get_time(end), get_time(end));
         }
     }
     recorded

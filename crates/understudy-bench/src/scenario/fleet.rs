@@ -120,8 +120,10 @@ pub async fn run_load(arguments: &LoadArguments, report: &mut Report) -> Result<
     let mut load = Load::start_load(starter.clone(), &options, &plans).await?;
     eprintln!("ready: all bots play");
     let start_at = arguments.start_at.unwrap_or_else(read_wall_time);
-    sleep(start_at - read_wall_time()).await;
-    load.begin_measurement().await?;
+    if arguments.start_at.is_some() {
+        sleep(start_at - read_wall_time()).await;
+        load.begin_measurement().await?;
+    }
     let deadline = Instant::now() + (start_at + arguments.duration - read_wall_time());
     let mut unstaged_intervals = Vec::new();
     tokio::select! {

@@ -8,6 +8,7 @@ use arena::IoStyle;
 use fastrand::Rng;
 use rustix::process::{Signal, kill_process_group};
 use tokio::time::sleep;
+use understudy_protocol::time::WallTime;
 
 use super::{ClusterArguments, Environment, parse_seconds};
 use crate::experiment::Experiment;
@@ -17,13 +18,17 @@ use crate::load::unprotected::UnprotectedLoad;
 use crate::report::Report;
 use crate::report::distribution::Distribution;
 use crate::report::overhead::{LatencyReport, LatencyRow};
-use crate::testbed::ArbiterKind;
 use crate::testbed::network::{DropRule, Endpoint, Isolation};
+use crate::testbed::{ArbiterKind, SETTLE_TIMEOUT};
+use crate::wait::wait_until;
 
 const DEFAULT_PING_RATE: u32 = 60;
 /// Lets the joins and the first staging pass end before the measurement.
 pub(super) const WARM_UP_TIME: Duration = Duration::from_secs(2);
 const STALL_INTERVAL_MILLISECONDS: std::ops::Range<u64> = 150..350;
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A clock that gains less than this between two samples has caught up.
+const MAX_CLOCK_ADVANCE: Duration = Duration::from_micros(200);
 const PRIMARY_HOST_INDEX: usize = 0;
 const BACKUP_HOST_INDEX: usize = 1;
 
@@ -175,6 +180,7 @@ pub async fn run_latency(
         let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
         sleep(WARM_UP_TIME).await;
         for condition_samples in &mut samples {
+            wait_for_match_clocks(&mut experiment).await?;
             let measurements = condition_samples
                 .measure_condition(&mut experiment, arguments.runs.duration, random.fork())
                 .await?;
@@ -225,6 +231,29 @@ pub async fn run_latency(
     add_latency_targets(report, &latency);
     report.latency = Some(latency);
     Ok(())
+}
+
+/// Waits until the wall clock of each match runs with that of the machine. It stands still while a
+/// match starts or is frozen and then catches up slowly, and updates would seem late by the rest.
+async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Result<()> {
+    let mut previous_origins: Vec<WallTime> = Vec::new();
+    let check_clocks = async || {
+        let recordings = experiment.load.bots.list_recordings().await?;
+        let origins: Vec<_> =
+            recordings.iter().map(|recorded| recorded.timeline.schedule_origin).collect();
+        let is_steady = origins.len() == previous_origins.len()
+            && origins
+                .iter()
+                .zip(&previous_origins)
+                .all(|(&origin, &previous)| origin - previous <= MAX_CLOCK_ADVANCE);
+        previous_origins = origins;
+        if !is_steady {
+            sleep(CLOCK_SAMPLE_INTERVAL).await;
+        }
+        ensure!(is_steady, "the wall clock of a match is still catching up");
+        Ok(())
+    };
+    wait_until(check_clocks, SETTLE_TIMEOUT).await
 }
 
 fn add_latency_targets(report: &mut Report, latency: &LatencyReport) {

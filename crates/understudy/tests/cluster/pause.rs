@@ -94,7 +94,7 @@ async fn no_output_leaves_until_another_host_holds_the_state() {
     let epochs = get_timeline(&mut experiment).await.epochs;
     assert_eq!(epochs.last().unwrap().epoch.0, first_epoch);
     assert!(
-        epochs.last().unwrap().last_due_at <= stopped_at,
+        epochs.last().unwrap().last_input_sent_at <= stopped_at,
         "a tick was released without a backup: {epochs:?}"
     );
 
