@@ -8,7 +8,9 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use super::{Backing, ContentSource, GUEST_END, GUEST_START, Protection, Region, align_down};
+use super::{
+    Backing, ContentSource, GUEST_END, GUEST_START, PAGE_BYTES, Protection, Region, align_down,
+};
 
 /// `MAP_NORESERVE` keeps the overcommit heuristic of the host from refusing a mapping.
 const MAPPING_FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
@@ -71,11 +73,29 @@ pub fn move_range(range: Range<u64>, destination: u64) {
         return;
     }
     // `mremap` refuses a range that spans several host mappings, whose bounds are not known here.
-    let half_length = align_down(length as u64 / 2);
+    // Since Linux 6.17 it may have moved the first of them before it fails.
     let spans_mappings = io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT);
-    expect_success(spans_mappings && half_length > 0, "mremap", &range);
-    move_range(range.start..range.start + half_length, destination);
-    move_range(range.start + half_length..range.end, destination + half_length);
+    expect_success(spans_mappings && length as u64 > PAGE_BYTES, "mremap", &range);
+    let start = find_mapped_suffix(range.clone());
+    let middle = start + align_down((range.end - start) / 2);
+    for part in [start..middle, middle..range.end].into_iter().filter(|part| !part.is_empty()) {
+        move_range(part.clone(), destination + (part.start - range.start));
+    }
+}
+
+/// Returns the first mapped address of `range`, in which all unmapped pages precede the mapped ones.
+fn find_mapped_suffix(mut range: Range<u64>) -> u64 {
+    while !range.is_empty() {
+        let page = range.start + align_down((range.end - range.start) / 2);
+        let (address, length) = check_range(&(page..page + PAGE_BYTES));
+        // SAFETY: Resizing a page to its own length changes nothing, and fails if it is unmapped.
+        if unsafe { libc::mremap(address, length, length, 0) } == address {
+            range.end = page;
+        } else {
+            range.start = page + PAGE_BYTES;
+        }
+    }
+    range.start
 }
 
 /// Adds `PROT_READ`, since hosts with protection keys would make `PROT_EXEC` alone unreadable.

@@ -69,6 +69,9 @@ static void run_remapping(const char *executable_path) {
                 protections[other] = protections[index];
                 is_file[other] = 0;
                 protections[index] = -1;
+            } else if (operation == 5 && protections[index] & PROT_WRITE && !is_file[index]) {
+                // Leaves one region that consists of host mappings with different tracking states.
+                map_pages(page, 1, -1, 0);
             } else if (operation < 9) {
                 int choices[] = {PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE, PROT_READ | PROT_WRITE};
                 protections[index] = choices[draw_random() % 4];
