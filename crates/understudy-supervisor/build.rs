@@ -9,6 +9,18 @@ use std::{env, fs, io};
 
 const PACKAGE: &str = "understudy-runtime";
 const TARGET: &str = "x86_64-unknown-linux-gnu";
+/// Variables that describe the outer build. Inherited, they would run Clippy on the nested build,
+/// or invalidate it whenever the outer profile changes.
+const OUTER_BUILD_PREFIXES: &[&str] = &[
+    "CARGO_CFG_",
+    "CARGO_MANIFEST_",
+    "CARGO_PKG_",
+    "DEBUG",
+    "OPT_LEVEL",
+    "OUT_DIR",
+    "PROFILE",
+    "RUSTC_WORKSPACE_WRAPPER",
+];
 
 fn get_path_variable(name: &str) -> PathBuf {
     env::var_os(name).unwrap_or_else(|| panic!("Cargo did not set {name}")).into()
@@ -30,14 +42,19 @@ fn main() -> io::Result<()> {
         .expect("OUT_DIR is in the target directory")
         .join(PACKAGE);
 
-    let status = Command::new(get_path_variable("CARGO"))
+    let mut command = Command::new(get_path_variable("CARGO"));
+    for (name, _) in env::vars_os() {
+        if OUTER_BUILD_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            command.env_remove(name);
+        }
+    }
+    let status = command
         .current_dir(&workspace_directory)
         .args(["build", "--release", "--package", PACKAGE, "--target", TARGET, "--target-dir"])
         .arg(&target_directory)
         .env("CARGO_BUILD_BUILD_DIR", &target_directory)
         .env("CARGO_ENCODED_RUSTFLAGS", "-Ctarget-feature=+crt-static")
         .env("CARGO_PROFILE_RELEASE_STRIP", "debuginfo")
-        .env_remove("RUSTC_WORKSPACE_WRAPPER")
         .status()?;
     if !status.success() {
         return Err(io::Error::other(format!("building {PACKAGE} failed with {status}")));
