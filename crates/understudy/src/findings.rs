@@ -13,6 +13,8 @@ pub enum Severity {
     /// It works.
     #[default]
     Ok,
+    /// It works, and the fact may help later.
+    Note,
     /// It works, with the stated risk or cost.
     Warning,
     /// It does not work.
@@ -36,6 +38,7 @@ impl Findings {
         self.worst_severity = self.worst_severity.max(severity);
         let label = match severity {
             Severity::Ok => "ok",
+            Severity::Note => "note",
             Severity::Warning => "warning",
             Severity::Failure => "FAILED",
         };
@@ -45,7 +48,7 @@ impl Findings {
     /// Prints the verdict on `subject`, and returns a failing exit code if any finding failed.
     pub fn report_verdict(self, subject: &str) -> Result<ExitCode> {
         let (verdict, exit_code) = match self.worst_severity {
-            Severity::Ok => ("supported", ExitCode::SUCCESS),
+            Severity::Ok | Severity::Note => ("supported", ExitCode::SUCCESS),
             Severity::Warning => ("supported, with the warnings above", ExitCode::SUCCESS),
             Severity::Failure => ("not supported", ExitCode::FAILURE),
         };

@@ -270,10 +270,8 @@ fn report_instructions(
         let names = Vec::from_iter(find_untrappable_instructions(&bytes)).join(", ");
         if !names.is_empty() {
             let path = String::from_utf8_lossy(&reference.path);
-            let text = format_args!(
-                "{path} contains {names}; running one without a cpuid test causes drift"
-            );
-            findings.report_finding(Severity::Warning, "instructions", text)?;
+            let text = format_args!("{path} contains {names}: safe only behind a cpuid test");
+            findings.report_finding(Severity::Note, "instructions", text)?;
         }
     }
     Ok(())

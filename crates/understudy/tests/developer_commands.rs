@@ -1,0 +1,126 @@
+//! `understudy check`, `replay` and `doctor`, which need no cluster.
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+struct Outcome {
+    is_success: bool,
+    /// The standard output, followed by the standard error.
+    text: String,
+}
+
+impl Outcome {
+    #[track_caller]
+    fn assert_result(&self, is_success: bool, expected_parts: &[&str]) {
+        assert_eq!(self.is_success, is_success, "{}", self.text);
+        for part in expected_parts {
+            assert!(self.text.contains(part), "{part:?} is missing from:\n{}", self.text);
+        }
+    }
+}
+
+fn run_understudy(directory: &TempDir, arguments: &str) -> Outcome {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_understudy"));
+    let output = command.current_dir(directory).args(arguments.split(' ')).output().unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    Outcome { is_success: output.status.success(), text }
+}
+
+/// Returns a directory with the executable `server`, whose `main` function has `body`.
+fn compile_server(body: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let headers = ["immintrin", "netinet/in", "stdio", "sys/random", "sys/syscall", "unistd"];
+    let includes = headers.map(|name| format!("#include <{name}.h>\n")).concat();
+    fs::write(directory.path().join("server.c"), format!("{includes}int main(void) {{ {body} }}"))
+        .unwrap();
+    let mut command = Command::new("cc");
+    command.current_dir(&directory).args(["-mrdrnd", "server.c", "-o", "server"]);
+    assert!(command.status().unwrap().success());
+    directory
+}
+
+const ECHO_SERVER: &str = r#"
+    int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
+    socklen_t length = sizeof address;
+    bind(descriptor, (void *)&address, length);
+    syscall(SYS_ustat, 0, 0);
+    for (char buffer[16];;) {
+        recvfrom(descriptor, buffer, 8, 0, (void *)&address, &length);
+        getrandom(buffer + 8, 8, 0);
+        sendto(descriptor, buffer, 16, 0, (void *)&address, length);
+    }"#;
+
+const CRASHING_SERVER: &str = r#"
+    FILE *file = fopen("/tmp/score", "w");
+    fputs("42", file);
+    fclose(file);
+    dprintf(1, "about to crash\n");
+    sleep(1);
+    *(volatile int *)0 = 1;"#;
+
+#[test]
+fn check_accepts_a_deterministic_server_and_names_its_unsupported_syscall() {
+    let directory = compile_server(ECHO_SERVER);
+    fs::write(directory.path().join("input"), "ping").unwrap();
+    run_understudy(&directory, "check --udp 7000 --input input --duration 1s -- ./server")
+        .assert_result(true, &["listens on udp/7000", "9 updates", "ustat", "is supported"]);
+    run_understudy(&directory, "check --udp 7001 -- ./server")
+        .assert_result(false, &["never listened on udp/7001", "is not supported"]);
+    run_understudy(&directory, "check -- ./missing")
+        .assert_result(false, &["missing", "No such file"]);
+}
+
+#[test]
+fn check_rejects_drift_in_outputs_and_in_memory() {
+    let draw = "static unsigned long long value; _rdrand64_step(&value);";
+    let directory = compile_server(&format!(r#"{draw} printf("%llx\n", value);"#));
+    run_understudy(&directory, "check -- ./server")
+        .assert_result(false, &["FAILED   outputs", "server contains rdrand"]);
+    let directory = compile_server(&format!("{draw} sleep(1);"));
+    run_understudy(&directory, "check -- ./server")
+        .assert_result(false, &["ok       outputs", "FAILED   memory"]);
+}
+
+#[test]
+fn replay_reproduces_a_crash_and_finds_moved_files() {
+    let directory = compile_server(CRASHING_SERVER);
+    run_understudy(&directory, "check --record recording -- ./server")
+        .assert_result(false, &["signal 11"]);
+    run_understudy(&directory, "replay recording --output-dir files")
+        .assert_result(true, &["about to crash", "signal 11"]);
+    assert_eq!(fs::read(directory.path().join("files/tmp/score")).unwrap(), b"42");
+    run_understudy(&directory, "replay recording --output-dir files")
+        .assert_result(false, &["exists already"]);
+
+    fs::create_dir(directory.path().join("old")).unwrap();
+    fs::rename(directory.path().join("server"), directory.path().join("old/server")).unwrap();
+    run_understudy(&directory, "replay recording")
+        .assert_result(false, &["server", "--content-dir"]);
+    run_understudy(&directory, "replay recording --content-dir old")
+        .assert_result(true, &["signal 11"]);
+}
+
+#[test]
+fn replay_rejects_truncated_corrupt_and_foreign_files() {
+    let directory = compile_server("return 0;");
+    run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);
+    let recording = fs::read(directory.path().join("recording")).unwrap();
+    let (last_byte, prefix) = recording.split_last().unwrap();
+    for (bytes, expected) in [
+        (prefix.to_vec(), "truncated"),
+        ([prefix, &[!last_byte]].concat(), "corrupt"),
+        (b"some other file".to_vec(), "not an Understudy recording"),
+    ] {
+        fs::write(directory.path().join("damaged"), bytes).unwrap();
+        run_understudy(&directory, "replay damaged").assert_result(false, &[expected]);
+    }
+}
+
+#[test]
+fn doctor_runs_a_program_on_this_host() {
+    run_understudy(&TempDir::new().unwrap(), "doctor")
+        .assert_result(true, &["ok       runtime", "This host is supported"]);
+}
