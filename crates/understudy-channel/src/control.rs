@@ -16,6 +16,8 @@ use understudy_protocol::ids::Step;
 pub const PAGE_BYTES: usize = 4096;
 /// The largest payload of a [`Reply::Chunk`] or [`Reply::FileData`].
 pub const MAX_CHUNK_PAYLOAD_BYTES: usize = 512 << 10;
+/// The largest total length of the files of one export. A larger export is refused.
+pub const MAX_EXPORT_BYTES: u64 = 16 << 30;
 /// The largest encoded header.
 pub const MAX_HEADER_BYTES: usize = 128 << 10;
 
@@ -80,10 +82,19 @@ pub enum Reply {
     Chunk(ChunkHeader),
     /// Data: a directory with this absolute path in the match.
     Directory(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Data: a regular file with this absolute path in the match.
-    File(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Data: the payload holds the next bytes of the latest file.
-    FileData,
+    /// Data: a regular file, which holds zeros wherever no [`Reply::FileData`] follows.
+    File {
+        /// The absolute path in the match.
+        #[serde(with = "serde_bytes")]
+        path: Vec<u8>,
+        /// The length in bytes.
+        size: u64,
+    },
+    /// Data: the payload holds bytes of the latest file.
+    FileData {
+        /// The position of the payload in the file.
+        offset: u64,
+    },
     /// Final: the payload is the manifest.
     Manifest,
     /// Final: where the pass continues.

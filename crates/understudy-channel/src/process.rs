@@ -1,7 +1,7 @@
 //! The end of the channel inside the match process.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,6 +18,9 @@ use crate::shared_memory::SharedMemory;
 /// The capacity that the record buffer keeps after a large record.
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
+/// The largest number of step outputs that share one notification.
+const MAX_UNANNOUNCED_OUTPUT_COUNT: u32 = 16;
+
 /// What the agent asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Request {
@@ -31,10 +34,11 @@ pub enum Request {
 pub struct ProcessChannel {
     memory: SharedMemory,
     control: UnixStream,
-    notification: std::os::fd::OwnedFd,
+    notification: OwnedFd,
     records: FrameReader,
     /// Its backlog holds at most one step output: no record is read until it is empty.
     outputs: FrameWriter,
+    unannounced_output_count: u32,
     record_generation: u32,
     control_request_count: u32,
 }
@@ -57,6 +61,7 @@ impl ProcessChannel {
             notification: descriptors.notification,
             records: FrameReader::default(),
             outputs: FrameWriter::default(),
+            unannounced_output_count: 0,
             record_generation: 0,
             control_request_count: 0,
         };
@@ -85,11 +90,17 @@ impl ProcessChannel {
 
     /// Sends the concatenation of `parts` as the output of the latest record. It never blocks: what
     /// exceeds the ring is sent during the next [`Self::receive_request`].
-    pub fn send_output(&mut self, parts: &[&[u8]]) -> io::Result<()> {
-        self.outputs
-            .write_frame(self.memory.get_output_ring(), self.record_generation, parts)
-            .map_err(io::Error::other)?;
-        self.flush_outputs()
+    ///
+    /// Unless `is_urgent`, the agent is not woken while further records are ready to run.
+    pub fn send_output(&mut self, parts: &[&[u8]], is_urgent: bool) -> io::Result<()> {
+        let ring = self.memory.get_output_ring();
+        self.outputs.write_frame(ring, self.record_generation, parts).map_err(io::Error::other)?;
+        self.outputs.flush_frames(ring).map_err(io::Error::other)?;
+        self.unannounced_output_count += 1;
+        if is_urgent || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT {
+            self.notify_agent()?;
+        }
+        Ok(())
     }
 
     /// Returns the socket that carries control requests and their replies.
@@ -98,7 +109,17 @@ impl ProcessChannel {
     }
 
     fn poll_request(&mut self, record: &mut Vec<u8>) -> io::Result<Option<Request>> {
-        self.flush_outputs()?;
+        if self.outputs.flush_frames(self.memory.get_output_ring()).map_err(io::Error::other)? {
+            self.notify_agent()?;
+        }
+        let request = self.read_request(record)?;
+        if request != Some(Request::Record) && self.unannounced_output_count > 0 {
+            self.notify_agent()?;
+        }
+        Ok(request)
+    }
+
+    fn read_request(&mut self, record: &mut Vec<u8>) -> io::Result<Option<Request>> {
         if self.memory.control_request_count.load(SeqCst) != self.control_request_count {
             self.control_request_count = self.control_request_count.wrapping_add(1);
             return Ok(Some(Request::Control));
@@ -120,14 +141,8 @@ impl ProcessChannel {
         Ok(None)
     }
 
-    fn flush_outputs(&mut self) -> io::Result<()> {
-        if self.outputs.flush_frames(self.memory.get_output_ring()).map_err(io::Error::other)? {
-            self.notify_agent()?;
-        }
-        Ok(())
-    }
-
-    fn notify_agent(&self) -> io::Result<()> {
+    fn notify_agent(&mut self) -> io::Result<()> {
+        self.unannounced_output_count = 0;
         if self.memory.is_agent_waiting.swap(0, SeqCst) != 0 {
             rustix::io::retry_on_intr(|| rustix::io::write(&self.notification, &[0]))?;
         }

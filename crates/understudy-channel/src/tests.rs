@@ -37,7 +37,7 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
         let mut record = Vec::new();
         while channel.receive_request(&mut record).unwrap() == Request::Record {
             let (first, second) = record.split_at(record.len() / 3);
-            channel.send_output(&[first, second]).unwrap();
+            channel.send_output(&[first, second], record.len() % 4 == 0).unwrap();
         }
     });
     let poller = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
@@ -73,6 +73,20 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
 }
 
 #[test]
+fn outputs_that_are_not_urgent_share_one_notification() {
+    let (AgentEnd { mut steps, .. }, mut process, _) = connect_ends();
+    (0..4).for_each(|_| steps.submit_record(b"record"));
+    steps.flush_records().unwrap();
+    for is_urgent in [false, false, true] {
+        process.receive_request(&mut Vec::new()).unwrap();
+        process.send_output(&[b"output"], is_urgent).unwrap();
+        let notification_count = rustix::io::ioctl_fionread(steps.get_event_descriptor()).unwrap();
+        assert_eq!(notification_count, u64::from(is_urgent));
+    }
+    assert_eq!(poll_outputs(&mut steps).unwrap().len(), 3);
+}
+
+#[test]
 fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     let (AgentEnd { mut steps, mut control, .. }, mut process, _) = connect_ends();
     let mut record = Vec::new();
@@ -80,7 +94,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     steps.submit_record(b"queued");
     steps.flush_records().unwrap();
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
-    process.send_output(&[&[7; 200_000]]).unwrap();
+    process.send_output(&[&[7; 200_000]], true).unwrap();
 
     control.discard_steps();
     control.announce_request();
@@ -89,7 +103,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     assert_eq!(poll_outputs(&mut steps), Ok(Vec::new()));
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
     assert_eq!(record, b"current");
-    process.send_output(&[b"answer"]).unwrap();
+    process.send_output(&[b"answer"], true).unwrap();
     assert_eq!(poll_outputs(&mut steps), Ok(vec![b"answer".to_vec()]));
 }
 
@@ -101,7 +115,7 @@ fn reports_the_last_output_and_the_diagnostics_of_a_dead_process() {
     steps.submit_record(b"record");
     steps.flush_records().unwrap();
     process.receive_request(&mut Vec::new()).unwrap();
-    process.send_output(&[b"last"]).unwrap();
+    process.send_output(&[b"last"], true).unwrap();
     drop(process);
     assert_eq!(steps.poll_output(&mut Vec::new()), Ok(true));
     assert_eq!(steps.poll_output(&mut Vec::new()), Err(ChannelError::Closed));
@@ -118,7 +132,7 @@ fn refuses_an_oversized_record_and_an_output_without_a_record() {
     );
 
     let (mut agent, mut process, _) = connect_ends();
-    process.send_output(&[b"unsolicited"]).unwrap();
+    process.send_output(&[b"unsolicited"], true).unwrap();
     assert_eq!(poll_outputs(&mut agent.steps), Err(ChannelError::UnexpectedOutput));
 }
 

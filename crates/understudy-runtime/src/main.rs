@@ -25,8 +25,9 @@ mod timers;
 use std::error::Error;
 
 use understudy_channel::process::{ProcessChannel, Request};
-use understudy_protocol::codec::encode_into;
+use understudy_protocol::codec::{SequenceDecoder, encode_into};
 use understudy_protocol::log::Record;
+use understudy_protocol::output::Output;
 
 use crate::content::ContentFiles;
 use crate::snapshot::Replica;
@@ -35,6 +36,7 @@ use crate::snapshot::Replica;
 const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
 
 fn main() -> Result<(), Box<dyn Error>> {
+    sandbox::drop_privileges()?;
     sandbox::bind_to_agent()?;
     let (mut channel, content_client) = ProcessChannel::connect()?;
     let mut content = ContentFiles::new(content_client);
@@ -53,7 +55,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 result.status.memory_digest = Some(replica.digest_memory()?);
             }
             encode_into(&result.status, &mut status);
-            channel.send_output(&[&status, &outputs])?;
+            let has_update = SequenceDecoder::new(&outputs)
+                .any(|output| matches!(output, Ok(Output::Update { .. })));
+            channel.send_output(&[&status, &outputs], has_update)?;
             status.clear();
             outputs.clear();
             outputs.shrink_to(RETAINED_OUTPUT_BYTES);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 
+use rustix::thread::{CapabilitySet, CapabilitySets};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule, TargetArch,
@@ -38,12 +39,33 @@ const UNRESTRICTED_SYSCALLS: &[i64] = &[
     libc::SYS_writev,
 ];
 
-/// Makes this process die with its agent, and names it for `ps`.
+/// Makes the kernel kill match processes before their agent when the host runs out of memory.
+const OOM_SCORE_ADJUSTMENT: &str = "500";
+
+/// Gives up the capabilities and the stray descriptors that this process inherited.
+pub fn drop_privileges() -> io::Result<()> {
+    // SAFETY: no value owns a descriptor beyond the standard streams yet.
+    if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // A host that forbids this only loses the preference.
+    let _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
+    let none = CapabilitySet::empty();
+    let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
+    Ok(rustix::thread::set_capabilities(None, sets)?)
+}
+
+/// Makes this process live exactly as long as its agent, and names it for `ps`.
 ///
 /// If the agent has died already, no signal comes; the write to its pipe fails instead.
 pub fn bind_to_agent() -> io::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     rustix::io::write(io::stderr(), &[0])?;
+    // Sent to the process group, these make the agent drain, which needs its matches alive.
+    for signal in [libc::SIGINT, libc::SIGTERM] {
+        // SAFETY: ignoring a signal runs no code.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
     Ok(rustix::thread::set_name(c"understudy-match")?)
 }
 
@@ -75,4 +97,51 @@ pub fn confine_process() -> Result<(), Box<dyn Error>> {
     let refusal = SeccompAction::Errno(libc::EPERM as u32);
     let filter = SeccompFilter::new(rules, refusal, SeccompAction::Allow, TargetArch::x86_64)?;
     Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_syscalls_that_reach_outside_the_process() {
+        let own_id = i64::from(std::process::id());
+        let own_executable = c"/proc/self/exe".as_ptr() as i64;
+        // Each call is harmless if it is allowed: it names this process, or has invalid arguments.
+        let calls = [
+            (libc::SYS_open, [own_executable, 0, 0]),
+            (libc::SYS_openat, [libc::AT_FDCWD.into(), own_executable, 0]),
+            (libc::SYS_socket, [libc::AF_UNIX.into(), libc::SOCK_DGRAM.into(), 0]),
+            (libc::SYS_connect, [-1, 0, 0]),
+            (libc::SYS_kill, [own_id, 0, 0]),
+            (libc::SYS_tgkill, [own_id, own_id, 0]),
+            (libc::SYS_ptrace, [libc::PTRACE_PEEKDATA.into(), own_id, 0]),
+            (libc::SYS_process_vm_readv, [own_id, 0, 0]),
+            (libc::SYS_execve, [0, 0, 0]),
+            (libc::SYS_clone3, [0, 0, 0]),
+            (libc::SYS_io_uring_setup, [0, 0, 0]),
+            (libc::SYS_ioctl, [-1, libc::FIONREAD as i64, 0]),
+            (libc::SYS_prctl, [libc::PR_SET_PDEATHSIG.into(), 0, 0]),
+        ];
+        let (mut reader, mut writer) = io::pipe().unwrap();
+        // SAFETY: the child uses only the allocator, which the C library keeps usable, and syscalls.
+        let child_id = unsafe { libc::fork() };
+        if child_id == 0 {
+            let is_confined = confine_process().is_ok();
+            let refusals = calls.map(|(number, [first, second, third])| {
+                // SAFETY: the only pointer that the kernel follows is a valid string.
+                let result = unsafe { libc::syscall(number, first, second, third, 0, 0, 0) };
+                let errno = io::Error::last_os_error().raw_os_error();
+                u8::from(is_confined && result == -1 && errno == Some(libc::EPERM))
+            });
+            // SAFETY: `_exit` has no precondition.
+            unsafe { libc::_exit(io::Write::write_all(&mut writer, &refusals).is_err().into()) };
+        }
+        drop(writer);
+        let mut refusals = Vec::new();
+        io::Read::read_to_end(&mut reader, &mut refusals).unwrap();
+        let child = rustix::process::Pid::from_raw(child_id);
+        rustix::process::waitpid(child, rustix::process::WaitOptions::empty()).unwrap();
+        assert_eq!(refusals, calls.map(|_| 1));
+    }
 }

@@ -2,14 +2,18 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, Take, Write};
+use std::io::{self, Take};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{CWD, RenameFlags};
 use tempfile::TempDir;
-use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, read_payload};
+use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, MAX_EXPORT_BYTES, read_payload};
+
+/// The disk space that a reply can take beyond its payload.
+const REPLY_OVERHEAD_BYTES: u64 = 4096;
 
 /// Fills a temporary directory, and replaces the output directory with it once it is complete.
 ///
@@ -20,13 +24,29 @@ pub(crate) struct FileExporter<'a> {
     /// The file that receives data, or the first error.
     state: io::Result<Option<File>>,
     buffer: Vec<u8>,
+    disk_bytes: u64,
 }
 
 impl<'a> FileExporter<'a> {
     pub fn new(output_directory: &'a Path) -> io::Result<Self> {
         fs::create_dir_all(output_directory)?;
         let temporary_directory = TempDir::new_in(output_directory.join(".."))?;
-        Ok(Self { output_directory, temporary_directory, state: Ok(None), buffer: Vec::new() })
+        Ok(Self {
+            output_directory,
+            temporary_directory,
+            state: Ok(None),
+            buffer: Vec::new(),
+            disk_bytes: 0,
+        })
+    }
+
+    /// Accounts for one reply, and fails once the process has sent far more than it may.
+    pub fn count_reply(&mut self, payload_bytes: u64) -> io::Result<()> {
+        self.disk_bytes += REPLY_OVERHEAD_BYTES + payload_bytes;
+        if self.disk_bytes > 2 * MAX_EXPORT_BYTES {
+            return Err(io::Error::other(format!("the export exceeds {MAX_EXPORT_BYTES} bytes")));
+        }
+        Ok(())
     }
 
     pub fn create_directory(&mut self, path: &[u8]) {
@@ -35,21 +55,22 @@ impl<'a> FileExporter<'a> {
         }
     }
 
-    pub fn create_file(&mut self, path: &[u8]) {
+    pub fn create_file(&mut self, path: &[u8], size: u64) {
         if self.state.is_ok() {
             self.state = self.translate_path(path).and_then(|path| {
                 fs::create_dir_all(path.parent().unwrap_or(&path))?;
-                File::create_new(path).map(Some)
+                let file = File::create_new(path)?;
+                file.set_len(size).map(|()| Some(file))
             });
         }
     }
 
-    /// Appends `payload` to the latest file. It fails only if `payload` cannot be read.
-    pub fn append_data(&mut self, payload: &mut Take<&UnixStream>) -> io::Result<()> {
+    /// Writes `payload` at `offset` of the latest file. It fails only if `payload` cannot be read.
+    pub fn write_data(&mut self, offset: u64, payload: &mut Take<&UnixStream>) -> io::Result<()> {
         self.buffer.clear();
         read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, &mut self.buffer)?;
         if let Ok(Some(file)) = &mut self.state
-            && let Err(error) = file.write_all(&self.buffer)
+            && let Err(error) = file.write_all_at(&self.buffer, offset)
         {
             self.state = Err(error);
         }
@@ -87,7 +108,7 @@ mod tests {
         let output_directory = root.path().join("files");
         let export_file = |path: &[u8]| {
             let mut exporter = FileExporter::new(&output_directory).unwrap();
-            exporter.create_file(path);
+            exporter.create_file(path, 0);
             exporter.finish_export()
         };
         export_file(b"/home/score").unwrap();

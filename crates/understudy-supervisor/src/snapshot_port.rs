@@ -106,15 +106,16 @@ impl SnapshotPort {
     /// Writes the files that the program wrote to `directory`, also after the program has exited.
     ///
     /// Each file goes to its absolute path in the match, taken relative to `directory`, and
-    /// replaces an earlier export. Symbolic links are omitted.
+    /// replaces an earlier export. Symbolic links are omitted. The process runs no step meanwhile.
     pub fn export_files(&self, directory: &Path) -> Result<(), SnapshotError> {
         let mut exporter = FileExporter::new(directory).map_err(SnapshotError::Export)?;
         let request = ControlRequest::ExportFiles;
         exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {
+            exporter.count_reply(payload.limit())?;
             match reply {
                 Reply::Directory(path) => exporter.create_directory(&path),
-                Reply::File(path) => exporter.create_file(&path),
-                Reply::FileData => exporter.append_data(payload)?,
+                Reply::File { path, size } => exporter.create_file(&path, size),
+                Reply::FileData { offset } => exporter.write_data(offset, payload)?,
                 Reply::Done => return Ok(Some(())),
                 _ => return Err(create_unexpected_reply_error()),
             }

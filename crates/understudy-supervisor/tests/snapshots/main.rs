@@ -227,6 +227,7 @@ fn a_process_is_confined_and_its_death_is_an_error() {
     let process_id = runner.get_process().steps.get_process_id();
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
     assert!(status.contains("Seccomp:\t2") && status.contains("NoNewPrivs:\t1"), "{status}");
+    assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
 
     let pid = rustix::process::Pid::from_raw(process_id as i32).unwrap();
     rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
