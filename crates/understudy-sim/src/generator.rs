@@ -85,6 +85,12 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         is_ticking: true,
         answers_inputs: random.u8(..3) == 0,
         step_duration: sample_logarithmic(random, 20 * MICROSECOND, 5 * MILLISECOND),
+        slow_tick: (random.u8(..16) == 0).then(|| (random.u32(5..30), random.u64(..3 * SECOND))),
+        padding_bytes: if random.u8(..8) == 0 {
+            sample_logarithmic(random, 100, 6_000) as usize
+        } else {
+            0
+        },
         ticks_per_file: (random.u8(..3) == 0).then(|| random.u64(2..30)),
         exit_tick: (random.u8(..10) == 0).then(|| random.u32(1..50)),
         preemption_tick: (random.u8(..10) == 0).then(|| random.u32(1..50)),

@@ -9,6 +9,7 @@ use understudy_protocol::token::{TokenClaims, issue_token};
 
 use crate::checker::PlayerHistory;
 use crate::network::{Node, PLAYER_PORT, get_address_index, get_host_address, get_player_address};
+use crate::program::encode_input;
 use crate::queue::{Timer, TimerState};
 use crate::time::{MILLISECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
@@ -105,7 +106,8 @@ impl World {
         }
         if state.next_input_at <= now {
             state.next_input_at = now + self.random.u64(MILLISECOND..MAX_INPUT_INTERVAL);
-            let is_sent = state.connection.send_input(&state.input_count.to_le_bytes()).is_ok();
+            let payload = encode_input(state.input_count, &self.matches[state.match_index].plan);
+            let is_sent = state.connection.send_input(&payload).is_ok();
             state.input_count += u32::from(is_sent);
         }
         let mut buffer = [0; MAX_PACKET_BYTES];

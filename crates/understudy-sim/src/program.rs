@@ -1,7 +1,7 @@
 //! The state of a simulated match process: a function of its log, unless a fault perturbs it.
 
 use twox_hash::XxHash3_64;
-use understudy_protocol::codec::{encode_into, encode_value};
+use understudy_protocol::codec::{decode_prefix, encode_into, encode_value};
 use understudy_protocol::files::{FileRequest, FileResult};
 use understudy_protocol::ids::{ContentHash, PlayerIndex, Step};
 use understudy_protocol::log::{Event, Record};
@@ -13,6 +13,7 @@ use understudy_protocol::time::GuestTime;
 
 use crate::checker::{Property, Violation};
 use crate::scenario::{Defect, MatchPlan};
+use crate::time::Time;
 
 pub(crate) const PORT: Port = Port { transport: Transport::Udp, number: 27_960 };
 
@@ -39,15 +40,23 @@ pub(crate) struct Update {
 }
 
 impl Update {
-    fn encode_update(&self) -> Vec<u8> {
-        encode_value(&(self.index, self.tick, self.input_count, self.state_hash))
+    fn encode_update(&self, padding_bytes: usize) -> Vec<u8> {
+        let mut payload = encode_value(&(self.index, self.tick, self.input_count, self.state_hash));
+        payload.resize(payload.len() + padding_bytes, 0);
+        payload
     }
 
     pub fn decode_update(payload: &[u8]) -> Option<Self> {
-        let (index, tick, input_count, state_hash) =
-            understudy_protocol::codec::decode_value(payload).ok()?;
+        let ((index, tick, input_count, state_hash), _) = decode_prefix(payload).ok()?;
         Some(Self { index, tick, input_count, state_hash })
     }
+}
+
+/// Returns the payload of the input with the number `sequence`.
+pub(crate) fn encode_input(sequence: u32, plan: &MatchPlan) -> Vec<u8> {
+    let mut payload = sequence.to_le_bytes().to_vec();
+    payload.resize(payload.len() + plan.padding_bytes, 0);
+    payload
 }
 
 /// What the program has done for one player. It outlives the session, for the checkers.
@@ -82,6 +91,8 @@ pub(crate) struct Program {
     pub step: Step,
     /// A hash chain over all records.
     state_hash: u64,
+    /// A hash chain over all perturbations. Processes with equal values have not drifted apart.
+    pub noise_hash: u64,
     tick: u32,
     next_tick_at: Option<GuestTime>,
     is_listening: bool,
@@ -93,7 +104,15 @@ pub(crate) struct Program {
 
 impl Program {
     pub fn perturb_state(&mut self, noise: u64) {
-        self.state_hash = XxHash3_64::oneshot_with_seed(self.state_hash, &noise.to_le_bytes());
+        self.noise_hash = XxHash3_64::oneshot_with_seed(self.noise_hash, &noise.to_le_bytes());
+        self.state_hash ^= self.noise_hash;
+    }
+
+    /// Returns the CPU time of `encoded_record`, if it is the slow tick.
+    pub fn get_slow_duration(&self, encoded_record: &[u8], plan: &MatchPlan) -> Option<Time> {
+        let (_, duration) = plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1)?;
+        (Some(Record::decode(encoded_record).ok()?.header.time) == self.next_tick_at)
+            .then_some(duration)
     }
 
     pub fn find_session(&self, player: usize) -> Option<&Session> {
@@ -179,7 +198,7 @@ impl Program {
                 });
             }
             Event::Input { player, payload } => {
-                let sequence = payload.try_into().map_or(u32::MAX, u32::from_le_bytes);
+                let sequence = payload.first_chunk().copied().map_or(u32::MAX, u32::from_le_bytes);
                 let is_doubled =
                     context.defect == Some(Defect::DoubledInput) && sequence == DEFECTIVE_INDEX;
                 let copies = std::iter::repeat_n(sequence, 1 + usize::from(is_doubled));
@@ -259,7 +278,7 @@ impl Program {
                 }
                 session.input_count += 1;
                 session.consumed_offset +=
-                    Frame::Message(&sequence.to_le_bytes()).get_encoded_length();
+                    Frame::Message(&encode_input(sequence, context.plan)).get_encoded_length();
             }
             if has_inputs {
                 let input_count = session.input_count.into();
@@ -273,7 +292,7 @@ impl Program {
             };
             session.update_count += 1;
             if context.defect != Some(Defect::OmittedUpdate) || update.index != DEFECTIVE_INDEX {
-                let payload = &update.encode_update();
+                let payload = &update.encode_update(context.plan.padding_bytes);
                 session.updates.push_frame(Frame::Message(payload));
                 encode_into(&Output::Update { player, payload }, outputs);
             }

@@ -73,6 +73,10 @@ pub struct MatchPlan {
     pub answers_inputs: bool,
     /// The CPU time of a step.
     pub step_duration: Time,
+    /// A tick that takes much longer on every replica, and its CPU time.
+    pub slow_tick: Option<(u32, Time)>,
+    /// The bytes that are added to each input and each update.
+    pub padding_bytes: usize,
     /// The mean number of ticks between requests for a file.
     pub ticks_per_file: Option<u64>,
     /// The tick in which the program exits.
@@ -94,6 +98,8 @@ impl Default for MatchPlan {
             is_ticking: true,
             answers_inputs: false,
             step_duration: 100 * MICROSECOND,
+            slow_tick: None,
+            padding_bytes: 0,
             ticks_per_file: None,
             exit_tick: None,
             preemption_tick: None,

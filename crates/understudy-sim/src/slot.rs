@@ -202,7 +202,9 @@ impl World {
 
     pub fn update_migration(&mut self, slot: usize) {
         let event = match &self.slots[slot].migration {
-            Some((ends_at, name)) if self.now < *ends_at => ReplicaEvent::RequestMigration(name.clone()),
+            Some((ends_at, name)) if self.now < *ends_at => {
+                ReplicaEvent::RequestMigration(name.clone())
+            }
             _ => ReplicaEvent::CancelMigration,
         };
         self.deliver_event(slot, event);
@@ -302,8 +304,14 @@ impl World {
     }
 
     fn start_step(&mut self, slot: usize) {
-        let duration = self.matches[self.slots[slot].match_index].plan.step_duration;
-        let finished_at = self.now + self.random.u64(duration / 2..=duration * 3 / 2);
+        let Slot { process, match_index, .. } = &self.slots[slot];
+        let plan = &self.matches[*match_index].plan;
+        let slow_duration = process.program.get_slow_duration(&process.records[0], plan);
+        let duration = slow_duration.unwrap_or(plan.step_duration);
+        let finished_at = self.now + self.random.u64(duration * 4 / 5..=duration * 6 / 5);
+        if slow_duration.is_some() {
+            self.disturbances.excused_until = self.disturbances.excused_until.max(finished_at);
+        }
         self.schedule_work(finished_at, self.slots[slot].host, Work::FinishStep(slot));
     }
 

@@ -38,14 +38,15 @@ impl World {
                     && self.get_agent(host).cordoned_until <= self.now
             })
         };
+        // The primary comes first: while it runs, it is the one that replaces the other member.
+        let survivor = members.iter().find(|slot| {
+            !slot.history.is_destroyed
+                && slot.process.stopped_until <= self.now
+                && self.is_host_usable(slot.host)
+        });
         self.disturbances.excused_until <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
-            && members.iter().any(|slot| {
-                !slot.history.is_destroyed
-                    && slot.process.stopped_until <= self.now
-                    && self.is_host_usable(slot.host)
-                    && has_other_host(slot.host)
-            })
+            && survivor.is_some_and(|slot| has_other_host(slot.host))
     }
 
     /// Checks P5 for a match that ticks. The 3 s count from the latest fault.

@@ -255,12 +255,16 @@ impl World {
                 ),
             }
         }
-        if record.end.is_some() || previous.is_none() {
-            return Ok(());
-        }
+        let Some(previous) = previous.filter(|_| record.end.is_none()) else { return Ok(()) };
+        let [primary_noise, backup_noise] =
+            self.find_members(previous).map(|slot| self.slots[slot].process.program.noise_hash);
         let state = &mut self.matches[match_index];
         state.history.reconfiguration_count += 1;
-        let is_disturbed = self.disturbances.ends_at.is_some() && !state.history.is_settled;
+        // A drift may reach the output long after its fault.
+        let has_drifted =
+            record.cause == ReconfigurationCause::Drift && primary_noise != backup_noise;
+        let is_disturbed =
+            self.disturbances.ends_at.is_some() && (!state.history.is_settled || has_drifted);
         let is_preempted = state.plan.preemption_tick.is_some()
             && matches!(record.cause, ReconfigurationCause::Preemption);
         check!(
