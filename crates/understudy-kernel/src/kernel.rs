@@ -92,6 +92,10 @@ impl Kernel {
         Some(match result {
             Ok(value) if is_empty_poll => Outcome::EmptyPoll(value as i64),
             Ok(value) => Outcome::Done(value as i64),
+            // An error does not hide what earlier attempts have transferred.
+            Err(Failure::Errno(_)) if progress.transferred_count > 0 => {
+                Outcome::Done(progress.transferred_count as i64)
+            }
             Err(EAGAIN) => Outcome::EmptyPoll(-i64::from(libc::EAGAIN)),
             Err(Failure::Errno(errno)) => Outcome::Done(-i64::from(errno)),
             Err(Failure::NeedsFile) => Outcome::NeedsFile(self.file_system.get_pending_request()),

@@ -187,11 +187,15 @@ impl Context<'_> {
         let count = source.get_length().min(pipe.count_free_bytes());
         let must_be_atomic = total_length <= libc::PIPE_BUF;
         if count > 0 && (count == total_length || !must_be_atomic) {
-            written_count += self.drain_source(&mut source, count, |context, chunk| {
+            let copied_count = self.drain_source(&mut source, count, |context, chunk| {
                 context.kernel.get_pipe(id).bytes.push_bytes(chunk);
                 Ok(())
             })?;
+            written_count += copied_count;
             self.kernel.notify_pipe_ends(id, READABLE);
+            if copied_count < count {
+                return Ok(written_count);
+            }
         }
         if written_count == total_length {
             return Ok(written_count);

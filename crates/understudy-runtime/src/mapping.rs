@@ -48,8 +48,9 @@ impl Executor<'_> {
         if region.kind == RegionKind::Shared {
             self.call_kernel(|kernel, guest| {
                 let is_writable = region.protection.0 & libc::PROT_WRITE != 0;
-                kernel.add_shared_mapping(guest, file.handle, range.clone(), offset, is_writable);
-            });
+                kernel.add_shared_mapping(guest, file.handle, range.clone(), offset, is_writable)
+            })
+            .or_else(|errno| self.memory.unmap_range(range.clone()).and(Err(errno)))?;
         }
         self.protect_range(range, region.protection)
     }

@@ -1,6 +1,9 @@
 //! Requests for host files, and the nodes that their logged results become.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
@@ -29,6 +32,28 @@ impl HostCache {
         let owned_paths =
             owned_paths.map(|path| ByteBuf::from(path.trim_end_matches('/'))).collect();
         Self { owned_paths, ..Self::default() }
+    }
+
+    /// Adds the other names of the declared paths that lead through the symbolic link at `path`.
+    fn follow_symlink(&mut self, path: &[u8], target: &[u8]) {
+        let convert_path = |bytes| Path::new(OsStr::from_bytes(bytes));
+        let link = convert_path(path);
+        let substitute_target = |owned: &ByteBuf| {
+            let remainder = Path::new(OsStr::from_bytes(owned)).strip_prefix(link).ok()?;
+            let mut resolved = PathBuf::new();
+            for component in link.parent()?.join(convert_path(target)).join(remainder).components()
+            {
+                if component == Component::ParentDir {
+                    resolved.pop();
+                } else {
+                    resolved.push(component);
+                }
+            }
+            Some(ByteBuf::from(resolved.into_os_string().into_vec()))
+        };
+        let resolved_paths: Vec<ByteBuf> =
+            self.owned_paths.iter().filter_map(substitute_target).collect();
+        self.owned_paths.extend(resolved_paths);
     }
 
     fn is_owned(&self, path: &[u8]) -> bool {
@@ -148,7 +173,10 @@ impl FileSystem {
         let kind = match &metadata.kind {
             FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
             FileKind::Directory => NodeKind::new_directory(Some(path.clone())),
-            FileKind::Symlink(target) => NodeKind::Symlink(ByteBuf::from(target.as_slice())),
+            FileKind::Symlink(target) => {
+                self.host.follow_symlink(&path, target);
+                NodeKind::Symlink(ByteBuf::from(target.as_slice()))
+            }
         };
         let node = Node::new(kind, metadata.permissions, [metadata.modified_seconds, 0]);
         self.add_node(parent, name, Node { is_owned: self.host.is_owned(&path), ..node });

@@ -99,6 +99,11 @@ impl Builder<'_> {
             self.add_node("/proc/self/fd", NodeKind::new_directory(None), 0o555);
         self.file_system.task_directory =
             self.add_node("/proc/self/task", NodeKind::new_directory(None), 0o555);
+        let FileSystem { executable_link, descriptor_directory, task_directory, .. } =
+            self.file_system;
+        for id in [executable_link, descriptor_directory, task_directory] {
+            self.file_system.nodes[id].reference_count += 1;
+        }
     }
 
     fn add_home_directory(&mut self) {

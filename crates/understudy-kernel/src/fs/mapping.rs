@@ -215,6 +215,9 @@ impl Kernel {
 
     /// Records a filled `MAP_SHARED` mapping of a file without cached content. The kernel then keeps
     /// it coherent with `read` and `write`.
+    ///
+    /// Fails with `ENODEV` for a writable second view of a file without a name: such views exist
+    /// only to alias memory, which copies cannot do.
     pub fn add_shared_mapping(
         &mut self,
         guest: &mut dyn Guest,
@@ -222,7 +225,7 @@ impl Kernel {
         addresses: Range<u64>,
         offset: u64,
         is_writable: bool,
-    ) {
+    ) -> Result<(), Errno> {
         let length = addresses.end - addresses.start;
         let mapping =
             SharedMapping { node: file.0, address: addresses.start, length, offset, is_writable };
@@ -237,11 +240,15 @@ impl Kernel {
                 context.report_unsupported(
                     "writable shared mapping of a part of a file that is mapped twice",
                 );
+                if context.kernel.file_system.nodes[file.0].link_count == 0 {
+                    return Err(Errno(libc::ENODEV));
+                }
             }
             // The new mapping was filled with the changes of the others, which are not its own.
             context.write_back_mapping(mapping);
         }
         self.file_system.record_mapping(mapping);
+        Ok(())
     }
 
     /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped,

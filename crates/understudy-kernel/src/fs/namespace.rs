@@ -8,6 +8,10 @@ use super::resolve::{LastComponent, Location, PathArgument, Target};
 use crate::context::Context;
 use crate::failure::*;
 
+/// The number of nodes at which creating a file fails with `ENOSPC`. Nodes are part of the serialised
+/// state, which the memory limit does not cover.
+const MAX_NODE_COUNT: u32 = 1 << 18;
+
 impl Context<'_> {
     /// Checks that the entries of directory `id` may be changed, and loads its listing.
     fn prepare_directory_change(&mut self, id: NodeId) -> SyscallResult<()> {
@@ -51,6 +55,7 @@ impl Context<'_> {
     ) -> SyscallResult<NodeId> {
         self.prepare_new_entry(location, matches!(kind, NodeKind::Directory(_)))?;
         let file_system = &mut self.kernel.file_system;
+        check_condition(file_system.nodes.find_free_index(0) < MAX_NODE_COUNT, ENOSPC)?;
         let umask = if matches!(kind, NodeKind::Symlink(_)) { 0 } else { file_system.umask };
         let node = Node::new_owned(kind, mode as u16 & 0o7777 & !umask, self.guest.get_wall_time());
         let node = file_system.nodes.insert(node);

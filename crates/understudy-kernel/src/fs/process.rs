@@ -108,37 +108,44 @@ impl Kernel {
 }
 
 impl Context<'_> {
-    /// Recreates the entries of `/proc/self/fd` or `/proc/self/task`: all of them, or only `name`.
-    /// Other directories are left alone.
+    /// Removes the outdated entries of `/proc/self/fd` or `/proc/self/task`, and adds the missing
+    /// ones: all of them, or only `name`. Other directories are left alone.
     pub(super) fn refresh_process_directory(&mut self, directory: NodeId, name: Option<&[u8]>) {
         let lists_descriptors = directory == self.kernel.file_system.descriptor_directory;
-        let mut numbers = if lists_descriptors {
+        let numbers: Vec<u32> = if lists_descriptors {
             self.kernel.descriptors.iterate_entries().map(|(descriptor, _)| descriptor).collect()
         } else if directory == self.kernel.file_system.task_directory {
             self.guest.get_process_statistics().thread_ids
         } else {
             return;
         };
-        if let Some(name) = name {
-            let requested = str::from_utf8(name).ok().and_then(|name| name.parse().ok());
-            numbers.retain(|&number| Some(number) == requested);
-        }
-        for id in std::mem::take(&mut self.kernel.file_system.get_directory_mut(directory).entries)
-            .into_values()
-        {
+        let parse_number = |name: &[u8]| str::from_utf8(name).ok()?.parse::<u32>().ok();
+        let is_current = |name: &[u8]| {
+            parse_number(name).is_some_and(|number| numbers.binary_search(&number).is_ok())
+        };
+        let entries = &mut self.kernel.file_system.get_directory_mut(directory).entries;
+        let outdated: Vec<_> = entries.extract_if(.., |name, _| !is_current(name)).collect();
+        for (_, id) in outdated {
             self.kernel.file_system.nodes[id].link_count -= 1;
             self.free_unused_node(id);
         }
         let file_system = &mut self.kernel.file_system;
-        for number in numbers {
-            // Threads share all state that is shown, so the directory of each is that of the process.
-            let kind = if lists_descriptors {
-                NodeKind::DescriptorLink(number as i32)
-            } else {
-                NodeKind::Symlink(ByteBuf::from(".."))
-            };
-            let node = Node::new(kind, 0o777, file_system.nodes[directory].modified);
-            file_system.add_node(directory, number.to_string().as_bytes(), node);
+        let requested_number = name.map(parse_number);
+        for &number in numbers
+            .iter()
+            .filter(|&&number| requested_number.is_none_or(|requested| requested == Some(number)))
+        {
+            let name = number.to_string();
+            if file_system.find_cached_entry(directory, name.as_bytes()).is_none() {
+                // Threads share all state that is shown, so the directory of each is that of the process.
+                let kind = if lists_descriptors {
+                    NodeKind::DescriptorLink(number as i32)
+                } else {
+                    NodeKind::Symlink(ByteBuf::from(".."))
+                };
+                let node = Node::new(kind, 0o777, file_system.nodes[directory].modified);
+                file_system.add_node(directory, name.as_bytes(), node);
+            }
         }
     }
 }

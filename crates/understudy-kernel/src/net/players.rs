@@ -156,11 +156,9 @@ impl Kernel {
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
         if let Some(id) = self.get_connection(player) {
             self.release_send_space(id, |kernel| {
-                kernel
-                    .network
-                    .players
-                    .entry(player)
-                    .and_modify(|state| state.acknowledged_byte_count = byte_count);
+                kernel.network.players.entry(player).and_modify(|state| {
+                    state.acknowledged_byte_count = byte_count.min(state.sent_byte_count)
+                });
             });
         }
     }

@@ -77,13 +77,10 @@ fn keeps_a_shared_mapping_coherent_with_reads_and_writes() {
         .unwrap();
     let mut memory = vec![0u8; 8192];
     let address = memory.as_mut_ptr() as u64;
-    machine.kernel.add_shared_mapping(
-        &mut machine.guest,
-        file.handle,
-        address..address + 8192,
-        0,
-        true,
-    );
+    machine
+        .kernel
+        .add_shared_mapping(&mut machine.guest, file.handle, address..address + 8192, 0, true)
+        .unwrap();
     machine.write_bytes(descriptor, b"ab");
     assert_eq!(&memory[..2], b"ab");
     (memory[1], memory[5000]) = (b'c', b'd');
@@ -110,13 +107,10 @@ fn loses_no_change_of_overlapping_mappings() {
     for view in &mut views {
         machine.kernel.read_file(&mut machine.guest, file.handle, 0, view);
         let address = view.as_mut_ptr() as u64;
-        machine.kernel.add_shared_mapping(
-            &mut machine.guest,
-            file.handle,
-            address..address + 4096,
-            0,
-            true,
-        );
+        machine
+            .kernel
+            .add_shared_mapping(&mut machine.guest, file.handle, address..address + 4096, 0, true)
+            .unwrap();
         view[0] = b'a';
     }
     (views[0][0], views[1][1]) = (b'b', b'c');
@@ -126,6 +120,31 @@ fn loses_no_change_of_overlapping_mappings() {
     machine.assert_outputs(&[Output::Unsupported(
         "writable shared mapping of a part of a file that is mapped twice",
     )]);
+}
+
+#[test]
+fn refuses_to_alias_anonymous_memory() {
+    let mut machine = create_machine();
+    let descriptor = run_syscall!(machine, SYS_memfd_create, c"ring".as_ptr(), 0);
+    let file = machine
+        .kernel
+        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_WRITE, true)
+        .unwrap()
+        .unwrap();
+    let results = [0x1000..0x2000, 0x2000..0x3000].map(|addresses| {
+        machine.kernel.add_shared_mapping(&mut machine.guest, file.handle, addresses, 0, true)
+    });
+    assert_eq!(results, [Ok(()), Err(Errno(ENODEV))]);
+}
+
+#[test]
+fn writes_over_a_declared_path_that_is_a_symbolic_link() {
+    let mut machine = create_machine();
+    machine.add_host_file("/game", FileKind::Symlink(b"srv/./current".to_vec()), &[]);
+    machine.add_host_file("/srv/current", FileKind::Symlink(b"../releases/5".to_vec()), &[]);
+    machine.add_host_file("/releases/5/map", FileKind::Regular, b"host");
+    assert!(machine.open_path("/game/log", O_CREAT | O_WRONLY) >= 0);
+    assert_eq!(machine.open_path("/releases/log", O_CREAT | O_WRONLY), negate_errno(EACCES));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 #[path = "../support/mod.rs"]
 #[macro_use]
 mod support;
+mod arbitrary;
 mod blocking;
 mod files;
 mod players;

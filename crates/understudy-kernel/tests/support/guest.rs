@@ -9,7 +9,7 @@ use understudy_protocol::ids::ContentHash;
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
 
-/// Addresses below this one give `EFAULT`. Tests pass no other invalid address.
+/// Addresses below this one give `EFAULT`.
 const FIRST_VALID_ADDRESS: u64 = 4096;
 
 const BOOT_WALL_TIME: u64 = 1_800_000_000_000_000_000;
@@ -22,37 +22,47 @@ pub struct TestGuest {
     pub contents: BTreeMap<ContentHash, Vec<u8>>,
     pub store: BTreeMap<u64, Vec<u8>>,
     pub is_store_full: bool,
+    /// If set, syscalls access this memory, from address 0, instead of that of the test process.
+    pub private_memory: Option<Vec<u8>>,
     random_state: u8,
 }
 
-fn check_address(address: u64, length: usize) -> Result<(), Errno> {
-    if length > 0 && address < FIRST_VALID_ADDRESS { Err(Errno(libc::EFAULT)) } else { Ok(()) }
+impl TestGuest {
+    /// Returns the address in the test process of `length` bytes at guest `address`.
+    fn translate_address(&mut self, address: u64, length: usize) -> Result<u64, Errno> {
+        let translated = match &mut self.private_memory {
+            _ if length == 0 => Some(FIRST_VALID_ADDRESS),
+            _ if address < FIRST_VALID_ADDRESS => None,
+            Some(memory) => memory
+                .get_mut(address as usize..)
+                .filter(|rest| rest.len() >= length)
+                .map(|rest| rest.as_mut_ptr() as u64),
+            None => Some(address),
+        };
+        translated.ok_or(Errno(libc::EFAULT))
+    }
 }
 
 impl Guest for TestGuest {
     fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
-        check_address(address, buffer.len())?;
-        // A path is read in aligned chunks, which may extend beyond its allocation but not its page.
-        for (byte, address) in buffer.iter_mut().zip(address..) {
-            // SAFETY: Tests pass the addresses of live buffers, so the page is mapped and readable.
-            *byte = unsafe { (address as *const u8).read_volatile() };
-        }
-        Ok(())
+        self.translate_address(address, buffer.len())
+            .map(|address| self.read_mapping(address, buffer))
     }
 
     fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
-        check_address(address, bytes.len())?;
-        // SAFETY: Tests pass live, exclusively borrowed buffers with their true lengths.
-        unsafe { std::ptr::copy(bytes.as_ptr(), address as *mut u8, bytes.len()) };
-        Ok(())
+        self.translate_address(address, bytes.len())
+            .map(|address| self.write_mapping(address, bytes))
     }
 
     fn read_mapping(&mut self, address: u64, buffer: &mut [u8]) {
-        self.read_memory(address, buffer).unwrap();
+        // SAFETY: The address is that of a live buffer. A path is read in aligned chunks, which may
+        // extend beyond its allocation but not beyond its page.
+        unsafe { libc::memmove(buffer.as_mut_ptr().cast(), address as *const _, buffer.len()) };
     }
 
     fn write_mapping(&mut self, address: u64, bytes: &[u8]) {
-        self.write_memory(address, bytes).unwrap();
+        // SAFETY: The range is within a live buffer that nothing else accesses during the syscall.
+        unsafe { libc::memmove(address as *mut _, bytes.as_ptr().cast(), bytes.len()) };
     }
 
     fn allocate_store(&mut self, length: u64) -> Option<u64> {

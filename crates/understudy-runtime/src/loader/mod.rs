@@ -43,8 +43,13 @@ pub struct Command {
 
 impl Command {
     fn from_program(program: &ProgramSpec) -> Self {
-        let mut variables =
-            BTreeMap::from([("HOME", HOME_DIRECTORY), ("PATH", DEFAULT_PATH), ("USER", USER_NAME)]);
+        let mut variables = BTreeMap::from([
+            ("HOME", HOME_DIRECTORY),
+            ("PATH", DEFAULT_PATH),
+            ("USER", USER_NAME),
+            // The .NET runtime would otherwise map its code twice, and a match cannot alias memory.
+            ("DOTNET_EnableWriteXorExecute", "0"),
+        ]);
         variables.extend(program.environment.iter().map(|(name, value)| (&**name, &**value)));
         let arguments = [&program.program].into_iter().chain(&program.arguments);
         Self {
