@@ -32,6 +32,11 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// The batches that the agent socket gets per iteration; a listener gets one. It is about the capacity
+/// of the socket, so an overloaded worker drops local datagrams, and not the acknowledgements and
+/// updates of all its sessions.
+const MAX_AGENT_BATCH_COUNT: usize = 128;
+
 /// Something that the worker waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
@@ -75,7 +80,7 @@ pub(crate) struct Worker {
     /// A session's timer is never postponed: it fires and is set again. An obsolete entry leaves
     /// within a second, which is the longest timer of a connection.
     timers: BinaryHeap<Reverse<(HostTime, Source)>>,
-    /// Sockets that may still have packets. Each gets one batch per iteration, so none starves.
+    /// Sockets that may still have packets. Each gets a bounded turn per iteration, so none starves.
     readable_sources: Vec<Source>,
     agent_packets: ReceiveBatch,
     local_datagrams: ReceiveBatch,
@@ -209,7 +214,7 @@ impl Worker {
         }
     }
 
-    /// Takes one batch from a socket. Returns whether it may have more.
+    /// Gives a socket its turn. Returns whether it may have more.
     fn read_source(&mut self, now: HostTime, source: Source) -> bool {
         let result = match source {
             Source::Agents => self.receive_agent_packets(now),
@@ -229,16 +234,21 @@ impl Worker {
     }
 
     fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<bool> {
-        let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
-        for (source, packet) in self.agent_packets.get_packets() {
-            if let Some(&key) =
-                get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
-                && let Some(session) = self.table.queue_session(key)
-            {
-                session.connection.handle_packet(now, source, packet);
+        for _ in 0..MAX_AGENT_BATCH_COUNT {
+            let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
+            for (source, packet) in self.agent_packets.get_packets() {
+                if let Some(&key) =
+                    get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
+                    && let Some(session) = self.table.queue_session(key)
+                {
+                    session.connection.handle_packet(now, source, packet);
+                }
+            }
+            if packet_count < BATCH_PACKET_COUNT {
+                return Ok(false);
             }
         }
-        Ok(packet_count == BATCH_PACKET_COUNT)
+        Ok(true)
     }
 
     fn receive_local_datagrams(&mut self, now: HostTime, index: usize) -> io::Result<bool> {

@@ -46,7 +46,7 @@ pub struct ProxyArguments {
 
     /// The largest number of threads; each listening socket is served by one
     /// [default: the number of CPUs, at most 8]
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, env = "UNDERSTUDY_PROXY_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
 
     /// A UDP player leaves after this time without a datagram in either direction
