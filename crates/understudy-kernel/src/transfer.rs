@@ -139,15 +139,9 @@ impl Context<'_> {
         let mut data = vec![0; length.min(crate::kernel::MAX_WRITE_BYTES as u64) as usize];
         let data_length =
             self.kernel.file_system.read_data(self.guest, node, input_offset, &mut data);
-        let count =
-            match self.handle_write(output.0, Source::Bytes(&data[..data_length]), output_offset) {
-                // A short count needs no state between attempts, and callers must expect one anyway.
-                Err(Failure::Blocked) if self.progress.transferred_count > 0 => {
-                    self.kernel.end_wait(self.thread);
-                    self.progress.transferred_count
-                }
-                result => result?,
-            };
+        let result =
+            self.handle_write(output.0, Source::Bytes(&data[..data_length]), output_offset);
+        let count = self.accept_short_write(result)?;
         self.advance_offset(id, input.1, input_offset + count as u64)?;
         if let Some(offset) = output_offset {
             self.write_value(output.1, &(offset + count as u64))?;

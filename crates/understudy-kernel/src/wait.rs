@@ -160,6 +160,16 @@ impl Context<'_> {
         Err(failure)
     }
 
+    /// Turns a write that has blocked after some bytes into a short one, for syscalls whose progress
+    /// is more than a byte count.
+    pub fn accept_short_write(&mut self, result: SyscallResult) -> SyscallResult {
+        if result != Err(Failure::Blocked) || self.progress.transferred_count == 0 {
+            return result;
+        }
+        self.kernel.end_wait(self.thread);
+        Ok(std::mem::take(&mut self.progress.transferred_count))
+    }
+
     pub fn write_remaining_time(&mut self) {
         if let (Some((address, format)), Some(deadline)) =
             (self.progress.remaining_time_output, self.progress.deadline)

@@ -319,7 +319,8 @@ impl Context<'_> {
         let mut byte_count = 0;
         for index in 0..count {
             let entry_address = address.wrapping_add(index as u64 * BATCH_ENTRY_BYTES);
-            let length = match self.handle_sendmsg(descriptor, entry_address, flags) {
+            let result = self.handle_sendmsg(descriptor, entry_address, flags);
+            let length = match self.accept_short_write(result) {
                 Ok(length) => length,
                 Err(failure) => return if index == 0 { Err(failure) } else { Ok(index) },
             };

@@ -125,6 +125,17 @@ fn waits_for_all_bytes_until_the_receive_timeout() {
 }
 
 #[test]
+fn counts_messages_when_a_batch_fills_a_stream() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(0);
+    let data = vec![0u8; 1 << 20];
+    let vector = [data.as_ptr() as u64, data.len() as u64];
+    let mut header = [0, 0, vector.as_ptr() as u64, 1, 0, 0, 0, 0];
+    assert_eq!(run_syscall!(machine, SYS_sendmmsg, connection, header.as_mut_ptr(), 1, 0), 1);
+    assert_eq!(header[7], 212_992);
+}
+
+#[test]
 fn wakes_a_blocked_sender_when_its_player_leaves() {
     let mut machine = create_machine();
     let connection = machine.accept_player(0);
