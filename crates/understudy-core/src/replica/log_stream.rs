@@ -1,6 +1,7 @@
 //! The reliable byte stream that carries records from a leader to a follower, with go-back-N
 //! retransmission.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use understudy_protocol::log::MAX_RECORD_BYTES;
@@ -14,6 +15,9 @@ pub(super) const MAX_BUFFERED_BYTES: usize = 4 * MAX_RECORD_BYTES;
 
 /// The bound on unacknowledged bytes in flight, well below the receive buffer of a socket.
 const WINDOW_BYTES: u64 = 96 << 10;
+
+/// The bound on fragments that a follower keeps beyond a gap: a few windows. Further ones are dropped.
+const MAX_EARLY_FRAGMENT_COUNT: usize = 256;
 
 /// A drained buffer with more capacity than this returns the excess to the allocator.
 const RETAINED_CAPACITY_BYTES: usize = 32 << 10;
@@ -73,8 +77,7 @@ pub(super) struct LogSender {
     acknowledged_offset: u64,
     sent_offset: u64,
     flushed_offset: u64,
-    /// The offset and the time of the latest rewind, which suppresses repeats for the same gap.
-    latest_rewind: Option<(u64, HostTime)>,
+    rewound_at: Option<HostTime>,
 }
 
 impl LogSender {
@@ -128,11 +131,8 @@ impl LogSender {
 
     /// Sends the unacknowledged bytes again, unless that was done less than `interval` ago.
     pub fn rewind_stream(&mut self, now: HostTime, interval: Duration) {
-        let is_repeat = self.latest_rewind.is_some_and(|(offset, rewound_at)| {
-            offset == self.acknowledged_offset && now - rewound_at < interval
-        });
-        if !is_repeat {
-            self.latest_rewind = Some((self.acknowledged_offset, now));
+        if self.rewound_at.is_none_or(|rewound_at| now - rewound_at >= interval) {
+            self.rewound_at = Some(now);
             self.sent_offset = self.acknowledged_offset;
         }
     }
@@ -146,12 +146,31 @@ pub(super) struct LogReceiver {
     pub received_offset: u64,
     /// The largest offset that the leader is known to have sent.
     announced_offset: u64,
+    /// The fragments beyond a gap, by offset. Without them, a path that reorders needs a round trip
+    /// and a whole window for every few fragments.
+    early_fragments: BTreeMap<u64, Vec<u8>>,
 }
 
 impl LogReceiver {
     pub fn receive_fragment(&mut self, offset: u64, fragment: &[u8]) {
         self.announced_offset =
             self.announced_offset.max(offset.saturating_add(fragment.len() as u64));
+        if offset > self.received_offset {
+            if !fragment.is_empty() && self.early_fragments.len() < MAX_EARLY_FRAGMENT_COUNT {
+                self.early_fragments.insert(offset, fragment.to_vec());
+            }
+            return;
+        }
+        self.append_fragment(offset, fragment);
+        while let Some(entry) =
+            self.early_fragments.first_entry().filter(|entry| *entry.key() <= self.received_offset)
+        {
+            let (offset, fragment) = entry.remove_entry();
+            self.append_fragment(offset, &fragment);
+        }
+    }
+
+    fn append_fragment(&mut self, offset: u64, fragment: &[u8]) {
         let new_bytes =
             self.received_offset.checked_sub(offset).and_then(|skip| fragment.get(skip as usize..));
         if let Some(new_bytes) = new_bytes
