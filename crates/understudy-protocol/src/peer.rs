@@ -70,7 +70,7 @@ pub struct Append<'a> {
     pub fragment: &'a [u8],
     /// Whether the follower should answer before it has run the records.
     pub is_probe: bool,
-    /// The latest step that the leader knows to be committed.
+    /// The latest step that is committed, and up to which the leader has verified the receiver.
     pub committed_step: Step,
     /// The lease that the leader asks for.
     pub lease: LeaseTerm,
@@ -90,7 +90,7 @@ pub struct LeaseTerm {
 pub struct Acknowledgement {
     /// The length of the contiguous prefix of the log stream that has arrived.
     pub received_offset: u64,
-    /// Whether a later part of the stream has arrived and was dropped.
+    /// Whether a later part of the stream is known to have been sent.
     pub has_gap: bool,
     /// The latest step that has run.
     pub executed_step: Step,

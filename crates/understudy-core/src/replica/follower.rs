@@ -75,6 +75,8 @@ pub(super) struct Follower {
     pub lease_expiry: HostTime,
     /// When the follower last ran a step or fetched content.
     pub progressed_at: HostTime,
+    /// When the follower last answered that it had not run all flushed steps.
+    pub seen_running_at: HostTime,
     latest_request_at: HostTime,
     /// Since when an answer is overdue if none arrives within the probe timeout.
     probe_timer_started_at: HostTime,
@@ -99,6 +101,7 @@ impl Follower {
             memory_drift_step: None,
             lease_expiry: HostTime(0),
             progressed_at: now,
+            seen_running_at: now,
             latest_request_at: HostTime(0),
             probe_timer_started_at: HostTime(0),
             unanswered_probe_count: 0,
@@ -164,6 +167,10 @@ impl Follower {
             self.unanswered_probe_count = 0;
         } else if acknowledgement.executed_step >= self.flushed_step {
             self.unanswered_probe_count = 0;
+        }
+        if acknowledgement.executed_step < self.flushed_step && !self.log.has_unacknowledged_bytes()
+        {
+            self.seen_running_at = now;
         }
         if acknowledgement.has_gap {
             self.log.rewind_stream(now, self.round_trip_time.mean + self.round_trip_time.deviation);
@@ -253,7 +260,8 @@ impl Follower {
             offset: self.log.get_sent_offset(),
             fragment: &[],
             is_probe: is_probe || self.log.is_window_limited(),
-            committed_step: leader.committed_step,
+            // A candidate that has drifted must not write its own artifacts as the committed ones.
+            committed_step: leader.committed_step.min(self.verified_step),
             lease: LeaseTerm {
                 requested_at: now,
                 duration: duration.max(leader.inherited_lease_expiry - now),
