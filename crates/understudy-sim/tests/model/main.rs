@@ -1,0 +1,94 @@
+//! An exhaustive check of the reconfiguration protocol, and of the need for each of its rules.
+
+mod protocol;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use self::protocol::{
+    MATCH_SURVIVES, MEMBERS_HOLD_RELEASED_STATE, MEMBERS_STAY, Mutation, ONE_SENDER, Protocol,
+};
+
+const THREAD_COUNT: usize = 4;
+
+fn create_model(mutation: Option<Mutation>) -> Protocol {
+    Protocol { max_step_count: 2, max_epoch: 3, max_replica_count: 4, mutation }
+}
+
+#[track_caller]
+fn assert_violation(mutation: Mutation, property: &'static str) {
+    let checker = create_model(Some(mutation)).checker().threads(THREAD_COUNT);
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn protocol_keeps_all_properties() {
+    let checker = create_model(None).checker().threads(THREAD_COUNT).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn claim_before_seeding_loses_released_state() {
+    assert_violation(Mutation::ClaimBeforeSeeding, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn claim_before_sealing_loses_released_state() {
+    assert_violation(Mutation::ClaimBeforeSealing, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn confirmation_before_sealing_loses_released_state() {
+    assert_violation(Mutation::ConfirmationBeforeSealing, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn resumption_before_the_claim_allows_two_senders() {
+    assert_violation(Mutation::ResumptionBeforeClaim, ONE_SENDER);
+}
+
+#[test]
+fn unsealing_after_a_timeout_loses_released_state() {
+    assert_violation(Mutation::UnsealAfterTimeout, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn changing_a_sent_claim_loses_the_match() {
+    assert_violation(Mutation::ChangedClaim, MATCH_SURVIVES);
+}
+
+#[test]
+fn candidate_timeout_loses_the_match() {
+    assert_violation(Mutation::CandidateTimeout, MATCH_SURVIVES);
+}
+
+#[test]
+fn discarding_on_the_current_record_removes_a_member() {
+    assert_violation(Mutation::DiscardOnCurrentRecord, MEMBERS_STAY);
+}
+
+#[test]
+fn candidate_that_never_reads_the_record_stalls_the_match() {
+    assert_violation(Mutation::CandidateNeverAdopts, MATCH_SURVIVES);
+}
+
+#[test]
+fn sending_without_a_lease_allows_two_senders() {
+    assert_violation(Mutation::NoLease, ONE_SENDER);
+}
+
+#[test]
+fn resuming_within_a_grant_allows_two_senders() {
+    assert_violation(Mutation::NoWait, ONE_SENDER);
+}
+
+#[test]
+fn granting_after_the_seal_allows_two_senders() {
+    assert_violation(Mutation::GrantAfterSeal, ONE_SENDER);
+}
+
+#[test]
+fn not_inheriting_the_wait_allows_two_senders() {
+    assert_violation(Mutation::NoInheritedWait, ONE_SENDER);
+}
