@@ -6,6 +6,7 @@ mod arbiter;
 mod checker;
 mod defects;
 mod faults;
+pub mod fleet;
 mod generator;
 mod host;
 mod network;

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use understudy_sim::time::SECOND;
+use understudy_sim::fleet::{FleetOptions, simulate_rack_loss};
+use understudy_sim::time::{MILLISECOND, SECOND, Time};
 use understudy_sim::{generate_scenario, run_scenario, run_seeds};
 
 /// Simulates clusters of Understudy under faults, on the production state machines.
@@ -30,6 +31,8 @@ enum Command {
         #[arg(short, long)]
         verbose: bool,
     },
+    /// Stops one rack of a large fleet, and prints the freeze and the load on each host.
+    Fleet(FleetOptions),
 }
 
 fn main() -> ExitCode {
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
             run_range(first_seed, seed_count, threads.into())
         }
         Command::Replay { seed, verbose } => replay_seed(seed, verbose),
+        Command::Fleet(options) => run_fleet(&options),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -76,4 +80,43 @@ fn replay_seed(seed: u64, is_verbose: bool) -> bool {
         Err(violation) => println!("{violation}"),
     }
     result.is_ok()
+}
+
+fn run_fleet(options: &FleetOptions) -> bool {
+    let report = match simulate_rack_loss(options) {
+        Ok(report) => report,
+        Err(violation) => {
+            println!("{violation}");
+            return false;
+        }
+    };
+    println!("Simulated: {} matches, {options:?}", report.match_count);
+    print_freezes("affected", &report.affected_freezes);
+    print_freezes("sampled unaffected", &report.unaffected_freezes);
+    println!("reconfigurations: {}", report.reconfiguration_count);
+    println!("all matches staged after {:.1} s", report.restaging_time as f64 / SECOND as f64);
+    let partner_counts = &report.partner_counts;
+    println!(
+        "per host: {} to {} partners, {:.0} heartbeats/s, {:.2} arbiter requests/s, {:.1} arbiter \
+         requests during the repair",
+        partner_counts[0],
+        partner_counts[partner_counts.len() - 1],
+        report.heartbeat_rate,
+        report.arbiter_request_rate,
+        report.repair_request_count
+    );
+    true
+}
+
+/// `freezes` is in increasing order.
+fn print_freezes(kind: &str, freezes: &[Time]) {
+    let percentiles = [50, 90, 99, 100].map(|percent| {
+        let index = (freezes.len() * percent).div_ceil(100).saturating_sub(1);
+        freezes.get(index).map_or(0, |freeze| freeze / MILLISECOND)
+    });
+    let [p50, p90, p99, max] = percentiles;
+    let match_count = freezes.len();
+    println!(
+        "freeze of {match_count} {kind} matches, ms: p50 {p50}, p90 {p90}, p99 {p99}, max {max}"
+    );
 }

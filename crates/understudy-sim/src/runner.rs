@@ -84,9 +84,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         event_count: world.event_count,
         trace_digest: world.trace_digest,
         fault_count: world.disturbances.injected_count as u64,
-        reconfiguration_count: (world.matches.iter())
-            .map(|state| state.history.reconfiguration_count)
-            .sum(),
+        reconfiguration_count: world.count_reconfigurations(),
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
         longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
     })

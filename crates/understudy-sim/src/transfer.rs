@@ -435,7 +435,7 @@ impl World {
         // A chunk occupies the links of both hosts. Transfers take turns, which shares them equally.
         let rate = self.scenario.cluster.link_bytes_per_second;
         let byte_count = transfer.remaining_bytes.min(MEBIBYTE.max(rate / 1_000));
-        let duration = byte_count * SECOND / rate;
+        let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
         transfer.remaining_bytes -= byte_count;
         transfer.sent_bytes += byte_count;
         let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;

@@ -243,6 +243,10 @@ impl World {
         self.queue.push_event(time, Event::Host { host, agent, work });
     }
 
+    pub fn count_reconfigurations(&self) -> u64 {
+        self.matches.iter().map(|state| state.history.reconfiguration_count).sum()
+    }
+
     pub fn has_defect(&self, defect: Defect) -> bool {
         self.scenario.defect == Some(defect)
     }

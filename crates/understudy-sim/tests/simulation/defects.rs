@@ -1,0 +1,82 @@
+//! Each checker reports a deliberate defect, in a scenario that passes without it.
+
+use understudy_sim::scenario::{
+    Defect, Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Target,
+};
+use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Property, run_scenario};
+
+use crate::plans::{ISOLATION, START, plan_fault};
+
+#[track_caller]
+fn assert_detection(defect: Defect, faults: &[PlannedFault], expected: Property) {
+    let scenario = Scenario::new(1, 4, faults.to_vec());
+    run_scenario(scenario.clone()).unwrap();
+    let violation = run_scenario(Scenario { defect: Some(defect), ..scenario }).unwrap_err();
+    assert_eq!(violation.property, expected, "{violation}");
+}
+
+#[test]
+fn detects_output_that_the_backup_does_not_hold() {
+    let faults = [plan_fault(START, Target::Backup, Fault::Drift, 0)];
+    assert_detection(Defect::ForgedAcknowledgement, &faults, Property::P1);
+}
+
+#[test]
+fn detects_a_doubled_input() {
+    assert_detection(Defect::DoubledInput, &[], Property::P2);
+}
+
+#[test]
+fn detects_a_gap_in_the_updates() {
+    assert_detection(Defect::OmittedUpdate, &[], Property::P3);
+}
+
+#[test]
+fn detects_overlapping_leases() {
+    let faults = [plan_fault(START, Target::Primary, ISOLATION, 1_000)];
+    assert_detection(Defect::ExtendedLease, &faults, Property::P4);
+}
+
+#[test]
+fn detects_a_late_resumption() {
+    let faults = [plan_fault(START, Target::Primary, Fault::Crash, 0)];
+    assert_detection(Defect::SlowArbiter, &faults, Property::P5);
+}
+
+#[test]
+fn detects_an_epoch_that_is_stored_twice() {
+    let delay = Impairment { delay: 150 * MILLISECOND, ..Impairment::default() };
+    let slow_replies = Fault::Network(Remote::Arbiter, Direction::Inbound, delay);
+    let faults = [
+        plan_fault(START, Target::Primary, Fault::Crash, 0),
+        plan_fault(START, Target::Backup, slow_replies, 500),
+    ];
+    assert_detection(Defect::UnconditionalSwap, &faults, Property::OrderedEpochs);
+}
+
+#[test]
+fn detects_a_member_that_discards_itself() {
+    assert_detection(Defect::ForgedDismissal, &[], Property::NoLoss);
+}
+
+#[test]
+fn detects_a_leaked_replica() {
+    let faults = [plan_fault(START, Target::Primary, Fault::Pause, 1_000)];
+    assert_detection(Defect::RetainedReplica, &faults, Property::NoLeak);
+}
+
+#[test]
+fn detects_a_deadline_that_stays_in_the_past() {
+    assert_detection(Defect::StoppedClock, &[], Property::NoBusyLoop);
+}
+
+#[test]
+fn detects_a_reconfiguration_without_a_fault() {
+    assert_detection(Defect::FalseVerdict, &[], Property::NoFalseReconfiguration);
+}
+
+#[test]
+fn detects_a_match_that_is_never_staged() {
+    assert_detection(Defect::StuckStaging, &[], Property::Recovery);
+}

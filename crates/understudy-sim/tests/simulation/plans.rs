@@ -1,0 +1,22 @@
+//! Short forms for the faults of a scenario. Times are milliseconds.
+
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, PlannedFault, Remote, Stage, Target, Trigger,
+};
+use understudy_sim::time::MILLISECOND;
+
+/// The time of the first fault, at which the match is staged and its players have joined.
+pub const START: u64 = 500;
+
+pub const ISOLATION: Fault = Fault::Network(Remote::All, Direction::Both, Impairment::PARTITION);
+
+pub fn plan_fault(time: u64, target: Target, fault: Fault, duration: u64) -> PlannedFault {
+    let (trigger, duration) = (Trigger::At(time * MILLISECOND), duration * MILLISECOND);
+    PlannedFault { trigger, match_index: 0, target, fault, duration }
+}
+
+/// Plans a fault for the moment at which a reconfiguration reaches `stage` after `START`.
+pub fn aim_fault(stage: Stage, target: Target, fault: Fault, duration: u64) -> PlannedFault {
+    let trigger = Trigger::Stage { stage, not_before: START * MILLISECOND, delay: 0 };
+    PlannedFault { trigger, ..plan_fault(0, target, fault, duration) }
+}

@@ -1,0 +1,170 @@
+//! Known races, each under many schedules. The checkers make most of the assertions.
+
+use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, Stage,
+};
+use understudy_sim::time::{MILLISECOND, SECOND};
+use understudy_sim::{Outcome, run_scenario};
+
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
+
+const SEED_COUNT: u64 = 10;
+
+/// Runs `faults` on `host_count` hosts after `configure`, and checks that each fault has happened.
+#[track_caller]
+fn run_variants(
+    host_count: usize,
+    faults: &[PlannedFault],
+    configure: impl Fn(&mut Scenario),
+) -> Vec<Outcome> {
+    let mut outcomes = Vec::new();
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::new(seed, host_count, faults.to_vec());
+        configure(&mut scenario);
+        match run_scenario(scenario) {
+            Ok(outcome) => outcomes.push(outcome),
+            Err(violation) => panic!("seed {seed} with {faults:?}: {violation}"),
+        }
+    }
+    assert!(
+        outcomes.iter().all(|outcome| outcome.fault_count == faults.len() as u64),
+        "{faults:?}"
+    );
+    outcomes
+}
+
+#[track_caller]
+fn run_faults(host_count: usize, faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_variants(host_count, faults, |_| {})
+}
+
+#[track_caller]
+fn assert_reconfigurations(outcomes: &[Outcome], expected_count: u64) {
+    assert!(outcomes.iter().all(|it| it.reconfiguration_count == expected_count), "{outcomes:?}");
+}
+
+#[track_caller]
+fn assert_freeze(outcomes: &[Outcome], max_milliseconds: u64) {
+    assert!(
+        outcomes.iter().all(|it| it.longest_gap <= max_milliseconds * MILLISECOND),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn crash_of_either_member_freezes_the_match_for_less_than_300_ms() {
+    for target in [Primary, Backup] {
+        let outcomes = run_faults(4, &[plan_fault(START, target, Fault::Crash, 0)]);
+        assert_reconfigurations(&outcomes, 1);
+        assert_freeze(&outcomes, 300);
+    }
+}
+
+#[test]
+fn match_survives_a_second_fault_at_each_stage() {
+    for stage in Stage::ALL {
+        for target in [Seeder, Candidate] {
+            for fault in [Fault::Crash, Fault::Pause, ISOLATION] {
+                let pause = plan_fault(START, Primary, Fault::Pause, 2_000);
+                run_faults(5, &[pause, aim_fault(stage, target, fault, 1_000)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn damaged_spare_costs_only_time() {
+    use SpareDamage::*;
+    for damage in [Dead, Stopped, Stale, HalfStaged, Unloadable, Corrupt] {
+        let damage = plan_fault(START - 1, Spare, Fault::DamageSpare(damage), 0);
+        assert_freeze(
+            &run_faults(3, &[damage, plan_fault(START, Primary, Fault::Crash, 0)]),
+            3_000,
+        );
+    }
+}
+
+#[test]
+fn claim_that_lands_after_its_timeout_names_a_surviving_candidate() {
+    let delay = Impairment { delay: 5 * SECOND, ..Impairment::default() };
+    let slow_path = Fault::Network(Remote::Arbiter, Direction::Outbound, delay);
+    // The read before the seal leaves on the first suspicion, so only the claim is delayed.
+    let faults = [
+        plan_fault(START, Primary, Fault::Pause, 8_000),
+        aim_fault(Stage::SnapshotOrdered, Seeder, slow_path, 3_000),
+        plan_fault(START + 3_000, Backup, Fault::Crash, 0),
+    ];
+    assert_reconfigurations(&run_faults(4, &faults), 2);
+}
+
+#[test]
+fn match_plays_on_without_the_arbiter() {
+    let outcomes = run_faults(3, &[plan_fault(START, Primary, Fault::ArbiterOutage, 60_000)]);
+    assert_reconfigurations(&outcomes, 0);
+    assert_freeze(&outcomes, 100);
+}
+
+#[test]
+fn two_hosts_resume_when_the_other_restarts() {
+    let restart = plan_fault(START, Primary, Fault::Restart { keeps_disk: true }, 4_000);
+    assert_reconfigurations(&run_faults(2, &[restart]), 1);
+}
+
+#[test]
+fn slow_tick_is_no_failure() {
+    let outcomes = run_variants(3, &[], |it| it.matches[0].slow_tick = Some((20, 2 * SECOND)));
+    assert_reconfigurations(&outcomes, 0);
+}
+
+#[test]
+fn cluster_settles_after_ten_minutes_of_pauses() {
+    let faults = (0..200).map(|index| {
+        plan_fault(START + 3_000 * index, Host(index as usize * 7 % 5), Fault::Pause, 2_000)
+    });
+    let outcome = run_scenario(Scenario::new(0, 5, faults.collect())).unwrap();
+    assert!((40..=200).contains(&outcome.reconfiguration_count), "{outcome:?}");
+    assert_freeze(&[outcome], 3_000);
+}
+
+#[test]
+fn preemption_during_the_first_seeding_is_not_drift() {
+    let outcomes = run_variants(3, &[], |scenario| {
+        scenario.matches[0].preemption_tick = Some(2);
+        scenario.matches[0].memory_bytes = 16 * MEBIBYTE;
+    });
+    assert_reconfigurations(&outcomes, 1);
+}
+
+#[test]
+fn backup_replaces_a_primary_that_stops_during_its_snapshot() {
+    let stop = aim_fault(Stage::SnapshotOrdered, Seeder, Fault::StopProcess, 10_000);
+    assert_freeze(&run_faults(4, &[plan_fault(START, Primary, Fault::Drift, 0), stop]), 2_000);
+}
+
+#[test]
+fn partition_does_not_delay_the_detection_of_a_stopped_primary() {
+    let stop = plan_fault(START, Primary, Fault::StopProcess, 20_000);
+    run_faults(3, &[stop, plan_fault(START, Backup, ISOLATION, 4_000)]);
+}
+
+#[test]
+fn drifted_candidate_writes_no_console_output() {
+    let faults = [
+        plan_fault(START - 1, Spare, Fault::DamageSpare(SpareDamage::Corrupt), 0),
+        plan_fault(START, Backup, Fault::Migrate { destination: None }, 2_000),
+    ];
+    run_variants(3, &faults, |scenario| {
+        scenario.matches[0].tick_interval = 5 * MILLISECOND;
+        scenario.matches[0].changing_bytes = scenario.matches[0].memory_bytes;
+    });
+}
+
+#[test]
+fn reordered_log_fragments_cause_no_retransmission_storm() {
+    let outcomes = run_variants(3, &[], |scenario| {
+        scenario.matches[0].padding_bytes = 30_000;
+        scenario.cluster.latency = 100_000;
+    });
+    assert_reconfigurations(&outcomes, 0);
+}
