@@ -36,6 +36,14 @@ define_time! {
     HostTime
 }
 
+impl HostTime {
+    /// Returns the first multiple of `interval` after this time. `interval` is not zero.
+    #[must_use]
+    pub fn get_next_multiple(self, interval: Duration) -> Self {
+        Self(self.0 - self.0 % interval.as_nanos() as u64) + interval
+    }
+}
+
 define_time! {
     /// Nanoseconds on the monotonic clock of a match, which stands still during a freeze.
     GuestTime

@@ -4,6 +4,7 @@
 mod actions;
 mod environment;
 mod mailbox;
+mod poll_schedule;
 mod slot;
 mod table;
 
@@ -25,6 +26,7 @@ use understudy_protocol::time::HostTime;
 
 use self::environment::{HostStateCache, Outbox};
 pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
+use self::poll_schedule::PollSchedule;
 pub(crate) use self::slot::Slot;
 use self::table::ReplicaTable;
 use crate::clock::{read_host_time, read_wall_time};
@@ -42,10 +44,6 @@ const MAX_EVENT_COUNT: usize = 256;
 /// The bound on batches read from one socket before the replicas advance, so that a flood cannot
 /// delay ticks. The rest stays in the socket buffer, which drops on overflow.
 const MAX_BATCH_COUNT: usize = 16;
-
-/// While player packets arrive more often than this, the shard polls their socket at this interval
-/// and is not woken by it. A wake-up costs as much as tens of packets.
-const PLAYER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The delay until a cordon is noticed. A change of health is noticed at once.
 const HOST_STATE_LIFETIME: Duration = Duration::from_millis(50);
@@ -76,9 +74,7 @@ struct Shard {
     opener: DatagramOpener,
     output_buffer: Vec<u8>,
     actions: Vec<Action>,
-    /// Set while the player socket is polled and does not wake the shard.
-    next_player_poll_at: Option<HostTime>,
-    player_packet_received_at: HostTime,
+    player_poll: PollSchedule,
     player_traffic: Traffic,
     peer_traffic: Traffic,
     next_metrics_at: HostTime,
@@ -124,8 +120,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         received: ReceiveBatch::new(),
         output_buffer: Vec::new(),
         actions: Vec::new(),
-        next_player_poll_at: None,
-        player_packet_received_at: HostTime(0),
+        player_poll: PollSchedule::default(),
         player_traffic: Traffic::default(),
         peer_traffic: Traffic::default(),
         next_metrics_at: HostTime(0),
@@ -145,8 +140,10 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
 
 impl Shard {
     fn run_iteration(&mut self, events: &mut Vec<epoll::Event>) -> io::Result<()> {
-        let deadline =
-            [self.table.get_next_deadline(), self.next_player_poll_at].into_iter().flatten().min();
+        let deadline = [self.table.get_next_deadline(), self.player_poll.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min();
         let timeout = deadline.map_or(METRICS_INTERVAL, |deadline| {
             (deadline - read_host_time()).min(METRICS_INTERVAL)
         });
@@ -179,7 +176,10 @@ impl Shard {
         let has_due_replica = self.table.schedule_due(now);
         // A tick includes every input that has arrived, even between polls.
         if has_player_packets
-            || self.next_player_poll_at.is_some_and(|poll_at| has_due_replica || poll_at <= now)
+            || self
+                .player_poll
+                .get_deadline()
+                .is_some_and(|poll_at| has_due_replica || poll_at <= now)
         {
             self.receive_player_packets(now)?;
         }
@@ -188,6 +188,7 @@ impl Shard {
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
+            self.player_poll.expire_limits();
             self.output_buffer.clear();
             self.output_buffer.shrink_to(RETAINED_OUTPUT_BYTES);
         }
@@ -202,6 +203,7 @@ impl Shard {
                 &mut self.outbox,
                 &mut self.actions,
             );
+            self.player_poll.limit_interval(slot.replica.get_input_poll_interval());
             let Some(completion) = slot.replica.get_completion().cloned() else {
                 self.table.set_deadline(index, deadline);
                 continue;
@@ -328,22 +330,14 @@ impl Shard {
             }
         }
 
-        let is_busy =
-            total_count > 1 || now - self.player_packet_received_at < PLAYER_POLL_INTERVAL;
-        if total_count > 0 {
-            self.player_packet_received_at = now;
+        let was_polling = self.player_poll.get_deadline().is_some();
+        self.player_poll.record_read(now, total_count, is_drained);
+        let is_polling = self.player_poll.get_deadline().is_some();
+        if is_polling != was_polling {
+            let interest = if is_polling { EventFlags::empty() } else { EventFlags::IN };
+            let key = EventData::new_u64(PLAYER_SOCKET_KEY);
+            epoll::modify(&self.epoll, &self.resources.player_socket, key, interest)?;
         }
-        if is_busy != self.next_player_poll_at.is_some() {
-            let interest = if is_busy { EventFlags::empty() } else { EventFlags::IN };
-            epoll::modify(
-                &self.epoll,
-                &self.resources.player_socket,
-                EventData::new_u64(PLAYER_SOCKET_KEY),
-                interest,
-            )?;
-        }
-        self.next_player_poll_at =
-            is_busy.then(|| if is_drained { now + PLAYER_POLL_INTERVAL } else { now });
         Ok(())
     }
 

@@ -111,9 +111,9 @@ impl Replica {
                 self.dismiss_candidate(turn.environment);
                 self.completion = Some(Completion::StartFailed(StartFailure::NameTaken(record)));
             }
-            ArbiterReply::Found(..) | ArbiterReply::Missing => {
-                self.arbiter.confirmed_at = Some(turn.now)
-            }
+            // The seeder has lost the name, and nothing is committed before epoch 1.
+            ArbiterReply::Found(..) => self.completion = Some(Completion::Retired),
+            ArbiterReply::Missing => self.arbiter.confirmed_at = Some(turn.now),
         }
         self.arbiter.retry_delay = Duration::ZERO;
     }

@@ -48,6 +48,7 @@ pub use self::messages::answer_for_missing_replica;
 use self::reconfiguration::Reconfiguration;
 use self::replay::Upstream;
 use self::seeding::Seed;
+pub use self::sequencer::MAX_INPUT_POLL_INTERVAL;
 use self::sequencer::Sequencer;
 pub use self::spare::MAX_REFRESH_INTERVAL;
 use self::spare::SpareState;

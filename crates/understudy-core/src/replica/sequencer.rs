@@ -19,12 +19,15 @@ const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
 /// The match also pauses once it holds this much output, or its backup lacks this much log.
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
 
-/// The least time between steps for inputs, while the program rarely answers them at once.
+/// The time between steps for inputs, while the program rarely answers them at once.
 const INPUT_BATCH_WINDOW: Duration = Duration::from_millis(3);
 
-/// The least time between steps for inputs, while the program answers most of them at once. A client
+/// The time between steps for inputs, while the program answers most of them at once. A client
 /// that waits for each answer is limited to one request per window.
 const REQUEST_BATCH_WINDOW: Duration = Duration::from_micros(500);
+
+/// The longest time for which a packet waits unread when no program waits for it.
+pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(9);
 
 /// The longest time for which events that nothing waits for stay out of the log.
 const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
@@ -90,6 +93,14 @@ impl Sequencer {
     pub fn record_step_result(&mut self, has_player_output: bool) {
         let history = &mut self.output_history[self.running_trigger as usize];
         *history = *history << 1 | u8::from(has_player_output);
+    }
+
+    fn get_batch_window(&self) -> Duration {
+        if self.is_output_likely(Trigger::Input) {
+            REQUEST_BATCH_WINDOW
+        } else {
+            INPUT_BATCH_WINDOW
+        }
     }
 
     /// Returns whether at least 3 of the latest 8 steps with this trigger had output for players.
@@ -163,6 +174,16 @@ impl Replica {
             || self.sequencer.signalled_step > facts.committed_step
     }
 
+    /// Returns how long an input for this replica may wait in the socket buffer of its host. A driver
+    /// that reads player packets at each multiple of this, and before each deadline, adds no latency of its own.
+    pub fn get_input_poll_interval(&self) -> Duration {
+        if self.role != Role::Primary || !self.execution.facts.status.wakes_on_input {
+            MAX_INPUT_POLL_INTERVAL
+        } else {
+            self.sequencer.get_batch_window()
+        }
+    }
+
     fn is_paused(&self, now: HostTime) -> bool {
         if self.execution.get_held_byte_count() >= MAX_HELD_BYTES {
             return true;
@@ -204,16 +225,13 @@ impl Replica {
         if sequencer.start_seed.is_some() || sequencer.pending_signals != 0 {
             return Some(Trigger::Other);
         }
-        let window = if sequencer.is_output_likely(Trigger::Input) {
-            REQUEST_BATCH_WINDOW
-        } else {
-            INPUT_BATCH_WINDOW
-        };
-        let (trigger, delay) = match self.sessions.get_pending_urgency()? {
+        let window = sequencer.get_batch_window();
+        let (trigger, interval) = match self.sessions.get_pending_urgency()? {
             Urgency::Input if facts.status.wakes_on_input => (Trigger::Input, window),
             Urgency::Immediate => (Trigger::Input, REQUEST_BATCH_WINDOW),
             Urgency::Input | Urgency::Lazy => (Trigger::Other, LAZY_EVENT_DELAY),
         };
-        turn.is_due(sequencer.appended_at + delay).then_some(trigger)
+        // All matches of a host use the same multiples, so one wake-up of the driver serves many.
+        turn.is_due(sequencer.appended_at.get_next_multiple(interval)).then_some(trigger)
     }
 }
