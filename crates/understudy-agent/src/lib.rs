@@ -7,6 +7,7 @@ pub mod membership;
 
 pub mod node;
 
+mod heap;
 mod host;
 mod load;
 mod locator;

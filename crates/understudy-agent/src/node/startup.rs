@@ -17,6 +17,7 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, get_compatibility_class};
 
 use super::Node;
+use crate::heap::run_heap_trimming;
 use crate::host::Host;
 use crate::load::LoadTracker;
 use crate::locator::{MAX_QUEUED_REQUEST_COUNT, run_locator};
@@ -184,6 +185,7 @@ impl Node {
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_retention(host.clone(), config.retention));
         tokio::spawn(run_spare_expiry(host.clone()));
+        tokio::spawn(run_heap_trimming());
         let node = Self { host };
         tokio::spawn(node.clone().run_rebalancer());
         Ok(node)
