@@ -19,10 +19,12 @@ use crate::memory::{Backing, Region};
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
 const BLOCK_PAGES: u64 = 64;
-/// Set in an entry if the page had changed at its latest visit.
-const CHANGED_BIT: u64 = 1;
+/// The low bits of an entry count the consecutive visits that found the page changed.
+const CHANGE_COUNT_MASK: u64 = 3;
+/// The count at which a page is hot. A region of activity that moves on changes a page at two visits.
+const HOT_CHANGE_COUNT: u64 = 3;
 /// Set in every hash, so that an entry of zero means that the page is not stored.
-const STORED_BIT: u64 = 2;
+const STORED_BIT: u64 = 4;
 
 /// One resident private page.
 #[derive(Debug, Clone, Copy)]
@@ -32,7 +34,7 @@ pub struct PageState {
     pub hash: Option<u64>,
     /// Whether this visit read the page.
     pub was_read: bool,
-    /// Whether the page had changed at both of its latest visits.
+    /// Whether the page has changed at each of its latest visits, and so will probably change again.
     pub is_hot: bool,
 }
 
@@ -136,7 +138,7 @@ impl PageIndex {
             let entries = self.blocks.entry(block).or_insert_with(|| Box::new([0; _]));
             for index in clip_to_block(&run.pages, block) {
                 let entry = &mut entries[(index % BLOCK_PAGES) as usize];
-                let previous_hash = *entry & !CHANGED_BIT;
+                let previous_hash = *entry & !CHANGE_COUNT_MASK;
                 let mut hash = previous_hash;
                 if let Some(contents) = contents {
                     hash = hash_page(&contents[(index - run.pages.start) as usize]);
@@ -145,9 +147,13 @@ impl PageIndex {
                         push_page_index(stable_pages, index);
                     }
                 }
-                let has_changed = hash != previous_hash && hash != 0;
-                let is_hot = has_changed && *entry & CHANGED_BIT != 0;
-                *entry = hash | u64::from(has_changed);
+                let change_count = match previous_hash {
+                    _ if hash == previous_hash || hash == 0 => 0,
+                    0 => HOT_CHANGE_COUNT - 1,
+                    _ => HOT_CHANGE_COUNT.min((*entry & CHANGE_COUNT_MASK) + 1),
+                };
+                *entry = hash | change_count;
+                let is_hot = change_count == HOT_CHANGE_COUNT;
                 let hash = (hash != 0).then_some(hash);
                 visitor(PageState { index, hash, was_read: contents.is_some(), is_hot })
                     .map_break(|()| index + 1)?;
@@ -175,5 +181,5 @@ fn clip_to_block(pages: &Range<u64>, block: u64) -> Range<u64> {
 }
 
 fn hash_page(content: &[u8; PAGE_BYTES]) -> u64 {
-    XxHash3_64::oneshot(content) & !CHANGED_BIT | STORED_BIT
+    XxHash3_64::oneshot(content) & !CHANGE_COUNT_MASK | STORED_BIT
 }
