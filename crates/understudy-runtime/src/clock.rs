@@ -71,9 +71,13 @@ pub struct Clock {
 impl Clock {
     /// Takes the samples of a new record.
     pub fn begin_step(&mut self, header: &RecordHeader) {
+        let last_wall_time = self.get_value(ClockKind::Wall);
         self.sample = header.time;
         self.now = self.now.max(header.time);
-        self.wall_offset = header.wall_time.0.wrapping_sub(header.time.0);
+        // The wall clock never goes back, although it is slewed and may have run ahead.
+        let wall_time =
+            header.wall_time.0.saturating_add(self.get_lead(self.now)).max(last_wall_time);
+        self.wall_offset = wall_time.wrapping_sub(self.now.0);
     }
 
     pub fn get_time(&self) -> GuestTime {
@@ -145,7 +149,7 @@ mod tests {
         let mut clock = Clock::default();
         begin_step(&mut clock, 100, 5_000);
         clock.add_cost(50);
-        begin_step(&mut clock, 120, 5_020);
+        begin_step(&mut clock, 120, 5_019);
         assert_eq!(clock.get_time(), GuestTime(150));
         assert_eq!(clock.get_value(ClockKind::Wall), 5_050);
     }
