@@ -54,7 +54,10 @@ pub struct FaultRecord {
     /// Until when those members were certainly not running.
     pub stopped_until: Option<WallTime>,
 
-    /// The time until every match was protected and staged again, if that was observed.
+    /// The host that lost some of its packets, if that was the fault.
+    pub lossy_host: Option<String>,
+    /// The time until every match was protected and staged again, if that was watched.
+    /// [`Duration::MAX`] means that it did not happen.
     pub restaging_time: Option<Duration>,
 }
 

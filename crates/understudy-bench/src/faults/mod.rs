@@ -12,10 +12,14 @@ use arena::profile::{Profile, TICK_INTERVAL, TICK_RATE};
 use clap::ValueEnum;
 use fastrand::Rng;
 use tokio::time::sleep;
+use understudy_operator::api::Failover;
+use understudy_protocol::records::ReconfigurationCause;
 
 pub(crate) use self::host::fail_with_etcd_leader;
+use crate::clock::convert_system_time;
 use crate::experiment::Experiment;
 use crate::load::plan::{LoadOptions, MatchPlan, format_choice};
+use crate::recording::Recording;
 use crate::report::Report;
 use crate::scenario::{ClusterArguments, Environment, parse_seconds};
 use crate::testbed::network::Isolation;
@@ -188,7 +192,15 @@ pub async fn run_faults(
     };
     let outcome = inject_faults.await;
     let has_completed = outcome.is_ok();
-    report.add_recording(experiment.load.finish_load(outcome).await?);
+    let recording = experiment.load.finish_load(outcome).await?;
+    if kinds.contains(&FaultKind::PacketLoss) {
+        report.add_target(
+            "healthy members that a lossy host evicted",
+            count_evictions(&recording) as f64,
+            0.0,
+        );
+    }
+    report.add_recording(recording);
     if has_completed {
         report.problems.extend(
             leaks::check_leaks(&testbed, &starter, idle_footprints)
@@ -198,6 +210,22 @@ pub async fn run_faults(
         );
     }
     Ok(())
+}
+
+/// Returns how often a host that was losing packets replaced the other member of a match.
+fn count_evictions(recording: &Recording) -> usize {
+    let failovers = recording.matches.iter().flat_map(|recorded| &recorded.reconfigurations);
+    let is_eviction = |failover: &&Failover| {
+        matches!(
+            failover.cause,
+            ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
+        ) && recording.faults.iter().any(|fault| {
+            fault.lossy_host.as_ref() == Some(&failover.primary)
+                && (fault.started_at..fault.ended_at)
+                    .contains(&convert_system_time(failover.completed_at))
+        })
+    };
+    failovers.filter(is_eviction).count()
 }
 
 /// Injects `fault`. During one fault in three, a match exits and another starts.

@@ -63,6 +63,10 @@ pub async fn drop_packets(experiment: &mut Experiment<'_>, fault: &mut Fault) ->
     if !matches!(fault.kind, FaultKind::ArbiterPartition | FaultKind::PacketLoss) {
         experiment.record_blocked_interval()?;
     }
+    if fault.kind == FaultKind::PacketLoss {
+        experiment.get_fault()?.lossy_host =
+            Some(experiment.testbed.list_hosts()[fault.host_index].name.clone());
+    }
     if matches!(fault.kind, FaultKind::PeerPartition | FaultKind::OneWayPartition) {
         experiment.get_fault()?.stopped_until = Some(healed_at);
     }

@@ -19,7 +19,7 @@ const MAX_RANK: usize = 256;
 /// The players of a skewed match who stay, so that it always has updates to check.
 const PERMANENT_PLAYER_COUNT: usize = 2;
 /// About half of what a thread of bots can send and check.
-const INPUT_RATE_PER_THREAD: u32 = 50_000;
+const INPUT_RATE_PER_THREAD: u32 = 30_000;
 
 /// How bots reach a protected match.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -54,7 +54,7 @@ pub struct LoadOptions {
     /// How the bots reach a protected match
     #[arg(long = "via", value_enum, default_value_t = Access::Client)]
     pub access: Access,
-    /// The threads that run bots [default: one for every 50,000 inputs per second]
+    /// The threads that run bots [default: one for every 30,000 inputs per second]
     #[arg(long = "bot-threads", value_name = "N")]
     pub bot_thread_count: Option<NonZeroUsize>,
     /// The seed of the faults and of the bots [default: random]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::Serialize;
 use understudy_operator::api::Failover;
@@ -126,7 +127,9 @@ impl FreezeReport {
                 description: fault.description.clone(),
                 affected: Distribution::summarize_samples(samples.affected),
                 unaffected: Distribution::summarize_samples(samples.unaffected),
-                restaging_seconds: fault.restaging_time.map(|time| time.as_secs_f64()),
+                restaging_seconds: fault.restaging_time.map(|time| {
+                    if time == Duration::MAX { f64::INFINITY } else { time.as_secs_f64() }
+                }),
             });
         }
 
@@ -207,7 +210,7 @@ impl fmt::Display for FreezeReport {
 
         Distribution::write_heading(
             formatter,
-            &format!("Freeze in ms, {} failures", self.failures.len()),
+            &format!("Freeze in ms (failures: {})", self.failures.len()),
         )?;
         self.affected.write_row(formatter, "affected matches")?;
         self.unaffected.write_row(formatter, "unaffected matches")?;

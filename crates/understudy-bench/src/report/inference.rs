@@ -8,7 +8,7 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
-use crate::clock::convert_system_time;
+use crate::clock::{NEVER, convert_system_time};
 use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
 
 /// Losses of members that are at most this far apart belong to one failure.
@@ -50,7 +50,8 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
             recording.unstaged_intervals.iter().filter(|(start, _)| *start < fault.ended_at);
         let restaged_at =
             intervals.map(|&(_, end)| end).max().filter(|&end| end > fault.started_at);
-        fault.restaging_time = restaged_at.map(|end| end - fault.started_at);
+        fault.restaging_time = restaged_at
+            .map(|end| if end == NEVER { Duration::MAX } else { end - fault.started_at });
     }
     faults
 }

@@ -126,6 +126,8 @@ pub struct UsageRow {
     /// The memory of agents and match processes beyond idle agents and the copies of the game,
     /// divided by the number of primaries and backups.
     pub overhead_mib_per_replica: f64,
+    /// The part of `overhead_mib_per_replica` that is in the agents.
+    pub agent_mib_per_replica: f64,
 }
 
 /// Writes `rows` as a table.
@@ -133,12 +135,12 @@ pub fn write_usage_table(formatter: &mut fmt::Formatter<'_>, rows: &[UsageRow]) 
     writeln!(formatter, "\nCPU in cores and memory in MiB, one row for each run")?;
     writeln!(
         formatter,
-        "  I/O    unprotected  replicas  agents   ratio   proxy    bots  inputs/s (unprotected)    game  per replica"
+        "  I/O    unprotected  replicas  agents   ratio   proxy    bots  inputs/s (unprotected)    game  per replica (in agents)"
     )?;
     for row in rows {
         writeln!(
             formatter,
-            "  {:<7}{:>11.3}{:>10.3}{:>8.3}{:>7.2}x{:>8}{:>8.2}{:>10.0}{:>14}{:>8.1}{:>+13.2}",
+            "  {:<7}{:>11.3}{:>10.3}{:>8.3}{:>7.2}x{:>8}{:>8.2}{:>10.0}{:>14}{:>8.1}{:>+13.2}{:>12}",
             format!("{:?}", row.io_style).to_lowercase(),
             row.unprotected_cores,
             row.replica_cores,
@@ -150,6 +152,7 @@ pub fn write_usage_table(formatter: &mut fmt::Formatter<'_>, rows: &[UsageRow]) 
             format!("({:.0})", row.unprotected_input_rate),
             row.game_mib,
             row.overhead_mib_per_replica,
+            format!("({:+.2})", row.agent_mib_per_replica),
         )?;
     }
     Ok(())

@@ -16,7 +16,7 @@ use crate::report::Report;
 use crate::report::overhead::UsageRow;
 use crate::testbed::ArbiterKind;
 use crate::testbed::child::ChildProcess;
-use crate::testbed::usage::{CpuMeter, Footprint, measure_footprint};
+use crate::testbed::usage::{CpuMeter, measure_footprint};
 
 /// The primary, the backup and the spare.
 const COPY_COUNT: f64 = 3.0;
@@ -102,10 +102,7 @@ async fn measure_pair(
     let mut testbed = environment
         .start_testbed(arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?)
         .await?;
-    let sum_memory = |footprints: [Footprint; 2]| {
-        footprints.iter().map(|footprint| footprint.memory_mib).sum::<f64>()
-    };
-    let idle_mib = sum_memory(testbed.measure_idle_footprints().await?);
+    let idle_footprints = testbed.measure_idle_footprints().await?;
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     sleep(WARM_UP_TIME).await;
     let [agent_ids, replica_ids] = experiment.testbed.list_processes()?;
@@ -124,8 +121,10 @@ async fn measure_pair(
     let proxy_cores = proxy_meter.map(|meter| meter.read_cores()).transpose()?;
     let protected_input_rate =
         compute_input_rate(&experiment.load.take_measurements().await?, started_at);
-    let added_mib =
-        sum_memory(experiment.testbed.measure_footprints()?) - idle_mib - COPY_COUNT * games_mib;
+    let footprints = experiment.testbed.measure_footprints()?;
+    let [agent_mib, process_mib] =
+        [0, 1].map(|index| footprints[index].memory_mib - idle_footprints[index].memory_mib);
+    let replica_count = REPLICA_COUNT * plans.len() as f64;
     ensure!(protected_input_rate > 0.0, "the measurement of CPU has no input; raise --duration");
     report.check_recording(&experiment.load.finish_load(Ok(())).await?);
 
@@ -140,6 +139,8 @@ async fn measure_pair(
         unprotected_input_rate,
         protected_input_rate,
         game_mib: games_mib / plans.len() as f64,
-        overhead_mib_per_replica: added_mib / (REPLICA_COUNT * plans.len() as f64),
+        overhead_mib_per_replica: (agent_mib + process_mib - COPY_COUNT * games_mib)
+            / replica_count,
+        agent_mib_per_replica: agent_mib / replica_count,
     })
 }

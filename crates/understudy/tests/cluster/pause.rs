@@ -1,4 +1,4 @@
-//! Hosts that stop and continue: no stale output, and no output without a backup.
+//! Stopped hosts: no stale output, no output without a backup, and no restart of a lost match.
 
 use std::time::Duration;
 
@@ -10,8 +10,9 @@ use understudy_bench::experiment::Experiment;
 use understudy_bench::history::timeline::Timeline;
 use understudy_bench::load::plan::LoadOptions;
 use understudy_bench::report::Report;
-use understudy_bench::testbed::Testbed;
+use understudy_bench::testbed::{DiskContent, Testbed};
 use understudy_bench::wait::wait_until;
+use understudy_operator::api::MatchState;
 
 use crate::harness::{TestContext, assert_passed};
 
@@ -105,4 +106,37 @@ async fn no_output_leaves_until_another_host_holds_the_state() {
     let info = &experiment.matches[0];
     assert_eq!((info.primary.as_deref(), info.backup.as_deref()), (Some("host-1"), Some("host-3")));
     assert_promises_held(experiment).await;
+}
+
+#[tokio::test]
+async fn match_that_loses_both_members_is_reported_and_not_restarted() {
+    let context = TestContext::acquire_context("lost-match");
+    let mut testbed = context.start_testbed(4).await;
+    let mut experiment = start_match(&mut testbed).await;
+    let first_epoch = experiment.matches[0].epoch;
+
+    experiment.stop_hosts("stop", &[0, 1]).unwrap();
+    experiment.restart_hosts(&[0, 1], DiskContent::Old).await.unwrap();
+    let check_reported = async || {
+        let info = experiment.testbed.get_client().get_match("match-0").await?.summary;
+        ensure!(info.state == MatchState::Lost, "the match is {}", info.state);
+        let violations = experiment.load.bots.list_recordings().await?.remove(0).violations;
+        ensure!(
+            violations.count_violations("P5") == 64,
+            "not all players are disconnected: {violations:?}"
+        );
+        Ok(violations)
+    };
+    let violations = wait_until(check_reported, TIMEOUT).await.unwrap();
+    assert!(violations.examples[0].detail.contains("lost"), "{violations:?}");
+
+    let mut report = Report::default();
+    let freeze = report.add_recording(experiment.load.finish_load(Ok(())).await.unwrap());
+    assert_eq!(freeze.affected.max_ms.0, f64::INFINITY);
+    assert!(
+        report.verdict.violations.counts.keys().all(|kind| kind.get_promise() == "P5"),
+        "{report}"
+    );
+    let epochs = &report.recording.unwrap().matches[0].timeline.epochs;
+    assert_eq!(epochs.last().unwrap().epoch.0, first_epoch);
 }
