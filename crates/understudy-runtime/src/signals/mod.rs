@@ -128,9 +128,16 @@ impl SignalQueue {
         Ok(())
     }
 
-    /// Removes the oldest record with the lowest number in `mask`.
+    /// Removes the oldest record with the lowest number in `mask`. As on Linux, the signals of faults
+    /// come first.
     fn pop_signal(&mut self, mask: u64) -> Option<SignalRecord> {
-        let number = (self.get_mask() & mask).trailing_zeros() as i32 + 1;
+        use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+        let is_fault =
+            |number| [SIGILL, SIGTRAP, SIGBUS, SIGFPE, SIGSEGV, SIGSYS].contains(&number);
+        let numbers = self.0.iter().map(|record| record.number);
+        let number = numbers
+            .filter(|&number| mask & get_signal_bit(number) != 0)
+            .min_by_key(|&number| (!is_fault(number), number))?;
         let index = self.0.iter().position(|record| record.number == number)?;
         Some(self.0.remove(index))
     }
