@@ -36,14 +36,15 @@ impl Executor<'_> {
         let range = region.get_range();
         let length = range.end - range.start;
         let file_bytes = file.size.saturating_sub(offset).min(length);
-        self.map_region(Region::new(range.clone(), Protection::READ_WRITE, region.kind))?;
+        // Databases map far more than their file holds, so the rest must not count as writable.
+        self.map_region(region.clone())?;
         let mut buffer = vec![0; file_bytes.min(COPY_BYTES) as usize];
         for position in (0..file_bytes).step_by(COPY_BYTES as usize) {
             let chunk = &mut buffer[..(file_bytes - position).min(COPY_BYTES) as usize];
             self.call_kernel(|kernel, guest| {
                 kernel.read_file(guest, file.handle, offset + position, chunk)
             });
-            self.memory.write_bytes(range.start + position, chunk)?;
+            self.memory.force_write(range.start + position, chunk);
         }
         if region.kind == RegionKind::Shared {
             self.call_kernel(|kernel, guest| {
@@ -52,7 +53,7 @@ impl Executor<'_> {
             })
             .or_else(|errno| self.memory.unmap_range(range.clone()).and(Err(errno)))?;
         }
-        self.protect_range(range, region.protection)
+        Ok(())
     }
 
     /// Like [`Self::map_file`], for cached content.
@@ -75,7 +76,7 @@ impl Executor<'_> {
 
     /// Moves the mapped `range` to the free range at `destination`.
     pub fn move_range(&mut self, range: Range<u64>, destination: u64) -> Result<(), Errno> {
-        self.release_range(range.clone());
+        self.remove_patches(&range);
         if self
             .memory
             .iterate_overlapping(range.clone())
@@ -83,7 +84,9 @@ impl Executor<'_> {
         {
             self.task.code.traps = InstructionTraps::ALL;
         }
-        self.memory.move_range(range, destination)
+        self.memory.move_range(range.clone(), destination)?;
+        self.get_kernel().move_shared_mappings(range, destination);
+        Ok(())
     }
 
     pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
@@ -103,7 +106,7 @@ impl Executor<'_> {
         self.memory.protect_range(range, protection)
     }
 
-    /// Detaches `range` from files and patches, before it is unmapped, replaced or moved.
+    /// Detaches `range` from files and patches, before it is unmapped or replaced.
     fn release_range(&mut self, range: Range<u64>) {
         self.remove_patches(&range);
         let is_shared = |region: &Region| region.kind == RegionKind::Shared;

@@ -251,8 +251,8 @@ impl Kernel {
         Ok(())
     }
 
-    /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped,
-    /// replaced or moved.
+    /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped
+    /// or replaced.
     pub fn remove_shared_mappings(&mut self, guest: &mut dyn Guest, address: u64, length: u64) {
         let end = address.saturating_add(length);
         let mut context = Context::new(self, guest);
@@ -280,6 +280,29 @@ impl Kernel {
                 file_system.record_mapping(part);
             }
             context.release_node(mapping.node);
+        }
+    }
+
+    /// Returns the file and the offset in it that a shared mapping shows at `address`.
+    pub fn find_shared_mapping(&self, address: u64) -> Option<(MappableFile, u64)> {
+        let mut mappings = self.file_system.shared_mappings.iter();
+        let part = mappings.find_map(|mapping| mapping.restrict_addresses(address..address + 1))?;
+        Some((self.file_system.describe_file(part.node, Vec::new()), part.offset))
+    }
+
+    /// Records that the pages of `addresses` have moved to `destination`.
+    pub fn move_shared_mappings(&mut self, addresses: Range<u64>, destination: u64) {
+        let file_system = &mut self.file_system;
+        for mapping in std::mem::take(&mut file_system.shared_mappings) {
+            let moved_part = mapping.restrict_addresses(addresses.clone()).map(|part| {
+                SharedMapping { address: destination + (part.address - addresses.start), ..part }
+            });
+            let other_parts = [0..addresses.start, addresses.end..u64::MAX]
+                .map(|range| mapping.restrict_addresses(range));
+            for part in other_parts.into_iter().chain([moved_part]).flatten() {
+                file_system.record_mapping(part);
+            }
+            file_system.nodes[mapping.node].reference_count -= 1;
         }
     }
 

@@ -184,10 +184,6 @@ impl Executor<'_> {
         }
         let is_moved = target.start != source.start;
         let extension = target.start + (kept_end - address)..target.end;
-        if (is_moved || !extension.is_empty()) && last_region.kind == RegionKind::Shared {
-            self.report_unsupported("mremap that moves or extends a shared mapping");
-            return Err(ENOMEM);
-        }
 
         if is_fixed {
             self.unmap_range(target.clone())?;
@@ -195,7 +191,10 @@ impl Executor<'_> {
         if !extension.is_empty() {
             let region = Region::new(extension, last_region.protection, last_region.kind);
             match &last_region.backing {
-                Backing::Anonymous => self.map_region(region)?,
+                Backing::Anonymous => match self.get_kernel().find_shared_mapping(kept_end - 1) {
+                    Some((file, offset)) => self.map_file(region, &file, offset + 1)?,
+                    None => self.map_region(region)?,
+                },
                 Backing::File { content, offset } => {
                     self.map_content(region, content, offset + (kept_end - last_region.start))?;
                 }
