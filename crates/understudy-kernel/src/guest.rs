@@ -44,6 +44,10 @@ pub struct ProcessStatistics {
 pub enum ProcessFile {
     /// `maps`.
     Maps,
+    /// `smaps`.
+    DetailedMaps,
+    /// `limits`.
+    Limits,
     /// `cmdline`: the arguments, each followed by a NUL byte.
     CommandLine,
     /// `environ`: the variables, each followed by a NUL byte.
@@ -101,6 +105,9 @@ pub trait Guest {
 
     /// Returns the figures for `/proc`.
     fn get_process_statistics(&self) -> ProcessStatistics;
+
+    /// Returns the name of `thread`, padded with NUL bytes, or `None` if it has exited.
+    fn find_thread_name(&mut self, thread: ThreadId) -> Option<&mut [u8; 16]>;
 
     /// Returns the current content of `file`.
     fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8>;

@@ -88,6 +88,7 @@ impl Context<'_> {
             Object::Node(_) => match self.kernel.file_system.nodes[file.node].kind {
                 NodeKind::Regular(_) => self.read_regular_file(id, buffers, offset),
                 NodeKind::Generated(index) => self.read_generated_file(id, index, buffers, offset),
+                NodeKind::ThreadName(thread) => self.read_thread_name(id, thread, buffers, offset),
                 NodeKind::Pipe(_) => self.read_pipe(id, buffers),
                 NodeKind::Device(device) => self.read_device(id, device, buffers),
                 NodeKind::Directory(_) => Err(EISDIR),
@@ -111,6 +112,7 @@ impl Context<'_> {
             (Object::Socket(_), _) => self.send_message(id, source, None, 0),
             (Object::EventCounter(_), _) => self.write_event_counter(id, source),
             (_, NodeKind::Regular(_)) => self.write_regular_file(id, source, offset),
+            (_, &NodeKind::ThreadName(thread)) => self.write_thread_name(thread, source),
             (_, NodeKind::Pipe(_)) => self.write_pipe(id, source),
             (_, &NodeKind::Device(device)) => self.write_device(device, source),
             _ => Err(EINVAL),

@@ -114,6 +114,10 @@ impl Guest for Executor<'_> {
         }
     }
 
+    fn find_thread_name(&mut self, thread: u32) -> Option<&mut [u8; 16]> {
+        self.task.threads.find_thread(thread).map(|thread| &mut thread.name)
+    }
+
     fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {
         let read_range = |range: &Range<u64>| {
             let bytes = self.memory.get_bytes(range.start, (range.end - range.start) as usize);
@@ -122,11 +126,29 @@ impl Guest for Executor<'_> {
         let stack = &self.task.image.stack;
         match file {
             ProcessFile::Maps => self.memory.iterate_regions().flat_map(format_region).collect(),
+            ProcessFile::DetailedMaps => {
+                self.memory.iterate_regions().flat_map(format_region_details).collect()
+            }
+            ProcessFile::Limits => self.task.attributes.format_limits().into(),
             ProcessFile::CommandLine => read_range(&stack.arguments),
             ProcessFile::Environment => read_range(&stack.environment),
             ProcessFile::AuxiliaryVector => read_range(&stack.auxiliary_vector),
         }
     }
+}
+
+/// Returns the lines of `region` in `/proc/self/smaps`. Committed memory counts as resident.
+fn format_region_details(region: &Region) -> Vec<u8> {
+    let mut lines = format_region(region);
+    if !lines.is_empty() {
+        let (size, resident) = (region.end - region.start, region.get_committed_bytes());
+        let fields =
+            [("Size", size), ("Rss", resident), ("Pss", resident), ("Private_Dirty", resident)];
+        for (name, bytes) in fields {
+            writeln!(lines, "{name}: {} kB", bytes / 1024).expect("a Vec accepts every write");
+        }
+    }
+    lines
 }
 
 /// Returns the line of `region` in `/proc/self/maps`.

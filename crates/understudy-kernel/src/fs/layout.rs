@@ -93,6 +93,7 @@ impl Builder<'_> {
         let directory = self.add_directory(&format!("/proc/{PROCESS_ID}"));
         let node = &mut self.file_system.nodes[directory];
         (node.is_owned, node.permissions) = (true, 0o555);
+        self.add_node("/proc/self/comm", NodeKind::ThreadName(PROCESS_ID), 0o666);
         self.add_node("/proc/self/cwd", NodeKind::DescriptorLink(libc::AT_FDCWD), 0o777);
         self.file_system.executable_link = self.add_symlink("/proc/self/exe", "");
         self.file_system.descriptor_directory =

@@ -9,6 +9,7 @@ use understudy_protocol::time::WallTime;
 use super::data::FileData;
 use super::device::Device;
 use crate::failure::*;
+use crate::guest::ThreadId;
 use crate::open_file::FileId;
 use crate::pipe::Pipe;
 
@@ -47,6 +48,8 @@ pub(crate) enum NodeKind {
     Device(Device),
     /// A read-only file, by its index in the table of generated files.
     Generated(u8),
+    /// `/proc/self/task/N/comm`.
+    ThreadName(ThreadId),
     /// `/proc/self/fd/N`, or `/proc/self/cwd` for `AT_FDCWD`.
     DescriptorLink(i32),
     /// The name of a Unix socket, with the socket while it is open.
@@ -110,7 +113,9 @@ impl Node {
     pub fn get_file_type(&self) -> u32 {
         match self.kind {
             NodeKind::Directory(_) => libc::S_IFDIR,
-            NodeKind::Regular(_) | NodeKind::Generated(_) => libc::S_IFREG,
+            NodeKind::Regular(_) | NodeKind::Generated(_) | NodeKind::ThreadName(_) => {
+                libc::S_IFREG
+            }
             NodeKind::Symlink(_) | NodeKind::DescriptorLink(_) => libc::S_IFLNK,
             NodeKind::Pipe(_) => libc::S_IFIFO,
             NodeKind::Device(device) if device.is_stream() => libc::S_IFIFO,

@@ -5,22 +5,27 @@ use serde_bytes::ByteBuf;
 use super::generated::format_cpu_range;
 use super::node::{Node, NodeId, NodeKind};
 use super::status::get_socket_inode;
+use crate::buffers::{Buffers, Source};
 use crate::context::Context;
+use crate::failure::{Failure, SyscallResult};
+use crate::guest::ThreadId;
 use crate::identity::*;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 
 const PAGE_BYTES: u64 = 4096;
 const NANOSECONDS_PER_CLOCK_TICK: u64 = 10_000_000;
-const MAX_COMMAND_NAME_BYTES: usize = 15;
 
-pub(super) fn get_command_name(context: &mut Context<'_>) -> String {
-    let file_system = &context.kernel.file_system;
-    let NodeKind::Symlink(path) = &file_system.nodes[file_system.executable_link].kind else {
-        return String::new();
-    };
-    let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-    String::from_utf8_lossy(&name[..name.len().min(MAX_COMMAND_NAME_BYTES)]).into_owned()
+/// The files of a thread that show the state of the whole process.
+const SHARED_THREAD_FILES: [&str; 6] = ["cmdline", "fd", "maps", "stat", "statm", "status"];
+
+fn get_thread_name(context: &mut Context<'_>, thread: ThreadId) -> SyscallResult<Vec<u8>> {
+    let name = context.guest.find_thread_name(thread).ok_or(Failure::Errno(libc::ESRCH))?;
+    Ok(name.iter().copied().take_while(|&byte| byte != 0).collect())
+}
+
+fn get_command_name(context: &mut Context<'_>) -> String {
+    String::from_utf8_lossy(&get_thread_name(context, PROCESS_ID).unwrap_or_default()).into_owned()
 }
 
 /// Returns `/proc/self/stat`, with its 52 fields.
@@ -108,6 +113,29 @@ impl Kernel {
 }
 
 impl Context<'_> {
+    pub fn read_thread_name(
+        &mut self,
+        id: FileId,
+        thread: ThreadId,
+        mut buffers: Buffers,
+        offset: Option<u64>,
+    ) -> SyscallResult {
+        let line = [get_thread_name(self, thread)?, b"\n".to_vec()].concat();
+        self.transfer_at_offset(id, offset, |context, start| {
+            let remainder = line.get(start as usize..).unwrap_or_default();
+            let count = remainder.len().min(buffers.get_length());
+            buffers.write_bytes(context.guest, &remainder[..count]).map(|()| count)
+        })
+    }
+
+    /// Keeps the first 15 bytes of `source`, and counts all as written.
+    pub fn write_thread_name(&mut self, thread: ThreadId, mut source: Source<'_>) -> SyscallResult {
+        let (mut name, length) = ([0; 16], source.get_length());
+        source.read_bytes(self.guest, &mut name[..length.min(15)])?;
+        *self.guest.find_thread_name(thread).ok_or(Failure::Errno(libc::ESRCH))? = name;
+        Ok(length)
+    }
+
     /// Removes the outdated entries of `/proc/self/fd` or `/proc/self/task`, and adds the missing
     /// ones: all of them, or only `name`. Other directories are left alone.
     pub(super) fn refresh_process_directory(&mut self, directory: NodeId, name: Option<&[u8]>) {
@@ -123,12 +151,7 @@ impl Context<'_> {
         let is_current = |name: &[u8]| {
             parse_number(name).is_some_and(|number| numbers.binary_search(&number).is_ok())
         };
-        let entries = &mut self.kernel.file_system.get_directory_mut(directory).entries;
-        let outdated: Vec<_> = entries.extract_if(.., |name, _| !is_current(name)).collect();
-        for (_, id) in outdated {
-            self.kernel.file_system.nodes[id].link_count -= 1;
-            self.free_unused_node(id);
-        }
+        self.remove_entries(directory, &|name| !is_current(name));
         let file_system = &mut self.kernel.file_system;
         let requested_number = name.map(parse_number);
         for &number in numbers
@@ -136,16 +159,38 @@ impl Context<'_> {
             .filter(|&&number| requested_number.is_none_or(|requested| requested == Some(number)))
         {
             let name = number.to_string();
-            if file_system.find_cached_entry(directory, name.as_bytes()).is_none() {
-                // Threads share all state that is shown, so the directory of each is that of the process.
-                let kind = if lists_descriptors {
-                    NodeKind::DescriptorLink(number as i32)
-                } else {
-                    NodeKind::Symlink(ByteBuf::from(".."))
-                };
-                let node = Node::new(kind, 0o777, file_system.nodes[directory].modified);
-                file_system.add_node(directory, name.as_bytes(), node);
+            if file_system.find_cached_entry(directory, name.as_bytes()).is_some() {
+                continue;
             }
+            let modified = file_system.nodes[directory].modified;
+            let mut add_node = |parent, name: &str, kind, permissions| {
+                file_system.add_node(
+                    parent,
+                    name.as_bytes(),
+                    Node::new(kind, permissions, modified),
+                )
+            };
+            if lists_descriptors {
+                add_node(directory, &name, NodeKind::DescriptorLink(number as i32), 0o777);
+                continue;
+            }
+            let parent = add_node(directory, &name, NodeKind::new_directory(None), 0o555);
+            add_node(parent, "comm", NodeKind::ThreadName(number), 0o666);
+            for name in SHARED_THREAD_FILES {
+                let target = ByteBuf::from(format!("../../{name}"));
+                add_node(parent, name, NodeKind::Symlink(target), 0o777);
+            }
+        }
+    }
+
+    /// Removes the entries of `directory` that `is_removed` selects, with all that they contain.
+    fn remove_entries(&mut self, directory: NodeId, is_removed: &dyn Fn(&[u8]) -> bool) {
+        let Ok(content) = self.kernel.file_system.get_directory(directory) else { return };
+        let entries = content.entries.iter().filter(|(name, _)| is_removed(name));
+        for (name, id) in entries.map(|(name, &id)| (name.clone(), id)).collect::<Vec<_>>() {
+            self.remove_entries(id, &|_| true);
+            self.kernel.file_system.unlink_node(directory, &name, id);
+            self.free_unused_node(id);
         }
     }
 }

@@ -173,6 +173,9 @@ fn provides_the_virtual_files() {
     assert_eq!(machine.read_link("/proc/self/exe").unwrap(), b"/game/server");
     assert_eq!(machine.read_link("/proc/self/cwd").unwrap(), b"/home/match");
     assert_eq!(read_whole_file(&mut machine, "/proc/self/task/101/maps"), "Maps");
+    let name_file = machine.open_path("/proc/self/comm", O_WRONLY);
+    machine.write_bytes(name_file, b"server");
+    run_syscall!(machine, SYS_close, name_file);
     let statistics = read_whole_file(&mut machine, "/proc/self/stat");
     let fields: Vec<&str> = statistics.split_whitespace().collect();
     assert_eq!((fields.len(), fields[1], fields[19], fields[23]), (52, "(server)", "2", "2"));

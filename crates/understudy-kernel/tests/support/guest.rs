@@ -25,6 +25,7 @@ pub struct TestGuest {
     /// If set, syscalls access this memory, from address 0, instead of that of the test process.
     pub private_memory: Option<Vec<u8>>,
     random_state: u8,
+    thread_name: [u8; 16],
 }
 
 impl TestGuest {
@@ -119,6 +120,10 @@ impl Guest for TestGuest {
             resident_bytes: 8192,
             ..ProcessStatistics::default()
         }
+    }
+
+    fn find_thread_name(&mut self, _: u32) -> Option<&mut [u8; 16]> {
+        Some(&mut self.thread_name)
     }
 
     fn read_process_file(&mut self, file: ProcessFile) -> Vec<u8> {

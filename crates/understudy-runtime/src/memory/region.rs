@@ -106,7 +106,7 @@ impl Region {
     }
 
     /// Returns the length that counts against the memory limit.
-    pub(super) fn get_committed_bytes(&self) -> u64 {
+    pub fn get_committed_bytes(&self) -> u64 {
         let is_sparse = matches!(self.kind, RegionKind::Sparse | RegionKind::Stack);
         if self.protection.is_writable() && !is_sparse { self.end - self.start } else { 0 }
     }

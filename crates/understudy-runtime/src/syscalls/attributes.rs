@@ -22,6 +22,25 @@ const CAPABILITY_VERSION_1: u32 = 0x1998_0330;
 const CAPABILITY_VERSION_2: u32 = 0x2007_1026;
 const CAPABILITY_VERSION_3: u32 = 0x2008_0522;
 const CPU_MASK: u64 = (1 << CPU_COUNT) - 1;
+/// The name and the unit of each resource in `/proc/self/limits`.
+const RESOURCES: [(&str, &str); 16] = [
+    ("cpu time", "seconds"),
+    ("file size", "bytes"),
+    ("data size", "bytes"),
+    ("stack size", "bytes"),
+    ("core file size", "bytes"),
+    ("resident set", "bytes"),
+    ("processes", "processes"),
+    ("open files", "files"),
+    ("locked memory", "bytes"),
+    ("address space", "bytes"),
+    ("file locks", "locks"),
+    ("pending signals", "signals"),
+    ("msgqueue size", "bytes"),
+    ("nice priority", ""),
+    ("realtime priority", ""),
+    ("realtime timeout", "us"),
+];
 
 /// Values that the guest can set and read back. Only the stack and descriptor limits have an effect.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +66,20 @@ impl Default for Attributes {
 }
 
 impl Attributes {
+    /// Returns the content of `/proc/self/limits`.
+    pub fn format_limits(&self) -> String {
+        let format_line = |name: &str, [soft, hard]: [String; 2], unit: &str| {
+            format!("{name:<25} {soft:<20} {hard:<20} {unit:<10}\n")
+        };
+        let format_limit =
+            |limit: u64| if limit == UNLIMITED { "unlimited".into() } else { limit.to_string() };
+        let lines = RESOURCES.iter().zip(self.limits).map(|((name, unit), limits)| {
+            format_line(&format!("Max {name}"), limits.map(format_limit), unit)
+        });
+        let header = format_line("Limit", ["Soft Limit".into(), "Hard Limit".into()], "Units");
+        [header].into_iter().chain(lines).collect()
+    }
+
     /// Returns the size of the stack of the main thread.
     pub fn get_stack_bytes(&self) -> u64 {
         let [soft_limit, _] = self.limits[libc::RLIMIT_STACK as usize];
@@ -189,7 +222,10 @@ impl Executor<'_> {
             libc::PR_GET_TIMERSLACK => Ok(Action::Return(MIN_SLEEP_NANOSECONDS)),
             libc::PR_GET_DUMPABLE | libc::PR_GET_NO_NEW_PRIVS => Ok(Action::Return(1)),
             libc::PR_GET_PDEATHSIG => self.memory.write_value(argument, 0_i32).and(SUCCESS),
-            libc::PR_CAPBSET_READ
+            libc::PR_CAP_AMBIENT if argument == libc::PR_CAP_AMBIENT_RAISE as u64 => Err(EPERM),
+            libc::PR_CAP_AMBIENT
+            | libc::PR_CAPBSET_READ
+            | libc::PR_GET_SECUREBITS
             | libc::PR_GET_KEEPCAPS
             | libc::PR_GET_SECCOMP
             | libc::PR_GET_THP_DISABLE
