@@ -74,6 +74,14 @@ fn check_accepts_a_deterministic_server_and_names_its_unsupported_syscall() {
 }
 
 #[test]
+fn check_names_a_path_that_is_not_declared() {
+    let directory = compile_server(r#"if (access("/etc/shells", R_OK) != 0) return 1;"#);
+    run_understudy(&directory, "check -- ./server")
+        .assert_result(false, &[r#""/etc/shells", which is hidden without --read"#]);
+    run_understudy(&directory, "check --read /etc/shells -- ./server").assert_result(true, &[]);
+}
+
+#[test]
 fn check_rejects_drift_in_outputs_and_in_memory() {
     let draw = "static unsigned long long value; _rdrand64_step(&value);";
     let directory = compile_server(&format!(r#"{draw} printf("%llx\n", value);"#));

@@ -4,13 +4,18 @@ mod replay;
 mod transcript;
 mod transfer;
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
 use understudy_core::clock::MatchClock;
 use understudy_protocol::codec::{DecodeError, encode_into};
+use understudy_protocol::files::{FileRequest, FileResult};
 use understudy_protocol::ids::{PlayerIndex, Step};
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::output::StepOutput;
@@ -113,6 +118,7 @@ pub struct LocalRunner {
     pending_events: Vec<u8>,
     /// For each player over TCP, the number of updates that the log has acknowledged.
     acknowledged_counts: Vec<(PlayerIndex, usize)>,
+    missing_paths: BTreeSet<PathBuf>,
     transcript: Transcript,
     record: Vec<u8>,
     output: Vec<u8>,
@@ -134,6 +140,7 @@ impl LocalRunner {
             virtual_time: HostTime(0),
             pending_events: Vec::new(),
             acknowledged_counts: Vec::new(),
+            missing_paths: BTreeSet::new(),
             transcript: Transcript::default(),
             record: Vec::new(),
             output: Vec::new(),
@@ -147,6 +154,11 @@ impl LocalRunner {
     /// Returns the outputs so far.
     pub fn get_transcript(&self) -> &Transcript {
         &self.transcript
+    }
+
+    /// Returns the paths that the program looked up, and that exist on this host but are hidden from it.
+    pub fn list_hidden_paths(&self) -> Vec<&Path> {
+        self.missing_paths.iter().map(PathBuf::as_path).filter(|path| path.exists()).collect()
     }
 
     /// Returns the log so far, in the format of [`understudy_protocol::recording`].
@@ -278,7 +290,11 @@ impl LocalRunner {
     /// Queues the file result and the acknowledgements that the latest step calls for.
     fn queue_responses(&mut self) {
         if let Some(request) = &self.transcript.status.file_request {
-            self.push_event(&Event::FileResult(self.files.resolve_request(request)));
+            let result = self.files.resolve_request(request);
+            if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result) {
+                self.missing_paths.insert(OsStr::from_bytes(path).into());
+            }
+            self.push_event(&Event::FileResult(result));
         }
         for (player, acknowledged_count) in &mut self.acknowledged_counts {
             let PlayerTranscript { updates, update_bytes, .. } =

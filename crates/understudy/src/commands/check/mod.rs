@@ -178,6 +178,10 @@ fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> 
             print_bytes(&stream[stream.len().saturating_sub(CONSOLE_TAIL_BYTES)..])?;
         }
     }
+    for path in runner.list_hidden_paths() {
+        let text = format_args!("it looked for {path:?}, which is hidden without --read");
+        findings.report_finding(Severity::Note, "files", text)?;
+    }
     for (index, player) in transcript.players.iter().enumerate() {
         let (input_count, update_count) = (player.consumed_input_count, player.updates.len());
         let text = format_args!(
