@@ -1,0 +1,120 @@
+//! Builds the programs and servers.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use understudy_protocol::program::{Port, ProgramSpec, Transport};
+
+/// Debian's interpreter. A `python3` in `PATH` may be a wrapper that starts child processes.
+const PYTHON_PATH: &str = "/usr/bin/python3";
+
+/// An implementation of the tick server.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum ServerKind {
+    /// C++ with a thread for each connection, and a data race that reaches the output.
+    ThreadedCpp,
+    /// Statically linked C with epoll and a timerfd.
+    StaticC,
+    /// Go with goroutines and garbage collection.
+    Go,
+    /// Python with asyncio.
+    Python,
+    /// JavaScript on Node.
+    Node,
+    /// Rust with the multi-threaded tokio runtime.
+    Tokio,
+    /// Java with threads, on a JVM with default options.
+    Java,
+}
+
+/// Builds the server `kind` in `output_directory`. It listens on UDP and TCP port `port_number`.
+pub fn build_server(
+    kind: ServerKind,
+    port_number: u16,
+    output_directory: &Path,
+) -> Result<ProgramSpec> {
+    let get_source = |name: &str| get_crate_directory().join("servers").join(name);
+    let executable = output_directory.join(kind.to_string());
+    let mut program = match kind {
+        ServerKind::ThreadedCpp => compile_source(&get_source("server.cpp"), &[], &executable)?,
+        ServerKind::StaticC => compile_source(&get_source("server.c"), &["-static"], &executable)?,
+        ServerKind::Go => {
+            let mut command = Command::new("go");
+            command.args(["build", "-o"]).arg(&executable).arg(get_source("server.go"));
+            run_tool(command.env("CGO_ENABLED", "0"))?;
+            create_program(&executable)?
+        }
+        ServerKind::Python => create_interpreted_program(PYTHON_PATH, &get_source("server.py"))?,
+        ServerKind::Node => {
+            let node_path = run_tool(Command::new("node").args(["--print", "process.execPath"]))?;
+            create_interpreted_program(node_path.trim_end(), &get_source("server.mjs"))?
+        }
+        ServerKind::Tokio => {
+            let mut command = Command::new(env!("CARGO"));
+            command.args(["build", "--offline", "--package", "tokio-tick-server", "--target-dir"]);
+            run_tool(command.arg(&executable).current_dir(get_crate_directory()))?;
+            create_program(&executable.join("debug/tokio-tick-server"))?
+        }
+        ServerKind::Java => {
+            let mut command = Command::new("javac");
+            command.args(["-Xlint:all", "-Werror", "-d"]).arg(&executable);
+            run_tool(command.arg(get_source("Server.java")))?;
+            let mut program = create_interpreted_program("/usr/bin/java", &executable)?;
+            program.arguments.insert(0, "--class-path".into());
+            program.arguments.push("Server".into());
+            program
+        }
+    };
+    program.arguments.push(port_number.to_string());
+    let transports = [Transport::Udp, Transport::Tcp];
+    program.ports = transports.map(|transport| Port { transport, number: port_number }).into();
+    Ok(program)
+}
+
+/// Builds `programs/FILE_NAME` in `output_directory`. `options` are for the C or C++ compiler.
+pub fn build_program(
+    file_name: &str,
+    options: &[&str],
+    output_directory: &Path,
+) -> Result<ProgramSpec> {
+    let source = get_crate_directory().join("programs").join(file_name);
+    if file_name.ends_with(".py") {
+        return create_interpreted_program(PYTHON_PATH, &source);
+    }
+    compile_source(&source, options, &output_directory.join(file_name).with_extension(""))
+}
+
+fn get_crate_directory() -> PathBuf {
+    env!("CARGO_MANIFEST_DIR").into()
+}
+
+fn compile_source(source: &Path, options: &[&str], executable: &Path) -> Result<ProgramSpec> {
+    let is_cpp = source.extension().is_some_and(|extension| extension == "cpp");
+    let mut command = Command::new(if is_cpp { "c++" } else { "cc" });
+    command.args(["-O2", "-Wall", "-Wextra", "-pthread", "-o"]).arg(executable).arg(source);
+    run_tool(command.args(options).arg("-lm"))?;
+    create_program(executable)
+}
+
+fn create_program(executable: &Path) -> Result<ProgramSpec> {
+    Ok(ProgramSpec::new(convert_path(executable)?, Vec::new()))
+}
+
+fn create_interpreted_program(interpreter: &str, source: &Path) -> Result<ProgramSpec> {
+    let read_paths = vec![convert_path(source)?];
+    Ok(ProgramSpec { read_paths: read_paths.clone(), ..ProgramSpec::new(interpreter, read_paths) })
+}
+
+fn convert_path(path: &Path) -> Result<String> {
+    Ok(path.to_str().with_context(|| format!("{path:?} is not UTF-8"))?.to_owned())
+}
+
+/// Runs `command`, and returns its standard output.
+fn run_tool(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed with {}:\n{stderr}", output.status);
+    Ok(String::from_utf8(output.stdout)?)
+}

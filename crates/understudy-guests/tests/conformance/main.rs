@@ -1,0 +1,6 @@
+//! Runs small programs natively, under the runtime, and with a restore after every step.
+
+mod harness;
+mod instructions;
+mod programs;
+mod servers;

@@ -1,0 +1,120 @@
+//! One test for each behaviour. The comment at the start of each program says what it checks.
+
+use understudy_protocol::program::ExitStatus::{Exited, Signaled};
+use understudy_supervisor::runner::RunnerOptions;
+
+use crate::harness::Guest;
+
+macro_rules! define_tests {
+    ($($(#[$attribute:meta])* $name:ident: $command:literal $(=> $status:expr)?,)*) => {$(
+        $(#[$attribute])*
+        #[test]
+        fn $name() {
+            let expected_status = None$(.or(Some($status)))?.unwrap_or(Exited(0));
+            Guest::build_command($command).check_conformance(expected_status);
+        }
+    )*};
+}
+
+define_tests! {
+    clocks: "clocks.c",
+    clocks_in_a_static_program: "clocks.c -static",
+    sleeps: "sleeps.c",
+    timerfd: "timerfd.c",
+    interval_timers: "interval_timers.c",
+    posix_timers: "posix_timers.c",
+
+    signalfd: "signalfd.c",
+    temporary_signal_masks: "temporary_signal_masks.c",
+    signal_frame: "signal_frame.c",
+    signal_restart: "signal_restart.c",
+    alternate_stack: "alternate_stack.c",
+    alternate_stack_in_a_static_pie: "alternate_stack.c -static-pie",
+    reserved_signals: "reserved_signals.c",
+    /// The kind of failure in google/gvisor#12518.
+    synchronous_faults: "synchronous_faults.c",
+    write_barrier: "write_barrier.c",
+    exit_by_abort: "fatal_signal.c abort" => Signaled(6),
+    exit_by_blocked_fault: "fatal_signal.c fault" => Signaled(11),
+    exit_by_termination: "fatal_signal.c kill" => Signaled(15),
+
+    futex_operations: "futex_operations.c",
+    mutexes: "mutexes.c",
+    mutexes_in_a_static_program: "mutexes.c -static",
+    data_race: "data_race.c",
+    thread_lifecycle: "thread_lifecycle.c" => Exited(7),
+    thread_lifecycle_at_a_fixed_address: "thread_lifecycle.c -no-pie" => Exited(7),
+    segment_bases: "segment_bases.c",
+    exceptions: "exceptions.cpp",
+    /// The kind of failure in shadow/shadow#1968.
+    spin_on_memory: "waiting_loops.c pause",
+    /// The kind of failure in shadow/shadow#3371.
+    spin_on_sched_yield: "waiting_loops.c yield",
+    spin_on_rdtsc: "waiting_loops.c rdtsc",
+    spin_on_the_clock: "waiting_loops.c clock",
+    /// The kind of failure in facebookexperimental/hermit#33.
+    long_computation: "long_computation.c",
+
+    epoll_modes: "epoll_modes.c",
+    pipe: "streams.c pipe",
+    socketpair: "streams.c socketpair",
+    tcp_over_ipv4: "streams.c 127.0.0.1",
+    tcp_over_ipv6: "streams.c ::1",
+    tcp_by_host_name: "streams.c localhost",
+    udp_over_ipv4: "datagrams.c 127.0.0.1",
+    udp_over_ipv6: "datagrams.c ::1",
+
+    written_files: "written_files.c",
+    file_locks: "file_locks.c",
+    file_mappings: "file_mappings.c",
+    virtual_files: "virtual_files.c",
+    sqlite_with_a_rollback_journal: "sqlite_database.py delete",
+    sqlite_with_a_write_ahead_log: "sqlite_database.py wal",
+
+    anonymous_memory: "anonymous_memory.c",
+    host_properties: "host_properties.c",
+    execve: "execve.c" => Exited(3),
+    jit_with_writable_code: "generated_code.c writable",
+    jit_with_toggled_protection: "generated_code.c toggled",
+    /// The kind of failure in shadow/shadow#1549.
+    small_stack: "small_stack.c",
+    /// The kind of failure in google/gvisor#10849.
+    misleading_code: "misleading_code.c",
+}
+
+#[test]
+fn dynamic_loading() {
+    let plugin = Guest::build_command("plugin.c -shared -fPIC");
+    let mut guest = Guest::build_command("dynamic_loading.c");
+    guest.program.arguments.push(plugin.program.program.clone());
+    guest.program.read_paths.push(plugin.program.program.clone());
+    guest.check_conformance(Exited(0));
+}
+
+#[test]
+fn all_randomness_follows_the_seed() {
+    let guest = Guest::build_command("randomness.c");
+    let first_values = String::from_utf8(guest.check_conformance(Exited(0)).stderr).unwrap();
+    let runner = guest.run_to_exit(RunnerOptions { seed: [1; 32], ..RunnerOptions::default() });
+    let second_values = String::from_utf8_lossy(&runner.get_transcript().stderr);
+    assert_eq!(second_values.lines().count(), 9);
+    for line in second_values.lines() {
+        assert!(!first_values.contains(line), "both seeds give {line}");
+    }
+}
+
+#[test]
+fn unsupported_calls_fail_and_are_reported_once_by_name() {
+    let transcript = Guest::build_command("unsupported_calls.c").run_repeatably(&Exited(0));
+    let expected = [
+        "io_uring_setup",
+        "io_setup",
+        "userfaultfd",
+        "perf_event_open",
+        "shmget",
+        "syscall 1000",
+        "fork (child processes)",
+        "writable shared mapping of a part of a file that is mapped twice",
+    ];
+    assert_eq!(transcript.unsupported_features, expected);
+}
