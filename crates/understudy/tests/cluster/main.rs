@@ -1,7 +1,9 @@
 //! Tests that run real clusters of the built command, with checked players.
 
 mod commands;
+mod display;
 mod failover;
+mod guests;
 mod harness;
 mod openarena;
 mod pause;

@@ -2,7 +2,6 @@
 //!
 //! It needs the packages openarena, openarena-server, xvfb, libgl1-mesa-dri and iproute2.
 
-use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,13 +9,11 @@ use anyhow::ensure;
 use tokio::process::Command;
 use understudy_bench::load::starter::MatchStarter;
 use understudy_bench::testbed::DiskContent;
-use understudy_bench::testbed::child::ChildProcess;
 use understudy_bench::wait::wait_until;
 
-use crate::harness::{TestContext, assert_success};
+use crate::display::Display;
+use crate::harness::{TestContext, assert_success, enter_network_namespace};
 
-/// Set for the run of this test inside the network namespace.
-const ISOLATED_VARIABLE: &str = "UNDERSTUDY_TEST_ISOLATED";
 const TIMEOUT: Duration = Duration::from_secs(90);
 /// Three seconds of play.
 const PLAYED_PACKET_COUNT: usize = 60;
@@ -31,16 +28,9 @@ const NO_REGISTRATION_ARGUMENTS: [&str; 6] = ["+set", "sv_master1", "", "+set", 
 
 #[tokio::test]
 async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
-    if std::env::var_os(ISOLATED_VARIABLE).is_none() {
-        return run_in_network_namespace();
+    if !enter_network_namespace() {
+        return;
     }
-    let routes = std::fs::read_to_string("/proc/self/net/route").unwrap();
-    assert!(
-        routes.lines().count() <= 1,
-        "third-party programs must run without a route out:\n{routes}"
-    );
-    assert_success(Command::new("ip").args(["link", "set", "lo", "up"]).output().await.unwrap());
-
     let context = TestContext::acquire_context("openarena");
     let mut testbed = context.start_testbed(4).await;
     let mut command = context.create_command(
@@ -54,24 +44,12 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     let (_proxy, addresses) =
         MatchStarter::connect_testbed(&testbed).unwrap().start_proxy(&["openarena"]).await.unwrap();
 
-    // The abstract socket of the display belongs to the network namespace.
-    let xvfb_arguments =
-        "-displayfd 1 -screen 0 640x480x24 -nolisten tcp -nolisten unix".split(' ');
-    let (_xvfb, display_number) =
-        ChildProcess::start_server(Command::new("Xvfb").args(xvfb_arguments), "").await.unwrap();
+    let display = Display::start_display().await;
     let log_path = context.output_directory.join("client.log");
-    let log = File::create(&log_path).unwrap();
     let mut command = Command::new("/usr/games/openarena");
     command.args(NO_REGISTRATION_ARGUMENTS).args(CLIENT_ARGUMENTS.split_whitespace());
     command.arg("+connect").arg(addresses[0].to_string());
-    command.env("HOME", testbed.get_directory()).env("DISPLAY", format!(":{display_number}"));
-    command.envs([
-        ("LIBGL_ALWAYS_SOFTWARE", "1"),
-        ("SDL_AUDIODRIVER", "dummy"),
-        ("LP_NUM_THREADS", "1"),
-    ]);
-    let _client =
-        ChildProcess::spawn_child(command.stdout(log.try_clone().unwrap()).stderr(log)).unwrap();
+    let _client = display.spawn_client(&mut command, testbed.get_directory(), &log_path);
     wait_for_play(&log_path).await;
 
     // The primary, then the backup, then the primary again.
@@ -98,16 +76,6 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     for pair in list_sequence_numbers(&log).windows(2) {
         assert_eq!(pair[1], pair[0] + 1);
     }
-}
-
-/// Runs this test again in a network namespace that has only a loopback interface.
-fn run_in_network_namespace() {
-    let mut command = std::process::Command::new("unshare");
-    command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
-    command
-        .args(["--exact", "openarena::real_client_sees_no_packet_loss_across_three_host_deaths"]);
-    let text = assert_success(command.env(ISOLATED_VARIABLE, "1").output().unwrap());
-    assert!(text.contains("1 passed"), "{text}");
 }
 
 /// Returns the complete lines of the log.

@@ -1,0 +1,92 @@
+//! Programs that the replicas cannot run in exact step.
+
+use understudy_guests::build::ServerKind;
+use understudy_operator::api::{Failover, MatchDetails};
+use understudy_protocol::records::ReconfigurationCause;
+
+use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
+use super::tick_servers::{start_tick_server, wait_for_play};
+use crate::harness::TestContext;
+
+/// Enough repeats for the delay before a replacement to exceed 1 s.
+const DRIFT_COUNT: usize = 7;
+
+fn list_failovers(details: &MatchDetails, cause: ReconfigurationCause) -> Vec<&Failover> {
+    details.history.iter().filter(|failover| failover.cause == cause).collect()
+}
+
+#[tokio::test]
+async fn rdrand_in_the_output_replaces_backups_with_backoff_and_never_forks() {
+    let (server, mut players) =
+        start_tick_server("output-drift", ServerKind::StaticC, &[("RDRAND", "output")]).await;
+    let list_drifts = |details: &MatchDetails| -> Vec<Failover> {
+        list_failovers(details, ReconfigurationCause::Drift).into_iter().cloned().collect()
+    };
+    wait_for_play(&mut players).await;
+    server.assert_no_drift().await;
+    server.send_user_signal();
+    let details = server.wait_for_details(|it| list_drifts(it).len() >= DRIFT_COUNT).await;
+    server.send_user_signal();
+    wait_for_play(&mut players).await;
+
+    let drifts = list_drifts(&details);
+    assert!(details.summary.drift_count as usize >= DRIFT_COUNT - 1, "{details:#?}");
+    assert_eq!(details.summary.preemption_count, 0);
+    assert!(drifts.is_sorted_by(|earlier, later| earlier.drift_step < later.drift_step));
+    let [.., previous, last] = &drifts[..DRIFT_COUNT] else { unreachable!() };
+    let interval = last.completed_at.duration_since(previous.completed_at).unwrap();
+    assert!(interval.as_secs_f64() > 1.0, "no backoff: {drifts:#?}");
+
+    // A replay executes the instruction a third time, so it first differs at the reported step.
+    let first_step = drifts[0].drift_step.unwrap();
+    server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
+    let output = server.create_command("replay recording").output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && stderr.contains(&format!("step {first_step} ")),
+        "{stderr}"
+    );
+}
+
+#[tokio::test]
+async fn players_see_no_fork_when_a_drifted_backup_takes_over() {
+    let (mut server, mut players) =
+        start_tick_server("drift-takeover", ServerKind::StaticC, &[("RDRAND", "output")]).await;
+    wait_for_play(&mut players).await;
+    server.send_user_signal();
+    // The backoff now keeps each drifted backup for most of its epoch.
+    let details = server.wait_for_details(|details| details.summary.drift_count >= 5).await;
+    let host_index = server.testbed.find_host(details.summary.primary.as_deref()).unwrap();
+    server.testbed.stop_host(host_index).unwrap();
+    server.testbed.wait_until_protected().await.unwrap();
+    wait_for_play(&mut players).await;
+}
+
+#[tokio::test]
+async fn memory_digests_report_drift_that_no_output_shows() {
+    let (server, mut players) =
+        start_tick_server("memory-drift", ServerKind::StaticC, &[("RDRAND", "memory")]).await;
+    wait_for_play(&mut players).await;
+    server.assert_no_drift().await;
+    server.send_user_signal();
+    let details = server.wait_for_details(|details| details.memory_drift_step.is_some()).await;
+    assert_eq!(details.summary.drift_count, 0);
+    wait_for_play(&mut players).await;
+}
+
+#[tokio::test]
+async fn a_spin_stays_in_step_and_a_preemption_is_counted_apart_from_drift() {
+    let context = TestContext::acquire_context("spins");
+    let program = build_tcp_server(&context, "command_server.c");
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    assert_eq!(server.connect_client().await.fetch_reply("spin").await, "done");
+    server.fail_host(Member::Primary).await;
+
+    // The count differs between the members, so only a new backup can confirm it.
+    let count = server.connect_client().await.fetch_reply("count").await;
+    assert!(count.parse::<u64>().unwrap() > 0);
+    let has_report = |it: &_| !list_failovers(it, ReconfigurationCause::Preemption).is_empty();
+    let summary = server.wait_for_details(has_report).await.summary;
+    assert_eq!((summary.preemption_count, summary.drift_count), (1, 0));
+    assert_eq!(server.connect_client().await.fetch_reply("spin").await, "done");
+}

@@ -1,0 +1,95 @@
+//! Written files survive failovers, and changes to the files of the hosts do not reach a match.
+
+use std::cell::Cell;
+use std::fs;
+use std::process::Command;
+
+use understudy_guests::build::ServerKind;
+
+use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, VICTIMS, build_tcp_server};
+use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
+use crate::harness::{TestContext, assert_success};
+
+#[tokio::test]
+async fn a_log_and_a_database_hold_every_acknowledged_write() {
+    let context = TestContext::acquire_context("written-files");
+    let program = build_tcp_server(&context, "storage_server.py");
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    let mut value_count = 0;
+    for member in VICTIMS {
+        let is_repaired = Cell::new(false);
+        let failure = async {
+            server.fail_host(member).await;
+            is_repaired.set(true);
+        };
+        let writes = async {
+            while !is_repaired.get() {
+                value_count += 1;
+                let row_count = client.fetch_reply(&format!("store {value_count}")).await;
+                assert_eq!(row_count, value_count.to_string());
+            }
+        };
+        tokio::join!(failure, writes);
+    }
+    server.assert_no_drift().await;
+
+    server.run_command(&format!("match files {MATCH_NAME} --output-dir files"));
+    let directory = server.context.output_directory.join("files/home/match");
+    let expected: String = (1..=value_count).map(|value| format!("{value}\n")).collect();
+    assert_eq!(fs::read_to_string(directory.join("values.txt")).unwrap(), expected);
+    let mut command = Command::new("sqlite3");
+    command.arg(directory.join("values.db"));
+    command.args(["PRAGMA integrity_check", "SELECT value FROM entries ORDER BY rowid"]);
+    assert_eq!(assert_success(command.output().unwrap()), format!("ok\n{expected}"));
+}
+
+/// All hosts share one file system. But a host that comes back has an empty cache, so it has only
+/// what the test has left on the disk.
+#[tokio::test]
+async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
+    let context = TestContext::acquire_context("host-files");
+    let directory = context.output_directory.join("assets");
+    let create_content = |version: &str| format!("{}{version:_>16}", "x".repeat(3 << 20));
+    fs::create_dir(&directory).unwrap();
+    let paths =
+        ["overwritten", "renamed-over", "truncated", "removed"].map(|it| directory.join(it));
+    let mut program = build_tcp_server(&context, "storage_server.py");
+    program.read_paths.push(directory.to_str().unwrap().into());
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    for (index, path) in paths.iter().enumerate() {
+        let content = create_content(&index.to_string());
+        fs::write(path, &content).unwrap();
+        let size = client.fetch_reply(&format!("open {}", path.display())).await;
+        assert_eq!(size, content.len().to_string());
+    }
+
+    fs::write(&paths[0], create_content("new")).unwrap();
+    fs::write(directory.join("update"), "new").unwrap();
+    fs::rename(directory.join("update"), &paths[1]).unwrap();
+    fs::write(&paths[2], "").unwrap();
+    fs::remove_file(&paths[3]).unwrap();
+    for _ in 0..3 {
+        server.fail_host(Member::Primary).await;
+        for (index, path) in paths.iter().enumerate() {
+            for command in ["map", "read"] {
+                let tail = client.fetch_reply(&format!("{command} {}", path.display())).await;
+                assert_eq!(tail, format!("{index:_>16}"), "{command} {path:?}");
+            }
+        }
+    }
+    server.assert_no_drift().await;
+}
+
+#[tokio::test]
+async fn hosts_without_the_executable_take_over() {
+    let kind = ServerKind::StaticC;
+    let (mut server, mut players) = start_tick_server("no-executable", kind, &[]).await;
+    fs::remove_dir_all(get_server_directory("no-executable")).unwrap();
+    for _ in 0..3 {
+        server.fail_host(Member::Primary).await;
+    }
+    wait_for_play(&mut players).await;
+    server.assert_no_drift().await;
+}
