@@ -123,11 +123,6 @@ impl StreamSender {
         self.consumed_offset
     }
 
-    /// Returns the smoothed round-trip time, which includes delays of acknowledgements.
-    pub fn get_round_trip_time(&self) -> Option<Duration> {
-        self.round_trip.map(|estimate| estimate.mean)
-    }
-
     /// Returns the time to wait for an answer after `timeout_count` consecutive timeouts.
     pub fn get_timeout(&self, timeout_count: u32) -> Duration {
         let timeout = self.round_trip.map_or(INITIAL_TIMEOUT, |estimate| {

@@ -1,0 +1,48 @@
+# Resuming players without a handshake
+
+## Problem
+
+The first packet of a new primary should carry exactly the missing updates. For that, the backup needs
+each player's address and position. It may send nothing, since it has no lease, and it must not stream to
+an address that a token holder has spoofed.
+
+## Address
+
+- **Log the address.** Not built: behind a symmetric NAT each host sees another port, and no NAT admits a
+  host that the client has not contacted.
+- **Challenge after the takeover.** It adds a round trip to every freeze. It remains as the fallback.
+- **A transferable cookie.** Chosen. The primary sends a MAC of the session and the IP address, without
+  the port. The client puts it in its probes, and the backup checks it without sending.
+
+## Position
+
+Simulated, 64 players with 400-byte updates, 20 takeovers after 100 ms of silence. Bytes per player in
+the first transmission:
+
+| The backup knows | Bytes |
+|---|---|
+| The logged acknowledgements and a probe every 2 s | 1,080 |
+| **Also a probe 60 ms after the latest update** | 67 |
+
+A game at 20 Hz or more never triggers that probe in normal play. A slower one pays a probe per update.
+A planned handover has no silence, so it repeats about the first row's amount, which clients discard.
+
+## Replayed joins
+
+Remembering ended sessions until their tokens expire would put unbounded state into snapshots; one
+`redis-benchmark -k 0` ends over 3,000 sessions a second. A timestamp in the cookie would depend on the
+clocks of two hosts. The join cookie instead names the epoch and the count of ended sessions, and is valid
+while every later end is still among the last 1,024. That state is volatile and bounded. The price is one
+round trip per join, which the address validation needs anyway.
+
+## Idle players during a pause
+
+A timeout in host time would drop players after a pause of minutes. Idleness is counted in pings that
+actually left, and a ping needs a lease, so a pause counts for nothing.
+
+## Reports that the primary cannot be heard
+
+A client pings a silent primary, so a quiet game is not silence. The backup needs a strict majority of all
+sessions for 1.5 s after 1 s of silence, and 7 s if there is one player. Reports stop counting after 15 s
+of silence, or players with a dead downlink would cause takeovers forever. In simulation no report fired for
+a silent game, for output held 1.5 s, or in 10 minutes of one player with 40% loss each way.
