@@ -137,6 +137,8 @@ impl Player {
         context: &mut Context,
     ) {
         match &mut self.link.protocol {
+            // Another server may still be sending to an earlier user of this port.
+            Protocol::Plain(address) if source != *address => {}
             Protocol::Plain(_) => {
                 let delivery = Delivery { payload: packet, received_at, epoch: None };
                 context.checker.check_delivery(&mut self.history, delivery, context.measurements);
