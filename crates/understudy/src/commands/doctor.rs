@@ -14,7 +14,7 @@ use crate::findings::{Findings, Severity};
 /// Each kernel setting, the value that a fully loaded host needs, and the cost of a lower one.
 const KERNEL_SETTINGS: [(&str, u64, &str); 3] = [
     ("net.core.rmem_max", 4 << 20, "bursts of player and log packets are dropped"),
-    ("net.core.wmem_max", 4 << 20, "bursts of updates are dropped, and snapshots are slower"),
+    ("net.core.wmem_max", 4 << 20, "bursts of updates and log packets are dropped"),
     ("vm.max_map_count", 65_530, "a program with many mappings can lose its replica here"),
 ];
 
