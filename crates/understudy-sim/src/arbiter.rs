@@ -28,6 +28,8 @@ const MAX_BATCH_CALL_COUNT: usize = 127;
 const CALL_TIMEOUT: Time = 2 * SECOND;
 const MIN_RESEND_DELAY: Time = 100 * MILLISECOND;
 const MAX_RESEND_DELAY: Time = SECOND;
+const FAST_RESEND_COUNT: u32 = 4;
+const LATENCY_SAMPLE_LIFETIME: Time = 2 * SECOND;
 const LIVENESS_TIME_TO_LIVE: Time = 10 * SECOND;
 
 pub(crate) enum Call {
@@ -62,8 +64,9 @@ pub(crate) struct ArbiterClient {
     /// Bounded by one call per replica and a few per player.
     pending_calls: VecDeque<Call>,
     batch: Option<Rc<Batch>>,
-    resent_at: Time,
-    latency: Time,
+    resend_count: u32,
+    /// The arrival and the latency of the latest reply.
+    latency_sample: (Time, Time),
 }
 
 pub(crate) struct Arbiter {
@@ -120,6 +123,7 @@ impl World {
             let call_count = client.pending_calls.len().min(MAX_BATCH_CALL_COUNT);
             let calls = client.pending_calls.drain(..call_count).collect();
             let agent = agent.identity.agent;
+            client.resend_count = 0;
             client.batch = Some(Rc::new(Batch { id, host, agent, sent_at, calls }));
             self.resend_batch(host, id);
         }
@@ -131,11 +135,14 @@ impl World {
         let Some(batch) = client.batch.clone().filter(|batch| batch.id == batch_id) else { return };
         let expires_at = batch.sent_at + CALL_TIMEOUT;
         if expires_at <= now {
-            return self.finish_batch(host, batch_id, Vec::new());
+            return self.finish_batch(host, batch_id, None);
         }
-        client.resent_at = now;
-        let delay = (2 * client.latency).max((now - batch.sent_at) / 4);
-        let resend_at = expires_at.min(now + delay.clamp(MIN_RESEND_DELAY, MAX_RESEND_DELAY));
+        let (sampled_at, latency) = client.latency_sample;
+        let latency = if now - sampled_at < LATENCY_SAMPLE_LIFETIME { latency } else { 0 };
+        let delay = MIN_RESEND_DELAY.max(3 * latency)
+            << client.resend_count.saturating_sub(FAST_RESEND_COUNT);
+        client.resend_count += 1;
+        let resend_at = expires_at.min(now + delay.min(MAX_RESEND_DELAY));
         self.schedule_work(resend_at, host, Work::ArbiterTimeout { batch_id });
         self.hosts[host].arbiter_request_count += 1;
         let is_slow = self.has_defect(Defect::SlowArbiter)
@@ -143,12 +150,13 @@ impl World {
                 .any(|call| matches!(call, Call::SwapRecord { record, .. } if record.epoch.0 > 1));
         for arrival in self.network.route_packet(now, Node::Host(host), Node::Arbiter) {
             let arrival = if is_slow { arrival + 4 * SECOND } else { arrival };
-            self.queue.push_event(arrival, Event::ArbiterRequest(batch.clone()));
+            self.queue
+                .push_event(arrival, Event::ArbiterRequest { batch: batch.clone(), sent_at: now });
         }
     }
 
     /// Executes a request on its arrival, and replies when the queue before it has been served.
-    pub fn execute_batch(&mut self, batch: &Batch) {
+    pub fn execute_batch(&mut self, batch: &Batch, sent_at: Time) {
         let answers: Vec<_> =
             batch.calls.iter().map(|call| self.execute_call(batch, call)).collect();
         let count_operations = |answer: &Answer| match answer {
@@ -158,11 +166,12 @@ impl World {
         let cost =
             REQUEST_COST + OPERATION_COST * answers.iter().map(count_operations).sum::<u64>();
         self.arbiter.busy_until = self.arbiter.busy_until.max(self.now) + cost;
-        let sent_at = self.arbiter.busy_until + COMMIT_LATENCY;
+        let replied_at = self.arbiter.busy_until + COMMIT_LATENCY;
         let (host, agent) = (batch.host, Some(batch.agent));
-        if let Some(at) = self.network.route_packet(sent_at, Node::Arbiter, Node::Host(host)).next()
+        if let Some(at) =
+            self.network.route_packet(replied_at, Node::Arbiter, Node::Host(host)).next()
         {
-            let work = Work::ArbiterReply { batch_id: batch.id, answers };
+            let work = Work::ArbiterReply { batch_id: batch.id, sent_at, answers };
             self.queue.push_event(at, Event::Host { host, agent, work });
         }
     }
@@ -227,17 +236,22 @@ impl World {
         }
     }
 
-    /// Gives the callers their `answers`, which are empty after a timeout.
-    pub fn finish_batch(&mut self, host: usize, batch_id: u64, answers: Vec<Answer>) {
+    /// Gives the callers their answers. `reply` also has the time of the answered attempt, and is
+    /// absent after a timeout.
+    pub fn finish_batch(&mut self, host: usize, batch_id: u64, reply: Option<(Time, Vec<Answer>)>) {
         let now = self.now;
         let client = &mut self.get_agent_mut(host).arbiter;
         let Some(batch) = client.batch.take_if(|batch| batch.id == batch_id) else { return };
-        client.latency = now - client.resent_at;
+        let (sent_at, answers) = reply.unzip();
+        if let Some(sent_at) = sent_at {
+            client.latency_sample = (now, now - sent_at);
+        }
         self.call_arbiter(host, []);
-        let mut answers = answers.into_iter();
+        let mut answers = answers.into_iter().flatten();
         for call in &batch.calls {
             match (call, answers.next()) {
                 (Call::ReadRecord { slot } | Call::SwapRecord { slot, .. }, answer) => {
+                    self.slots[*slot].history.is_claiming &= answer.is_none();
                     let reply = match answer {
                         Some(Answer::Record(Some((record, revision)))) => {
                             ArbiterReply::Found(record, revision)

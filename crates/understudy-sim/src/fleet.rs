@@ -18,8 +18,8 @@ const MAX_RACK_COUNT: usize = 20;
 /// One in this many unaffected matches is measured.
 const UNAFFECTED_SAMPLE_INTERVAL: usize = 50;
 
-/// The matches start within this time, on links without a limit.
-const START_DURATION: Time = 4 * SECOND;
+/// The matches start at this interval, on links without a limit.
+const START_INTERVAL: Time = 70 * MICROSECOND;
 const UNLIMITED_BYTES_PER_SECOND: u64 = 1 << 40;
 
 /// The time before the failure for which the links have their limit, and the idle load is measured.
@@ -91,7 +91,6 @@ pub fn simulate_rack_loss(options: &FleetOptions) -> Result<FleetReport, Violati
     let mut world = World::new(create_scenario(options));
     let (host_count, rack_count) = (world.hosts.len(), world.scenario.cluster.rack_count);
     let all_matches = 0..world.matches.len();
-    world.run_until(START_DURATION)?;
     wait_for_matches(&mut world, all_matches.clone().collect(), is_staged)?;
 
     world.scenario.cluster.link_bytes_per_second = u64::from(options.link_mebibytes) * MEBIBYTE;
@@ -162,7 +161,7 @@ fn create_scenario(options: &FleetOptions) -> Scenario {
     };
     let match_count = host_count * MATCHES_PER_HOST;
     let create_plan = |index: usize| MatchPlan {
-        start_at: Some(100 * MILLISECOND + START_DURATION * index as u64 / match_count as u64),
+        start_at: Some(100 * MILLISECOND + START_INTERVAL * index as u64),
         player_count: 0,
         is_ticking: false,
         step_duration,

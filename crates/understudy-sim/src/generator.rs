@@ -38,6 +38,14 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     for _ in 0..choose_item(random, [0, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 4, 6]) {
         time += sample_logarithmic(random, MILLISECOND, 1_500 * MILLISECOND);
         let match_index = random.usize(..matches.len());
+        match random.u8(..10) {
+            0 => {
+                faults.extend(generate_lease_race(random, time, match_index));
+                continue;
+            }
+            1 => faults.extend(generate_late_claim(random, time, match_index)),
+            _ => {}
+        }
         // Each burst starts with a fault that usually causes a reconfiguration.
         let first_kind = if random.bool() { random.u32(..8) } else { choose_kind(random, &kinds) };
         let target = choose_item(random, [Target::Primary, Target::Primary, Target::Backup]);
@@ -117,6 +125,50 @@ fn generate_target(random: &mut Rng, host_count: usize) -> Target {
     choose_item(
         random,
         [Seeder, Seeder, Seeder, Candidate, Candidate, Primary, Backup, Spare, host],
+    )
+}
+
+/// Returns two takeovers in a row, while the first primary still has its lease and cannot return it.
+/// Independent faults almost never line up like this.
+fn generate_lease_race(random: &mut Rng, time: Time, match_index: usize) -> [PlannedFault; 4] {
+    let migration = Fault::Migrate { destination: None };
+    let partition = |remote| Fault::Network(remote, Direction::Both, Impairment::PARTITION);
+    let slow_path = Impairment { delay: random.u64(..25 * MILLISECOND), ..Impairment::default() };
+    let slow_path = Fault::Network(Remote::Host(Target::Backup), Direction::Both, slow_path);
+    let aim = |stage| Trigger::Stage { stage, not_before: time, delay: 0 };
+    let partition_stage = choose_item(random, [Stage::SnapshotOrdered, Stage::CandidateCreated]);
+    let second_fault = choose_item(random, [migration, Fault::KillProcess]);
+    [
+        (Trigger::At(time.saturating_sub(300 * MILLISECOND)), Target::Primary, slow_path),
+        (Trigger::At(time), Target::Primary, migration),
+        (aim(partition_stage), Target::Primary, partition(Remote::Hosts)),
+        (aim(Stage::ClaimStored), Target::Seeder, second_fault),
+    ]
+    .map(|(trigger, target, fault)| PlannedFault {
+        trigger,
+        match_index,
+        target,
+        fault,
+        duration: SECOND / 2,
+    })
+}
+
+/// Returns a claim that lands after its timeout, and a reason for its sender to abandon the candidate.
+fn generate_late_claim(random: &mut Rng, time: Time, match_index: usize) -> [PlannedFault; 2] {
+    let slow_path =
+        Impairment { delay: random.u64(2 * SECOND..4 * SECOND), ..Impairment::default() };
+    let slow_path = Fault::Network(Remote::Arbiter, Direction::Outbound, slow_path);
+    let partition =
+        Fault::Network(Remote::Host(Target::Candidate), Direction::Both, Impairment::PARTITION);
+    let second_fault = choose_item(random, [partition, partition, Fault::Crash, Fault::Pause]);
+    [(Stage::CandidateCreated, slow_path), (Stage::ClaimSent, second_fault)].map(
+        |(stage, fault)| PlannedFault {
+            trigger: Trigger::Stage { stage, not_before: time, delay: 0 },
+            match_index,
+            target: Target::Seeder,
+            fault,
+            duration: random.u64(SECOND..3 * SECOND),
+        },
     )
 }
 

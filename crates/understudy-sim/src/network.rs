@@ -90,7 +90,7 @@ impl Network {
         let random = &mut self.random;
         let is_player_path = source == Node::Players || destination == Node::Players;
         let latency = if is_player_path { self.player_latency } else { self.latency };
-        let mut arrival = now + latency / 2 + random.u64(..=latency);
+        let arrival = now + latency / 2 + random.u64(..=latency);
         let mut copies = [Some(arrival), None];
         for Rule { impairment, .. } in self.rules.iter().filter(|rule| {
             now < rule.ends_at
@@ -101,11 +101,12 @@ impl Network {
                 copies = [None, None];
                 break;
             }
-            arrival += impairment.delay;
-            if random.f64() < impairment.duplication {
-                copies[1] = Some(arrival + random.u64(..=impairment.jitter));
+            // Delays do not add up, so each rule bounds the time for which it has an effect.
+            let copy_count = 1 + usize::from(random.f64() < impairment.duplication);
+            for copy in &mut copies[..copy_count] {
+                *copy = (*copy)
+                    .max(Some(arrival + impairment.delay + random.u64(..=impairment.jitter)));
             }
-            copies[0] = Some(arrival + random.u64(..=impairment.jitter));
         }
         copies.into_iter().flatten()
     }

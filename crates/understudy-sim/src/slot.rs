@@ -429,6 +429,7 @@ impl World {
         match action {
             Action::ReadRecord => self.call_arbiter(host, [Call::ReadRecord { slot }]),
             Action::SwapRecord { expected, record } => {
+                self.slots[slot].history.is_claiming = true;
                 self.reach_stage(slot, Stage::ClaimSent);
                 if self.has_defect(Defect::ForgedDismissal) {
                     self.forge_dismissal(&record);

@@ -33,11 +33,15 @@ pub(crate) struct Spare {
 
 /// The spares of one host, by the index of their match.
 #[derive(Debug, Default)]
-pub(crate) struct SparePool(BTreeMap<usize, Spare>);
+pub(crate) struct SparePool {
+    spares: BTreeMap<usize, Spare>,
+    /// The matches whose spare has been seeded lately. It saves a scan of all spares per chunk.
+    seeded_matches: Vec<usize>,
+}
 
 impl SparePool {
     pub fn has_spare(&self, match_index: usize) -> bool {
-        self.0.contains_key(&match_index)
+        self.spares.contains_key(&match_index)
     }
 
     /// Returns the spare of the match, after starting one that holds `staged_bytes` if there is none.
@@ -49,7 +53,7 @@ impl SparePool {
         memory_bytes: u64,
         staged_bytes: u64,
     ) -> &mut Spare {
-        self.0.entry(match_index).or_insert(Spare {
+        self.spares.entry(match_index).or_insert(Spare {
             epoch,
             memory_bytes,
             staged_bytes,
@@ -66,7 +70,7 @@ impl SparePool {
         match_index: usize,
         transfer_id: u64,
     ) -> Option<&mut Spare> {
-        let spare = self.0.get_mut(&match_index)?;
+        let spare = self.spares.get_mut(&match_index)?;
         spare.writer.filter(|writer| writer.transfer_id == transfer_id)?;
         spare.expires_at = now + LINK_TIMEOUT;
         Some(spare)
@@ -80,20 +84,20 @@ impl SparePool {
     }
 
     pub fn take_spare(&mut self, match_index: usize) -> Option<Spare> {
-        self.0.remove(&match_index)
+        self.spares.remove(&match_index)
     }
 
     /// Drops the spare at the request of the primary of `epoch`, unless another member relies on it.
     pub fn remove_spare(&mut self, match_index: usize, epoch: Epoch) {
-        if (self.0.get(&match_index))
+        if (self.spares.get(&match_index))
             .is_some_and(|spare| spare.epoch <= epoch && !spare.is_seeded())
         {
-            self.0.remove(&match_index);
+            self.spares.remove(&match_index);
         }
     }
 
     pub fn remove_expired_spares(&mut self, now: Time) {
-        self.0.retain(|_, spare| {
+        self.spares.retain(|_, spare| {
             if spare.expires_at <= now && spare.writer.take().is_some() {
                 spare.expires_at = now + SPARE_LIFETIME;
             }
@@ -102,7 +106,7 @@ impl SparePool {
     }
 
     pub fn damage_spare(&mut self, match_index: usize, damage: SpareDamage) {
-        let Some(spare) = self.0.get_mut(&match_index) else { return };
+        let Some(spare) = self.spares.get_mut(&match_index) else { return };
         match damage {
             SpareDamage::Stale => spare.staged_bytes = 0,
             SpareDamage::HalfStaged => spare.staged_bytes /= 2,
@@ -111,17 +115,25 @@ impl SparePool {
     }
 
     /// Returns whether the host receives a seed.
-    pub fn is_seeded(&self) -> bool {
-        self.0.values().any(Spare::is_seeded)
+    pub fn is_seeded(&mut self) -> bool {
+        self.seeded_matches.retain(|index| self.spares.get(index).is_some_and(Spare::is_seeded));
+        !self.seeded_matches.is_empty()
+    }
+
+    /// Gives the spare of the match to `writer`, a member of `epoch`, and displaces any other.
+    pub fn set_writer(&mut self, match_index: usize, epoch: Epoch, writer: Writer) {
+        let spare = self.spares.get_mut(&match_index).expect("the caller has inserted the spare");
+        (spare.epoch, spare.writer) = (epoch, Some(writer));
+        self.seeded_matches.extend(writer.is_seeding.then_some(match_index));
     }
 
     pub fn measure_load(&self) -> HostLoad {
-        let backup_count = self.0.values().filter(|spare| spare.is_seeded()).count() as u32;
+        let backup_count = self.spares.values().filter(|spare| spare.is_seeded()).count() as u32;
         HostLoad {
             primary_count: 0,
             backup_count,
-            spare_count: self.0.len() as u32 - backup_count,
-            memory_bytes: self.0.values().map(|spare| spare.memory_bytes).sum(),
+            spare_count: self.spares.len() as u32 - backup_count,
+            memory_bytes: self.spares.values().map(|spare| spare.memory_bytes).sum(),
         }
     }
 }

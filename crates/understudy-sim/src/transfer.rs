@@ -316,8 +316,8 @@ impl World {
         if must_wait {
             return self.schedule_phase(transfer, Phase::Open, 5 * POLL_INTERVAL);
         }
-        spare.epoch = transfer.epoch;
-        spare.writer = Some(Writer { transfer_id: transfer.id, is_seeding: transfer.is_seeding() });
+        let writer = Writer { transfer_id: transfer.id, is_seeding: transfer.is_seeding() };
+        agent.spares.set_writer(transfer.match_index, transfer.epoch, writer);
         agent.is_load_stale = true;
         self.schedule_phase(transfer, Phase::BuildManifest, delay);
     }
@@ -421,8 +421,8 @@ impl World {
             return self.send_phase(transfer, Phase::Finish, delay);
         }
         let (source, target) = (transfer.source.0, transfer.target.0);
-        let is_seeding = |host: usize| {
-            let agent = self.hosts[host].agent.as_ref();
+        let mut is_seeding = |host: usize| {
+            let agent = self.hosts[host].agent.as_mut();
             agent.is_some_and(|agent| agent.transfers.seeding_count > 0 || agent.spares.is_seeded())
         };
         if !transfer.is_seeding()

@@ -35,7 +35,10 @@ pub(crate) enum Event {
     },
     /// A message of a transfer tries to cross its link.
     LinkAttempt(Box<Transfer>),
-    ArbiterRequest(Rc<Batch>),
+    ArbiterRequest {
+        batch: Rc<Batch>,
+        sent_at: Time,
+    },
     PacketForPlayer {
         player: usize,
         source: SocketAddr,
@@ -69,6 +72,7 @@ pub(crate) enum Work {
     /// The process in this slot has run its oldest record.
     FinishStep(usize),
     ArbiterReply {
+        sent_at: Time,
         batch_id: u64,
         answers: Vec<Answer>,
     },
@@ -190,7 +194,7 @@ impl World {
         match event {
             Event::Host { host, agent, work } => self.dispatch_work(host, agent, work),
             Event::LinkAttempt(transfer) => self.attempt_link(transfer),
-            Event::ArbiterRequest(batch) => self.execute_batch(&batch),
+            Event::ArbiterRequest { batch, sent_at } => self.execute_batch(&batch, sent_at),
             Event::PacketForPlayer { player, source, mut bytes } => {
                 self.deliver_to_player(player, source, &mut bytes)
             }
@@ -224,7 +228,9 @@ impl World {
             Work::ReplicaEvent(slot, event) => self.deliver_event(slot, *event),
             Work::UpdateMigration(slot) => self.update_migration(slot),
             Work::FinishStep(slot) => self.finish_step(slot),
-            Work::ArbiterReply { batch_id, answers } => self.finish_batch(host, batch_id, answers),
+            Work::ArbiterReply { batch_id, sent_at, answers } => {
+                self.finish_batch(host, batch_id, Some((sent_at, answers)))
+            }
             Work::ArbiterTimeout { batch_id } => self.resend_batch(host, batch_id),
             Work::Transfer(transfer) => self.advance_transfer(transfer),
             Work::CloseLink { match_index, transfer_id } => {

@@ -91,6 +91,8 @@ impl World {
             return Ok(());
         };
         let members = self.find_members(record);
+        let is_claiming = state.slots.iter().any(|slot| self.slots[*slot].history.is_claiming);
+        check!(!is_claiming, Recovery, "a claim for match {match_index} has no outcome");
         if record.end.is_some() {
             check!(state.slots.is_empty(), NoLeak, "slots {:?} outlive the match", state.slots);
             for player in &state.players {

@@ -88,6 +88,8 @@ pub(crate) struct ReplicaHistory {
     pub is_destroyed: bool,
     /// Whether the replica has removed itself.
     has_completed: bool,
+    /// Whether the replica has sent a claim, and has not read its outcome.
+    pub is_claiming: bool,
     /// The latest epoch in which the replica has promised to send no more.
     pub surrendered_epoch: Option<Epoch>,
     /// The true time at which the lease from each follower ends.
