@@ -2,7 +2,7 @@
 //!
 //! A thread that waits in a loop must see time pass at least as fast as the loop really runs, or its
 //! next tick is late. A thread that works must not be charged more than a tick, or it skips one. So
-//! the costs start below the native ones, and rise, up to a small bound, only while the thread
+//! the costs start near the native ones, and rise, up to a small bound, only while the thread
 //! neither blocks nor transfers data. If the loop is slower still, the records say that they are late,
 //! and the costs are scaled up. journal/busy-waits.md has the derivation.
 
@@ -13,8 +13,16 @@ pub const SYSCALL_NANOSECONDS: u64 = 1_000;
 
 const WORKING_READ_NANOSECONDS: u64 = 50;
 const WAITING_READ_NANOSECONDS: u64 = 1_000;
+/// One vDSO read in this many costs [`LONG_READ_NANOSECONDS`] more. Computing takes no virtual time,
+/// so a calibration loop that doubles its work until it measures a microsecond, as .NET has, would
+/// otherwise never end. The period is odd, so that it hits the reads that end a measurement too.
+pub const LONG_READ_PERIOD: u64 = 7;
+pub const LONG_READ_NANOSECONDS: u64 = 1_050;
+/// What long reads add to the mean cost of a read.
+pub const MEAN_SURCHARGE_NANOSECONDS: u64 = LONG_READ_NANOSECONDS / LONG_READ_PERIOD;
 /// The cost of 1,024 reads, after which a thread counts as waiting for the clock.
-const WAITING_THRESHOLD_NANOSECONDS: u64 = 1_024 * WORKING_READ_NANOSECONDS;
+const WAITING_THRESHOLD_NANOSECONDS: u64 =
+    1_024 * (WORKING_READ_NANOSECONDS + MEAN_SURCHARGE_NANOSECONDS);
 
 /// The cost of a round of a polling loop is this much times the number of earlier rounds.
 const ROUND_GROWTH_NANOSECONDS: u64 = 250;

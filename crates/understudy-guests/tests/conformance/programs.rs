@@ -19,6 +19,7 @@ macro_rules! define_tests {
 define_tests! {
     clocks: "clocks.c",
     clocks_in_a_static_program: "clocks.c -static",
+    calibration: "calibration.c",
     sleeps: "sleeps.c",
     timerfd: "timerfd.c",
     interval_timers: "interval_timers.c",

@@ -4,6 +4,7 @@ use std::arch::global_asm;
 
 use understudy_kernel::Errno;
 
+use crate::busy_wait::{LONG_READ_NANOSECONDS, LONG_READ_PERIOD, MEAN_SURCHARGE_NANOSECONDS};
 use crate::clock::Clock;
 use crate::cpu::CALL_GATE;
 use crate::memory::{
@@ -22,13 +23,16 @@ const MONOTONIC_CLOCKS: u32 = 1 << libc::CLOCK_MONOTONIC
     | 1 << libc::CLOCK_MONOTONIC_COARSE
     | 1 << libc::CLOCK_BOOTTIME;
 
-/// The start of the data page: the time, its limit, the cost of a read and the wall offset.
+/// The start of the data page: the time, its limit, the cost of a read and the wall offset. The
+/// count of reads until the next long one follows, and only the vDSO uses it.
 const CLOCK_DATA: *mut [u64; 4] = (VDSO_START + PAGE_BYTES) as *mut [u64; 4];
 
 global_asm!(
     include_str!("vdso.s"),
     page_bytes = const PAGE_BYTES,
     call_gate = const CALL_GATE,
+    long_read_period = const LONG_READ_PERIOD,
+    long_read_nanoseconds = const LONG_READ_NANOSECONDS,
     wall_clocks = const WALL_CLOCKS,
     vdso_clocks = const WALL_CLOCKS | MONOTONIC_CLOCKS,
 );
@@ -58,7 +62,8 @@ pub struct PublishedClock {
 /// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read.
 pub fn publish_clock(clock: &Clock, read_cost: u64) -> PublishedClock {
     let time = clock.get_time().0;
-    let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(read_cost * MAX_READ_COUNT));
+    let mean_cost = read_cost + MEAN_SURCHARGE_NANOSECONDS;
+    let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(mean_cost * MAX_READ_COUNT));
     // SAFETY: A thread exists only after `map_vdso`, and the guest cannot unmap or protect the page.
     unsafe { CLOCK_DATA.write([time, limit, read_cost, clock.get_wall_offset()]) };
     PublishedClock { time, limit }

@@ -11,6 +11,7 @@ understudy_vdso_start:
 .set .Lclock_limit, .Lclock_time + 8
 .set .Lclock_read_cost, .Lclock_time + 16
 .set .Lclock_wall_offset, .Lclock_time + 24
+.set .Lclock_countdown, .Lclock_time + 32
 
     .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0 // ELF, 64-bit, little-endian, version 1
     .quad 0
@@ -81,9 +82,15 @@ understudy_vdso_start:
 // Advances the clock and loads it into rax, or jumps to `exhausted` once it reaches the limit. One
 // instruction does the update, so that a preemption cannot undo the reads of other threads.
 .macro advance_clock exhausted
-    mov rax, [rip + .Lclock_read_cost]
+    mov rcx, [rip + .Lclock_read_cost]
+    dec qword ptr [rip + .Lclock_countdown]
+    jg 2f
+    mov qword ptr [rip + .Lclock_countdown], {long_read_period}
+    add rcx, {long_read_nanoseconds}
+2:
+    mov rax, rcx
     xadd [rip + .Lclock_time], rax
-    add rax, [rip + .Lclock_read_cost]
+    add rax, rcx
     cmp rax, [rip + .Lclock_limit]
     ja \exhausted
 .endm
