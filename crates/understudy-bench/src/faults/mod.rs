@@ -179,7 +179,7 @@ pub async fn run_faults(
             }
             let fault = Fault {
                 kind: kinds[index % kinds.len()],
-                host_index: random.usize(..experiment.testbed.list_hosts().len()),
+                host_index: choose_member_host(&experiment, random.fork())?,
                 duration: arguments.fault_duration,
                 random: random.fork(),
             };
@@ -210,6 +210,15 @@ pub async fn run_faults(
         );
     }
     Ok(())
+}
+
+/// Returns the host of a random member. A host that has just been replaced has none, and a fault
+/// there would test nothing.
+fn choose_member_host(experiment: &Experiment<'_>, mut random: Rng) -> Result<usize> {
+    let info = random.choice(&experiment.matches).context("no match is running")?;
+    experiment
+        .testbed
+        .find_host(if random.bool() { &info.primary } else { &info.backup }.as_deref())
 }
 
 /// Returns how often a host that was losing packets replaced the other member of a match.
