@@ -8,31 +8,34 @@ use std::ops::Range;
 use understudy_kernel::Errno;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{AddressSpace, PAGE_BYTES, Protection, Region, align_down, align_up, host};
+use super::{AddressSpace, PAGE_BYTES, Protection, align_down, align_up, host};
 
 impl AddressSpace {
     /// Returns the `length` readable bytes at `address`, or `EFAULT`.
+    #[inline]
     pub fn get_bytes(&self, address: u64, length: usize) -> Result<&[u8], Errno> {
         if length == 0 {
             return Ok(&[]);
         }
-        self.check_access(address, length, |region| region.protection.is_readable())?;
+        self.check_access(address, length, false)?;
         // SAFETY: `check_access` found the range readable. Writing it, changing the table and running
         // the guest all need `self` mutably, which the returned borrow prevents.
         Ok(unsafe { std::slice::from_raw_parts(address as *const u8, length) })
     }
 
     /// Returns the `length` writable bytes at `address`, or `EFAULT`.
+    #[inline]
     pub fn get_bytes_mut(&mut self, address: u64, length: usize) -> Result<&mut [u8], Errno> {
         if length == 0 {
             return Ok(&mut []);
         }
-        self.check_access(address, length, |region| region.protection.is_writable())?;
+        self.check_access(address, length, true)?;
         // SAFETY: `check_access` found the range writable, and the borrow of `self` is exclusive.
         Ok(unsafe { std::slice::from_raw_parts_mut(address as *mut u8, length) })
     }
 
     /// Copies `bytes` to `address`, or returns `EFAULT`.
+    #[inline]
     pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
         self.get_bytes_mut(address, bytes.len())?.copy_from_slice(bytes);
         Ok(())
@@ -112,16 +115,27 @@ impl AddressSpace {
         }
     }
 
-    fn check_access(
-        &self,
-        address: u64,
-        length: usize,
-        predicate: impl Fn(&Region) -> bool,
-    ) -> Result<(), Errno> {
-        match address.checked_add(length as u64) {
-            Some(end) if self.is_covered(address..end, predicate) => Ok(()),
-            _ => Err(Errno(libc::EFAULT)),
-        }
+    #[inline]
+    fn check_access(&self, address: u64, length: usize, is_write: bool) -> Result<(), Errno> {
+        let range = address..address.checked_add(length as u64).ok_or(Errno(libc::EFAULT))?;
+        let is_allowed = self.access_cache.allows_access(&range, is_write)
+            || self.look_up_access(range, is_write);
+        if is_allowed { Ok(()) } else { Err(Errno(libc::EFAULT)) }
+    }
+
+    #[cold]
+    fn look_up_access(&self, range: Range<u64>, is_write: bool) -> bool {
+        self.is_covered(range, |region| {
+            let is_allowed = if is_write {
+                region.protection.is_writable()
+            } else {
+                region.protection.is_readable()
+            };
+            if is_allowed {
+                self.access_cache.add_region(region);
+            }
+            is_allowed
+        })
     }
 }
 

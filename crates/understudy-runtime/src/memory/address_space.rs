@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use understudy_kernel::Errno;
 
+use super::access_cache::AccessCache;
 use super::{Backing, ContentSource, Protection, Region, host};
 
 /// The bound on the table. It leaves half of the default `vm.max_map_count` unused, so that the
@@ -19,6 +20,8 @@ pub struct AddressSpace {
     regions: BTreeMap<u64, Region>,
     committed_bytes: u64,
     limit_bytes: u64,
+    #[serde(skip)]
+    pub(super) access_cache: AccessCache,
 }
 
 impl AddressSpace {
@@ -201,6 +204,7 @@ impl AddressSpace {
         }
         let start = self.iterate_overlapping(range.clone()).next()?.start;
         let mut region = self.regions.remove(&start)?;
+        self.access_cache = AccessCache::default();
         if region.start < range.start {
             let tail = region.split_off(range.start);
             self.regions.insert(start, std::mem::replace(&mut region, tail));
@@ -223,6 +227,95 @@ impl AddressSpace {
         match self.regions.range_mut(..region.start).next_back() {
             Some((_, previous)) if previous.is_continued_by(&region) => previous.end = region.end,
             _ => drop(self.regions.insert(region.start, region)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::BorrowedFd;
+
+    use understudy_protocol::ids::ContentHash;
+
+    use super::*;
+    use crate::memory::{PAGE_BYTES, RegionKind};
+
+    const BASE: u64 = 0x1000_0000_0000;
+    const PAGE_COUNT: usize = 32;
+    const LIMIT_PAGE_COUNT: usize = 20;
+
+    struct NoContent;
+
+    impl ContentSource for NoContent {
+        fn open_content(&mut self, hash: &ContentHash) -> BorrowedFd<'_> {
+            panic!("the test maps no file, but content {hash} was opened")
+        }
+    }
+
+    fn get_address(page: usize) -> u64 {
+        BASE + page as u64 * PAGE_BYTES
+    }
+
+    /// Compares the table, the limit and the host's pages with a model that has one entry a page.
+    #[test]
+    fn random_operations_agree_with_a_page_model() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut memory = AddressSpace::new(LIMIT_PAGE_COUNT as u64 * PAGE_BYTES);
+        let mut model: [Option<(Protection, u8)>; PAGE_COUNT] = [None; PAGE_COUNT];
+        for _ in 0..20_000 {
+            let start = random.usize(..PAGE_COUNT);
+            let pages = start..PAGE_COUNT.min(start + random.usize(1..8));
+            let range = get_address(pages.start)..get_address(pages.end);
+            let protection = [
+                Protection::NONE,
+                Protection::READ,
+                Protection::READ_WRITE,
+                Protection::READ_WRITE,
+            ][random.usize(..4)];
+            let (mut expected, mut has_hole) = (model, false);
+            let result = match random.u8(..5) {
+                0 => {
+                    expected[pages].fill(Some((protection, 0)));
+                    memory.map_region(
+                        Region::new(range, protection, RegionKind::Private),
+                        &mut NoContent,
+                    )
+                }
+                1 => {
+                    expected[pages].fill(None);
+                    memory.unmap_range(range)
+                }
+                2 => {
+                    has_hole = model[pages.clone()].contains(&None);
+                    expected[pages].iter_mut().flatten().for_each(|page| page.0 = protection);
+                    memory.protect_range(range, protection)
+                }
+                3 => {
+                    expected[pages].iter_mut().flatten().for_each(|page| page.1 = 0);
+                    memory.discard_range(range, &mut NoContent, |_| true);
+                    Ok(())
+                }
+                _ => {
+                    if let Some((_, byte)) = &mut expected[start] {
+                        *byte = random.u8(..);
+                        memory.force_write(range.start, &[*byte]);
+                    }
+                    Ok(())
+                }
+            };
+            let writable_count =
+                expected.iter().flatten().filter(|page| page.0.is_writable()).count();
+            assert_eq!(result.is_ok(), !has_hole && writable_count <= LIMIT_PAGE_COUNT);
+            if result.is_ok() {
+                model = expected;
+            }
+            for (index, page) in model.iter().enumerate() {
+                let address = get_address(index);
+                let readable_byte = page.filter(|page| page.0.is_readable()).map(|page| page.1);
+                assert_eq!(memory.read_value(address).ok(), readable_byte);
+                let is_writable = page.is_some_and(|page| page.0.is_writable());
+                assert_eq!(memory.get_bytes_mut(address, 1).is_ok(), is_writable);
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 //! runtime itself. [`AddressSpace`] is the table of regions, and it mirrors each change on the host.
 
 mod access;
+mod access_cache;
 mod address_space;
 pub mod host;
 mod region;
