@@ -262,7 +262,10 @@ impl World {
                     self.deliver_event(*slot, ReplicaEvent::ArbiterReply(reply));
                 }
                 (Call::Locate { request, source }, Some(Answer::Record(Some((record, _))))) => {
-                    let reply = encode_locate_reply(request, &create_locate_answer(&record));
+                    let is_false = self.has_defect(Defect::FalseLocateAnswer);
+                    let answer =
+                        if is_false { LocateAnswer::Lost } else { create_locate_answer(&record) };
+                    let reply = encode_locate_reply(request, &answer);
                     self.send_to_player(host, *source, reply);
                 }
                 (_, Some(Answer::Hosts(revision, records))) => {

@@ -86,12 +86,14 @@ fn sample_logarithmic(random: &mut Rng, min: u64, max: u64) -> u64 {
 
 fn generate_match(random: &mut Rng) -> MatchPlan {
     let memory_bytes = sample_logarithmic(random, MEBIBYTE / 4, 32 * MEBIBYTE);
+    // Without ticks, nothing hides a wake-up that a replica has failed to request.
+    let is_ticking = random.u8(..6) != 0;
     MatchPlan {
         start_at: Some(random.u64(40 * MILLISECOND..60 * MILLISECOND)),
         player_count: choose_item(random, [0, 1, 1, 1, 2, 2, 2, 3]),
         tick_interval: SECOND / choose_item(random, [10, 20, 30]),
-        is_ticking: true,
-        answers_inputs: random.u8(..3) == 0,
+        is_ticking,
+        answers_inputs: !is_ticking || random.u8(..3) == 0,
         step_duration: sample_logarithmic(random, 20 * MICROSECOND, 5 * MILLISECOND),
         slow_tick: (random.u8(..16) == 0).then(|| (random.u32(5..30), random.u64(..3 * SECOND))),
         padding_bytes: if random.u8(..8) == 0 {

@@ -5,6 +5,7 @@
 mod arbiter;
 mod checker;
 mod defects;
+mod environment;
 mod faults;
 pub mod fleet;
 mod generator;

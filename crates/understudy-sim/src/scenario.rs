@@ -323,4 +323,8 @@ pub enum Defect {
     FalseVerdict,
     /// No staging pass ever finishes.
     StuckStaging,
+    /// A fetch of content succeeds without the content.
+    MissingContent,
+    /// An agent tells players that a running match is lost.
+    FalseLocateAnswer,
 }

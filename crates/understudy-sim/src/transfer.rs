@@ -481,7 +481,9 @@ impl World {
                 ReplicaEvent::SpareStaged { agent: transfer.target.1, byte_count }
             }
             Purpose::Fetching(hash) => {
-                self.hosts[transfer.source.0].disk.contents.extend(is_successful.then_some(hash));
+                if is_successful && !self.has_defect(Defect::MissingContent) {
+                    self.hosts[transfer.source.0].disk.contents.insert(hash);
+                }
                 ReplicaEvent::ContentFetched { is_present: is_successful }
             }
         };

@@ -14,6 +14,7 @@ use understudy_protocol::token::ClusterKey;
 
 use crate::arbiter::{Answer, Arbiter, Batch};
 use crate::checker::{MatchHistory, Property, Violation};
+use crate::environment::Effect;
 use crate::faults::{Disturbances, Recovery};
 use crate::host::Host;
 use crate::network::Network;
@@ -21,7 +22,7 @@ use crate::player::Player;
 use crate::program::{PORT, Program};
 use crate::queue::EventQueue;
 use crate::scenario::{Defect, MatchPlan, Scenario};
-use crate::slot::{Effect, Slot};
+use crate::slot::Slot;
 use crate::time::Time;
 use crate::transfer::Transfer;
 

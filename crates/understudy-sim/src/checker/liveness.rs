@@ -49,7 +49,7 @@ impl World {
             && survivor.is_some_and(|slot| has_other_host(slot.host))
     }
 
-    /// Checks P5 for a match that ticks. The 3 s count from the latest fault.
+    /// Checks P5 for a match. The 3 s count from the latest fault.
     pub fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
         if !self.is_resumption_promised(match_index) {
             self.matches[match_index].history.excused_at = self.now;
@@ -58,7 +58,7 @@ impl World {
         let promised_since = state.history.excused_at.max(self.disturbances.injected_at);
         let is_timely = |time: Time| self.now - time.max(promised_since) <= RESUMPTION_LIMIT;
         check!(
-            is_timely(state.history.committed_at),
+            !state.plan.is_ticking || is_timely(state.history.committed_at),
             P5,
             "match {match_index} has committed nothing since {} ns",
             state.history.committed_at
@@ -122,7 +122,11 @@ impl World {
             );
         }
         check!(state.slots.len() == 2, NoLeak, "slots {:?} are not all members", state.slots);
-        check!(state.history.committed_at > calm_since, Recovery, "nothing has been committed");
+        check!(
+            !state.plan.is_ticking || state.history.committed_at > calm_since,
+            Recovery,
+            "nothing has been committed"
+        );
         for (index, player) in state.players.iter().map(|index| (index, &self.players[*index])) {
             let acknowledged_count = player.connection.get_acknowledged_input_count() as u32;
             let is_served = player.history.updated_at > calm_since

@@ -10,7 +10,8 @@ use crate::plans::{ISOLATION, START, plan_fault};
 
 #[track_caller]
 fn assert_detection(defect: Defect, faults: &[PlannedFault], expected: Property) {
-    let scenario = Scenario::new(1, 4, faults.to_vec());
+    let mut scenario = Scenario::new(1, 4, faults.to_vec());
+    scenario.matches[0].ticks_per_file = Some(10);
     run_scenario(scenario.clone()).unwrap();
     let violation = run_scenario(Scenario { defect: Some(defect), ..scenario }).unwrap_err();
     assert_eq!(violation.property, expected, "{violation}");
@@ -79,4 +80,14 @@ fn detects_a_reconfiguration_without_a_fault() {
 #[test]
 fn detects_a_match_that_is_never_staged() {
     assert_detection(Defect::StuckStaging, &[], Property::Recovery);
+}
+
+#[test]
+fn detects_a_step_without_its_content() {
+    assert_detection(Defect::MissingContent, &[], Property::OrderedLog);
+}
+
+#[test]
+fn detects_a_false_disconnection() {
+    assert_detection(Defect::FalseLocateAnswer, &[], Property::NoDisconnection);
 }

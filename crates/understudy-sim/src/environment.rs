@@ -1,0 +1,162 @@
+//! What a replica sees while it advances, and the actions that it asks for.
+
+use std::net::SocketAddr;
+
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::PlacementRequest;
+use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
+use understudy_core::sink::PacketSink;
+use understudy_protocol::codec::encode_value;
+use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
+use understudy_protocol::ids::{AgentId, ContentHash};
+use understudy_protocol::peer::{PeerBody, PeerMessage};
+use understudy_protocol::records::HostIdentity;
+use understudy_protocol::time::WallTime;
+
+use crate::arbiter::Call;
+use crate::host::Agent;
+use crate::network::get_address_index;
+use crate::scenario::{Defect, Stage};
+use crate::slot::Slot;
+use crate::time::{MILLISECOND, Time};
+use crate::transfer::Purpose;
+use crate::world::{Work, World, trace_event};
+
+/// One call of a replica on its environment.
+pub(crate) enum Effect {
+    Packet(SocketAddr, Vec<u8>),
+    Message { host: usize, bytes: Vec<u8>, is_seal: bool },
+    Record(Vec<u8>),
+    Console { offset: u64, bytes: Vec<u8> },
+    Action(Action),
+}
+
+pub(crate) struct SlotEnvironment<'a> {
+    pub now: Time,
+    pub agent: &'a mut Agent,
+    pub effects: &'a mut Vec<Effect>,
+    pub has_false_verdict: bool,
+}
+
+impl PacketSink for SlotEnvironment<'_> {
+    fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
+        self.effects.push(Effect::Packet(destination, packet.to_vec()));
+    }
+}
+
+impl Environment for SlotEnvironment<'_> {
+    fn get_wall_time(&self) -> WallTime {
+        self.agent.clock.get_wall_time(self.now)
+    }
+
+    fn get_health(&self, agent: AgentId) -> PeerHealth {
+        let health = self.agent.detector.get_health(agent);
+        if self.has_false_verdict && agent.0.is_multiple_of(2) {
+            PeerHealth::Failed
+        } else {
+            health
+        }
+    }
+
+    fn is_cordoned(&self, agent: AgentId) -> bool {
+        self.agent.is_cordoned(agent)
+    }
+
+    fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
+        let now = self.agent.synchronize_placement(self.now);
+        self.agent.placement.choose_host(now, request)
+    }
+
+    fn find_host(&self, name: &str) -> Option<HostIdentity> {
+        let hosts = self.agent.placement.list_hosts().into_iter();
+        hosts.map(|host| host.record.identity).find(|identity| identity.name == name)
+    }
+
+    fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
+        self.effects.push(Effect::Message {
+            host: get_address_index(host.peer_address),
+            bytes: encode_value(message),
+            is_seal: message.body == PeerBody::Sealed,
+        });
+    }
+
+    fn submit_record(&mut self, record: &[u8]) {
+        self.effects.push(Effect::Record(record.to_vec()));
+    }
+
+    fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
+        if kind == ArtifactKind::Console {
+            self.effects.push(Effect::Console { offset, bytes: bytes.to_vec() });
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        self.effects.push(Effect::Action(action));
+    }
+}
+
+impl World {
+    pub fn perform_action(&mut self, slot: usize, action: Action) {
+        let Slot { host, match_index, .. } = self.slots[slot];
+        match action {
+            Action::ReadRecord => self.call_arbiter(host, [Call::ReadRecord { slot }]),
+            Action::SwapRecord { expected, record } => {
+                self.slots[slot].history.is_claiming = true;
+                self.reach_stage(slot, Stage::ClaimSent);
+                if self.has_defect(Defect::ForgedDismissal) {
+                    self.forge_dismissal(&record);
+                }
+                self.call_arbiter(host, [Call::SwapRecord { slot, expected, record }]);
+            }
+            Action::ResolveFile { request, .. } => {
+                let (FileRequest::Metadata(path)
+                | FileRequest::Listing(path)
+                | FileRequest::Content(path)) = request;
+                let mut hash = ContentHash([0; 32]);
+                hash.0[..path.len()].copy_from_slice(&path);
+                self.hosts[host].disk.contents.insert(hash);
+                let result = FileResult::Content(ContentReference { hash, size: 1, path });
+                let resolved_at = self.now + self.random.u64(..20 * MILLISECOND);
+                self.schedule_event(resolved_at, slot, ReplicaEvent::FileResolved(result));
+            }
+            Action::FetchContent { source, content } => {
+                self.start_transfer(slot, Purpose::Fetching(content.hash), &source, None)
+            }
+            Action::StartSeeding { candidate, target, prerequisites, should_precopy } => {
+                trace_event!(self, "slot {slot} seeds {}", target.name);
+                self.matches[match_index].latest_candidate_host =
+                    Some(get_address_index(target.peer_address));
+                self.reach_stage(slot, Stage::SeedingStarted);
+                let purpose = Purpose::Seeding { candidate, should_precopy };
+                self.start_transfer(slot, purpose, &target, Some(prerequisites));
+            }
+            Action::SendSnapshot { state, prerequisites, .. } => {
+                self.reach_stage(slot, Stage::SnapshotOrdered);
+                self.order_snapshot(slot, state, prerequisites);
+            }
+            Action::CancelSeeding => self.end_seeding(slot),
+            Action::StageSpare { target, prerequisites, is_first_pass } => {
+                trace_event!(self, "slot {slot} stages {}", target.name);
+                self.matches[match_index].latest_spare_host =
+                    Some(get_address_index(target.peer_address));
+                if is_first_pass {
+                    self.reach_stage(slot, Stage::StagingStarted);
+                }
+                let purpose = Purpose::Staging { is_first_pass };
+                self.start_transfer(slot, purpose, &target, Some(prerequisites));
+            }
+            Action::CancelStaging => self.end_staging(slot),
+            Action::DropSpare(target) => {
+                let epoch = self.slots[slot].get_replica().get_epoch();
+                let target = (get_address_index(target.peer_address), target.agent);
+                self.send_work(host, target, Work::DropSpare { match_index, epoch });
+            }
+            Action::ExportFiles => {}
+            Action::ReportReconfiguration(_) => {
+                self.reach_stage(slot, Stage::Resumed);
+                self.call_arbiter(host, [Call::PublishStatus]);
+            }
+            Action::PublishStatus => self.call_arbiter(host, [Call::PublishStatus]),
+        }
+    }
+}
