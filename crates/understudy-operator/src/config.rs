@@ -81,6 +81,7 @@ pub struct HostLimits {
     /// The largest number of primaries and backups together. The default is 512.
     pub replica_capacity: Option<NonZeroU32>,
     /// The memory that replicas and spares may reserve. The default is all physical memory.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub memory_capacity: Option<ByteSize>,
     /// The least silence after which a peer counts as failed. The default is 100 ms.
     #[serde(default, with = "humantime_serde")]
@@ -91,6 +92,14 @@ pub struct HostLimits {
     /// How long the drain that SIGTERM starts may take. The default is 60 s.
     #[serde(default, with = "humantime_serde")]
     pub drain_timeout: Option<Duration>,
+}
+
+/// The text form of a [`ByteSize`] is rounded to one decimal, so this writes the byte count.
+fn serialize_exact_size<S: serde::Serializer>(
+    size: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
 }
 
 impl HostLimits {

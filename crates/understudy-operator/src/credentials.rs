@@ -43,6 +43,11 @@ impl CertifiedKey {
     }
 }
 
+/// Browsers accept P-256 for the status page, and `ring` has optimized code for it, unlike for P-384.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 /// A certificate authority.
 pub(crate) struct Authority {
     pub(crate) certificate: String,
@@ -58,7 +63,7 @@ impl Authority {
             parameters.distinguished_name.push(DnType::CommonName, format!("Understudy {stem}"));
             parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             let certificate = parameters.self_signed(&key)?.pem();
             CertifiedKey { certificate, key: key.serialize_pem() }.save(directory, stem)?;
         }
@@ -81,7 +86,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?.pem();
         Ok(CertifiedKey { certificate, key: key.serialize_pem() })
     }

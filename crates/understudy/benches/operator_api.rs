@@ -62,10 +62,10 @@ async fn main() -> Result<()> {
     };
     cluster.start_processes(&options).await?;
     let result = async {
-        measure_stopped_agent(&cluster)?;
         measure_starts(&cluster, &program.to_string_lossy(), &arguments).await?;
         copy_records(&cluster, &arguments).await?;
-        measure_listing(&cluster, arguments.record_count)
+        measure_listing(&cluster, arguments.record_count)?;
+        measure_stopped_agent(&cluster)
     };
     result.await.and(Ok(cluster.stop_processes()?))
 }
@@ -84,14 +84,14 @@ fn print_durations(title: &str, mut durations: Vec<Duration>) {
     durations.sort();
     let [minimum, median, maximum] =
         [0, durations.len() / 2, durations.len() - 1].map(|index| durations[index]);
-    println!("{title}: min {minimum:.0?}, median {median:.0?}, max {maximum:.0?}");
+    println!("{title}: min {minimum:.2?}, median {median:.2?}, max {maximum:.2?}");
 }
 
 fn measure_stopped_agent(cluster: &LocalCluster) -> Result<()> {
     cluster.signal_host("host-1", Signal::STOP)?;
     let durations = (0..STOPPED_AGENT_RUN_COUNT).map(|_| Ok(time_listing(cluster, "host")?.0));
     print_durations("host list with one agent stopped", durations.collect::<Result<_>>()?);
-    Ok(cluster.signal_host("host-1", Signal::CONT)?)
+    Ok(())
 }
 
 async fn measure_starts(

@@ -17,11 +17,12 @@ use super::extract::{PathName, UrlQuery};
 use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
 use super::{ApiState, SharedState};
 
-const MAX_PAGE_LENGTH: usize = 10_000;
+/// Four requests to the arbiter, whose transfer and decoding overlap only within one page.
+const MAX_PAGE_LENGTH: usize = 32_768;
 const RECENT_FAILOVER_COUNT: usize = 50;
 /// An overview is reused for this long for each page that it scanned, which bounds the load that
 /// open status pages put on the arbiter.
-const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(1);
+const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(2);
 
 /// List matches.
 #[utoipa::path(
