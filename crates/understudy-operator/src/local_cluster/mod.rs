@@ -21,7 +21,7 @@ pub use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use self::manifest::{Manifest, validate_options};
-use self::process::ProcessState;
+use self::process::{ProcessState, find_group_member};
 use self::startup::Startup;
 use crate::config::HostLimits;
 use crate::files::create_directory;
@@ -138,7 +138,7 @@ impl LocalCluster {
         self.signal_host(ARBITER_NAME, signal)
     }
 
-    /// Kills the agent of `host_name` and its match processes, and waits for the exit of the agent.
+    /// Kills the agent of `host_name` and its match processes, and waits for their exit.
     pub fn kill_host(&self, host_name: &str) -> Result<(), SetupError> {
         self.kill_processes(&self.load_manifest()?, &[host_name.to_owned()])
     }
@@ -205,18 +205,18 @@ impl LocalCluster {
 
     fn kill_processes(&self, manifest: &Manifest, names: &[String]) -> Result<(), SetupError> {
         let processes = || manifest.processes.iter().filter(|(name, _)| names.contains(name));
+        let live_processes = processes().filter(|(_, it)| it.get_state() != ProcessState::Dead);
+        let process_groups: Vec<_> = live_processes.map(|(_, process)| process.pid).collect();
         processes().try_for_each(|(_, process)| process.signal_group(Signal::KILL))?;
         let deadline = Instant::now() + EXIT_TIMEOUT;
-        for (name, process) in processes() {
-            while process.get_state() != ProcessState::Dead {
-                if Instant::now() > deadline {
-                    return Err(SetupError::Process(format!(
-                        "{name} (pid {}) still exists {EXIT_TIMEOUT:?} after SIGKILL",
-                        process.pid
-                    )));
-                }
-                std::thread::sleep(POLL_INTERVAL);
+        while let Some(pid) = find_group_member(&process_groups) {
+            if Instant::now() > deadline {
+                let message = format!("pid {pid} still exists {EXIT_TIMEOUT:?} after SIGKILL");
+                return Err(SetupError::Process(message));
             }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        for name in names {
             // The directory may have been deleted.
             fs::remove_file(self.get_process_directory(name).join("pid")).ok();
         }

@@ -39,6 +39,17 @@ fn read_stat(pid: i32) -> procfs::ProcResult<Stat> {
     Process::new(pid)?.stat()
 }
 
+/// The other threads of a zombie leader keep its sockets open until they have exited.
+fn has_exited(stat: &Stat) -> bool {
+    "ZX".contains(stat.state) && stat.num_threads <= 1
+}
+
+/// Returns a process of one of `process_groups` that has not exited.
+pub(super) fn find_group_member(process_groups: &[i32]) -> Option<i32> {
+    let mut stats = procfs::process::all_processes().ok()?.filter_map(|it| it.ok()?.stat().ok());
+    stats.find(|stat| process_groups.contains(&stat.pgrp) && !has_exited(stat)).map(|stat| stat.pid)
+}
+
 impl ProcessIdentity {
     /// Starts `command` as the leader of a new session and process group. Its standard output and
     /// standard error are appended to `log_path`, and it inherits no other descriptor.
@@ -107,8 +118,7 @@ impl ProcessIdentity {
     pub(super) fn get_state(&self) -> ProcessState {
         match self.find_stat() {
             None => ProcessState::Dead,
-            // The other threads of a zombie leader keep its sockets open until they have exited.
-            Some(stat) if "ZX".contains(stat.state) && stat.num_threads <= 1 => ProcessState::Dead,
+            Some(stat) if has_exited(&stat) => ProcessState::Dead,
             Some(stat) if stat.state == 'T' => ProcessState::Stopped,
             Some(_) => ProcessState::Running,
         }

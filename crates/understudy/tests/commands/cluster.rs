@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Signal, getpgid};
+use rustix::process::{Pid, Signal, getpgid};
 use tempfile::TempDir;
 use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
 
@@ -73,9 +73,14 @@ fn restarts_only_dead_agents_at_the_same_addresses() {
 #[test]
 fn down_ends_stopped_agents_and_spares_a_reused_pid() {
     let cluster = TestCluster::start("--hosts 2");
-    let pids = ["hosts/host-1", "hosts/host-2", "arbiter"].map(|name| cluster.read_pid(name));
+    cluster.start_match("one", "");
+    let replica = &cluster.list_items("host replicas host-1")[0];
+    let mut pids =
+        ["hosts/host-1", "hosts/host-2", "arbiter"].map(|it| cluster.read_pid(it)).to_vec();
+    pids.extend(Pid::from_raw(replica["process_id"].as_i64().unwrap() as i32));
     cluster.signal_host("host-1", Signal::STOP);
     cluster.signal_host("host-2", Signal::KILL);
+    wait_until(|| !is_process_alive(pids[1]), TIMEOUT);
     let mut unrelated =
         KillOnDrop(Command::new("sleep").arg("600").process_group(0).spawn().unwrap());
     let manifest_path = cluster.get_path("cluster/cluster.toml");
@@ -87,7 +92,7 @@ fn down_ends_stopped_agents_and_spares_a_reused_pid() {
 
     cluster.run_command("cluster down --state-dir cluster");
 
-    wait_until(|| !pids.into_iter().any(is_process_alive), TIMEOUT);
+    assert!(!pids.into_iter().any(is_process_alive));
     assert_eq!(unrelated.0.try_wait().unwrap(), None);
     cluster.expect_failure("host list", "no agent is reachable");
 }
