@@ -41,10 +41,23 @@ and the home directory consult the host only if a declared path lies under them,
 | Encode and decode, 64 players, 2,967 bytes | 32 µs | 34 µs |
 | The same with 200 opened host files, 24,001 bytes | 136 µs | 140 µs |
 
-The floor of `sendto` is one 400-byte copy, about 10 ns; it makes two, plus the encoding. A `full` match makes about 4,000 such calls a
-second, 0.7 ms in all, against 3 ms for its own ticks, so this was left alone. The state grows by about 105 bytes for each host file that
+The floor of `sendto` is one 400-byte copy, about 10 ns; it makes two, plus the encoding.
+The state grows by about 105 bytes for each host file that
 is opened, mostly its hash and path. It does not grow with time: after 20,000 players, 10,000 atomic saves and a 10 MB log it was less
 than 256 bytes larger than at the start.
+
+Those figures have warm caches, and were a poor guide: they predict 0.7 ms a second for a `full` match. In `perf record` of 24 replicas
+(`bench load --matches 12 --io drain` on 3 local hosts, 7 s), this crate took 1.8 ms a second, because each step starts cold. Five changes were
+measured together, not singly: 16-byte envelopes with a player's addresses computed on reading, a sorted array instead of a B-tree of players,
+no option lookups unless ancillary data was ever selected, one read of a single `iovec`, and no ranking pass for a port with one socket.
+
+| Samples in the runtime executable per sample in the game, alternating runs | 1 | 2 | 3 |
+|---|---|---|---|
+| Before | 0.96 | 0.97 | 0.97 |
+| After | 0.86 | 0.88 | 0.83 |
+
+This crate's share of the runtime's samples fell from 39% to 34%. The largest remaining items are copies (13%) and the lookup of the
+memory region for each guest access (about 10%). The table of warm figures above predates these changes.
 
 ## What the tests found
 

@@ -42,6 +42,11 @@ impl Buffers {
         vector_count: u64,
     ) -> SyscallResult<Self> {
         check_condition(vector_count <= libc::UIO_MAXIOV as u64, EINVAL)?;
+        if vector_count == 1 {
+            let [address, length] = read_vector(guest, address)?;
+            return check_condition(length as i64 >= 0, EINVAL)
+                .map(|()| Self::new(address, length));
+        }
         let mut total_length = 0;
         for index in 0..vector_count {
             let [_, length] = read_vector(guest, address.wrapping_add(index * 16))?;

@@ -115,13 +115,14 @@ impl Kernel {
             Some(self.get_socket(id)).filter(|socket| socket.is_receiving()).and_then(&rank_socket)
         };
         let sockets = self.get_bound_sockets(port);
+        if let &[id] = sockets {
+            return get_rank(id).map(|_| id);
+        }
         let (rank, last) = sockets
             .iter()
             .filter_map(|&id| Some((get_rank(id)?, id)))
             .max_by_key(|&(rank, _)| rank)?;
-        if sockets.len() == 1
-            || !self.get_socket(last).options.is_enabled((libc::SOL_SOCKET, libc::SO_REUSEPORT))
-        {
+        if !self.get_socket(last).options.is_enabled((libc::SOL_SOCKET, libc::SO_REUSEPORT)) {
             return Some(last);
         }
         let mut group = sockets.iter().copied().filter(|&id| get_rank(id) == Some(rank));

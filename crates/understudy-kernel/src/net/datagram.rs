@@ -7,7 +7,7 @@ use understudy_protocol::output::Output;
 use understudy_protocol::program::Transport;
 
 use super::address::{Address, RawAddress};
-use super::inbox::Envelope;
+use super::inbox::Route;
 use super::interfaces::INTERFACE_BROADCAST;
 use super::message::Received;
 use super::player_address::find_player;
@@ -32,8 +32,8 @@ impl Socket {
 }
 
 impl Kernel {
-    pub(super) fn deliver_message(&mut self, id: FileId, envelope: Envelope, payload: &[u8]) {
-        self.get_socket_mut(id).inbox.push_message(envelope, payload);
+    pub(super) fn deliver_local_datagram(&mut self, id: FileId, route: Route, payload: &[u8]) {
+        self.get_socket_mut(id).inbox.push_local_datagram(route, payload);
         self.notify_watchers(id, READABLE);
     }
 
@@ -75,12 +75,11 @@ impl Kernel {
         let source = self.get_socket(id).select_source(destination.ip());
         match self.find_ip_receiver(Transport::Udp, source, destination) {
             Some(receiver) if self.get_socket(receiver).has_datagram_capacity() => {
-                let envelope = Envelope {
+                let route = Route {
                     source: Some(Address::Ip(source)),
                     destination: Some(destination.ip()),
-                    ..Envelope::default()
                 };
-                self.deliver_message(receiver, envelope, payload);
+                self.deliver_local_datagram(receiver, route, payload);
             }
             None if self.get_socket(id).get_remote_ip_address() == Some(destination) => {
                 self.get_socket_mut(id).error = Some(libc::ECONNREFUSED);
@@ -127,7 +126,7 @@ impl Context<'_> {
         let is_connection = socket.kind == Kind::SequencedPacket;
         check_condition(!is_connection || socket.peer != Peer::None, ENOTCONN)?;
         socket.take_error()?;
-        let Some(envelope) = socket.inbox.envelopes.front().cloned() else {
+        let Some(envelope) = socket.inbox.envelopes.front().copied() else {
             let is_shut = socket.is_read_shut;
             if is_shut && (is_connection || !self.is_nonblocking_call(id, flags)) {
                 return Ok(Received::default());
@@ -136,11 +135,18 @@ impl Context<'_> {
         };
         let copied_count = envelope.length.min(buffers.get_length());
         socket.inbox.bytes.copy_prefix(self.guest, &mut buffers, copied_count)?;
+        let route = match envelope.player {
+            Some(player) => {
+                let [remote, local] = socket.select_player_addresses(player);
+                Route { source: Some(Address::Ip(remote)), destination: Some(local.ip()) }
+            }
+            None => socket.inbox.local_routes[0].clone(),
+        };
         if flags & libc::MSG_PEEK == 0 {
             self.kernel.remove_datagram(id);
         }
         let count = if flags & libc::MSG_TRUNC == 0 { copied_count } else { envelope.length };
-        Ok(Received { count, is_truncated: copied_count < envelope.length, envelope })
+        Ok(Received { count, is_truncated: copied_count < envelope.length, route })
     }
 
     /// Reads all of `source` as one datagram, and passes it to `send`.
@@ -234,9 +240,9 @@ impl Context<'_> {
         let name = Some(self.kernel.get_socket(id).local.clone())
             .filter(|name| *name != Address::Unix(ByteBuf::new()));
         self.send_whole_source(source, |context, payload| {
-            context.kernel.deliver_message(
+            context.kernel.deliver_local_datagram(
                 receiver,
-                Envelope { source: name, ..Envelope::default() },
+                Route { source: name, ..Route::default() },
                 payload,
             );
             Ok(())

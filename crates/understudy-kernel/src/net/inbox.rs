@@ -16,15 +16,20 @@ const DATAGRAM_OVERHEAD_BYTES: usize = 256;
 const RETAINED_ENVELOPE_COUNT: usize = 512;
 
 /// The description of one datagram, or of one stream segment of a player.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Envelope {
     /// The number of unread bytes.
     pub length: usize,
+    /// The player whose input this is.
+    pub player: Option<PlayerIndex>,
+}
+
+/// The addresses of a datagram.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Route {
     pub source: Option<Address>,
     /// The local address that an IP datagram was sent to.
     pub destination: Option<IpAddr>,
-    /// The player whose input this is.
-    pub player: Option<PlayerIndex>,
 }
 
 /// Local senders stop at the receive buffer size. The inputs of players are never dropped; the
@@ -34,6 +39,8 @@ pub(super) struct Inbox {
     pub bytes: ByteQueue,
     /// Partitions `bytes`, except in a stream from a local socket, which has no envelopes.
     pub envelopes: VecDeque<Envelope>,
+    /// One route for each envelope without a player. That of an input is computed when it is read.
+    pub local_routes: VecDeque<Route>,
 }
 
 impl Inbox {
@@ -46,35 +53,50 @@ impl Inbox {
         self.bytes.get_length() + self.envelopes.len() * DATAGRAM_OVERHEAD_BYTES
     }
 
-    pub fn push_message(&mut self, envelope: Envelope, payload: &[u8]) {
+    fn push_message(&mut self, player: Option<PlayerIndex>, payload: &[u8]) {
         self.bytes.push_bytes(payload);
-        self.envelopes.push_back(Envelope { length: payload.len(), ..envelope });
+        self.envelopes.push_back(Envelope { length: payload.len(), player });
+    }
+
+    pub fn push_input(&mut self, player: PlayerIndex, payload: &[u8]) {
+        self.push_message(Some(player), payload);
+    }
+
+    pub fn push_local_datagram(&mut self, route: Route, payload: &[u8]) {
+        self.local_routes.push_back(route);
+        self.push_message(None, payload);
     }
 
     /// Removes the first message.
     pub fn remove_message(&mut self) -> Option<Envelope> {
         let envelope = self.envelopes.pop_front()?;
         self.bytes.remove_prefix(envelope.length);
+        if envelope.player.is_none() {
+            self.local_routes.pop_front();
+        }
         if self.envelopes.is_empty() {
             self.envelopes.shrink_to(RETAINED_ENVELOPE_COUNT);
+            self.local_routes.shrink_to(RETAINED_ENVELOPE_COUNT);
         }
         Some(envelope)
     }
 
-    /// Removes all messages, and returns them with their payloads.
-    pub fn take_messages(&mut self) -> impl Iterator<Item = (Envelope, Vec<u8>)> + use<> {
-        let Self { mut bytes, envelopes } = std::mem::take(self);
-        envelopes.into_iter().map(move |envelope| {
-            let payload = bytes.take_prefix(envelope.length);
-            (envelope, payload)
-        })
+    /// Removes all messages, and returns the player and the payload of each.
+    pub fn take_messages(
+        &mut self,
+    ) -> impl Iterator<Item = (Option<PlayerIndex>, Vec<u8>)> + use<> {
+        let Self { mut bytes, envelopes, .. } = std::mem::take(self);
+        envelopes
+            .into_iter()
+            .map(move |envelope| (envelope.player, bytes.take_prefix(envelope.length)))
     }
 
     pub fn remove_player_messages(&mut self, player: PlayerIndex) {
-        for (envelope, payload) in
-            self.take_messages().filter(|(envelope, _)| envelope.player != Some(player))
+        let local_routes = std::mem::take(&mut self.local_routes);
+        for (sender, payload) in self.take_messages().filter(|&(sender, _)| sender != Some(player))
         {
-            self.push_message(envelope, &payload);
+            self.push_message(sender, &payload);
         }
+        self.local_routes = local_routes;
     }
 }

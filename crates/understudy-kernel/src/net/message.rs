@@ -7,7 +7,7 @@ use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::address::{Address, RawAddress, convert_to_ipv6};
-use super::inbox::Envelope;
+use super::inbox::Route;
 use super::interfaces::get_interface_index;
 use super::socket::{Domain, Kind};
 use crate::buffers::{Buffers, Source};
@@ -57,7 +57,7 @@ pub(crate) struct Received {
     /// The return value of the syscall.
     pub count: usize,
     pub(super) is_truncated: bool,
-    pub(super) envelope: Envelope,
+    pub(super) route: Route,
 }
 
 impl Context<'_> {
@@ -122,7 +122,7 @@ impl Context<'_> {
     fn encode_source(&self, id: FileId, received: &Received) -> RawAddress {
         let domain = self.kernel.get_socket(id).domain;
         received
-            .envelope
+            .route
             .source
             .as_ref()
             .map_or(RawAddress::EMPTY, |source| RawAddress::encode_address(domain, source))
@@ -218,7 +218,9 @@ impl Context<'_> {
             header.name_length = source.get_bytes().len() as i32;
         }
         let capacity = std::mem::take(&mut header.control_length);
-        if let Some(destination) = received.envelope.destination {
+        if let Some(destination) = received.route.destination
+            && self.kernel.get_socket(id).options.selects_ancillary_data
+        {
             self.write_control_messages(id, destination, &mut header, capacity)?;
         }
         self.write_value(address, &header).map(|()| received.count)

@@ -10,6 +10,7 @@ mod message;
 mod netlink;
 mod options;
 pub(crate) mod player_address;
+mod player_table;
 mod players;
 pub(crate) mod socket;
 mod stream;
@@ -34,7 +35,7 @@ pub(crate) struct Network {
     /// Selects the next ephemeral port or automatic Unix name.
     allocation_count: u32,
     /// The present players. A departed one is removed.
-    players: BTreeMap<PlayerIndex, players::Player>,
+    players: player_table::PlayerTable<players::Player>,
     /// The players whose inputs were consumed in this step.
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::address::Address;
-use super::inbox::Envelope;
+use super::inbox::Route;
 use super::interfaces::{INTERFACES, Interface};
 use crate::context::Context;
 use crate::failure::*;
@@ -130,9 +130,9 @@ impl Context<'_> {
             [entries, encode_message(libc::NLMSG_DONE, libc::NLM_F_MULTI, vec![0; 4])]
         };
         for datagram in datagrams.iter().filter(|datagram| !datagram.is_empty()) {
-            self.kernel.deliver_message(
+            self.kernel.deliver_local_datagram(
                 id,
-                Envelope { source: Some(Address::Netlink(0)), ..Envelope::default() },
+                Route { source: Some(Address::Netlink(0)), ..Route::default() },
                 datagram,
             );
         }

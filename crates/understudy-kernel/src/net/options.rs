@@ -46,6 +46,8 @@ pub(super) struct Options {
     values: BTreeMap<OptionKey, i32>,
     pub receive_timeout: Option<Duration>,
     pub send_timeout: Option<Duration>,
+    /// Whether an option that adds ancillary data to datagrams has ever been set.
+    pub selects_ancillary_data: bool,
     /// `struct linger`.
     linger: [i32; 2],
 }
@@ -134,6 +136,19 @@ fn get_representation(key: OptionKey) -> Option<Representation> {
         (IPPROTO_TCP, TCP_CONGESTION) | (SOL_NETLINK, _) => Ignored,
         _ => return None,
     })
+}
+
+fn is_ancillary_option(key: OptionKey) -> bool {
+    use libc::*;
+    matches!(
+        key,
+        (SOL_SOCKET, SO_TIMESTAMP | SO_TIMESTAMPNS)
+            | (IPPROTO_IP, IP_PKTINFO | IP_RECVTTL | IP_RECVTOS | IP_RECVORIGDSTADDR)
+            | (
+                IPPROTO_IPV6,
+                IPV6_RECVPKTINFO | IPV6_RECVHOPLIMIT | IPV6_RECVTCLASS | IPV6_RECVORIGDSTADDR
+            )
+    )
 }
 
 impl Options {
@@ -323,6 +338,7 @@ impl Context<'_> {
         };
         let socket = self.kernel.get_socket_mut(id);
         check_condition(key != IPV6_ONLY || socket.get_port().is_none(), EINVAL)?;
+        socket.options.selects_ancillary_data |= is_ancillary_option(key);
         if value == default {
             socket.options.values.remove(&key);
         } else {

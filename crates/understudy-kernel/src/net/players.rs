@@ -8,13 +8,13 @@ use understudy_protocol::program::{Port, Transport};
 use super::Network;
 use super::address::Address;
 use super::connection::MAX_BACKLOG;
-use super::inbox::Envelope;
 use super::player_address::get_player_address;
 use super::socket::{Domain, Peer, Socket};
 use crate::context::Context;
 use crate::guest::Guest;
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
+use crate::readiness::{READABLE, WRITABLE};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
@@ -31,7 +31,7 @@ pub(super) struct Player {
 impl Socket {
     /// Returns the address of `player` in the family that this socket prefers, and the local address
     /// that the player reaches.
-    fn select_player_addresses(&self, player: PlayerIndex) -> [std::net::SocketAddr; 2] {
+    pub(super) fn select_player_addresses(&self, player: PlayerIndex) -> [std::net::SocketAddr; 2] {
         let remote = get_player_address(player, !self.accepts_family(false));
         [remote, self.select_source(remote.ip())]
     }
@@ -39,11 +39,11 @@ impl Socket {
 
 impl Network {
     pub(super) fn accepts_datagrams(&self, player: PlayerIndex) -> bool {
-        self.players.get(&player).is_some_and(|state| state.port.transport == Transport::Udp)
+        self.players.get(player).is_some_and(|state| state.port.transport == Transport::Udp)
     }
 
     pub(super) fn count_consumed_inputs(&mut self, player: PlayerIndex, input_count: u64) {
-        if let Some(state) = self.players.get_mut(&player) {
+        if let Some(state) = self.players.get_mut(player) {
             state.consumed_input_count += input_count;
             if !std::mem::replace(&mut state.is_unreported, true) {
                 self.unreported_players.push(player);
@@ -52,13 +52,13 @@ impl Network {
     }
 
     pub(super) fn count_sent_bytes(&mut self, player: PlayerIndex, byte_count: usize) {
-        if let Some(state) = self.players.get_mut(&player) {
+        if let Some(state) = self.players.get_mut(player) {
             state.sent_byte_count += byte_count as u64;
         }
     }
 
     pub(super) fn count_unacknowledged_bytes(&self, player: PlayerIndex) -> usize {
-        self.players.get(&player).map_or(0, |state| {
+        self.players.get(player).map_or(0, |state| {
             state.sent_byte_count.saturating_sub(state.acknowledged_byte_count) as usize
         })
     }
@@ -79,7 +79,7 @@ impl Kernel {
     /// Emits the `InputsConsumed` outputs of the step. Call it last in every step.
     pub fn finish_step(&mut self, guest: &mut dyn Guest) {
         for player in self.network.unreported_players.drain(..) {
-            if let Some(state) = self.network.players.get_mut(&player) {
+            if let Some(state) = self.network.players.get_mut(player) {
                 state.report_consumption(guest, player);
             }
         }
@@ -106,44 +106,34 @@ impl Kernel {
     }
 
     pub(crate) fn apply_input(&mut self, player: PlayerIndex, payload: &[u8]) {
-        let Some(&Player { port, connection, .. }) = self.network.players.get(&player) else {
+        let Some(&Player { port, connection, .. }) = self.network.players.get(player) else {
             return;
         };
-        let envelope = Envelope { player: Some(player), ..Envelope::default() };
-        if let Some(id) = connection {
-            self.deliver_message(id, envelope, payload);
+        let Some(id) = connection.or_else(|| self.find_player_socket(player, port)) else {
+            return self.network.undelivered_datagrams.push_input(player, payload);
+        };
+        self.get_socket_mut(id).inbox.push_input(player, payload);
+        self.notify_watchers(id, READABLE);
+        if connection.is_some() && payload.is_empty() {
             // An empty segment has nothing to read, so it is consumed with its predecessors.
             self.consume_stream(id, 0);
-        } else if let Some(id) = self.find_player_socket(player, port) {
-            let [remote, local] = self.get_socket(id).select_player_addresses(player);
-            self.deliver_message(
-                id,
-                Envelope {
-                    source: Some(Address::Ip(remote)),
-                    destination: Some(local.ip()),
-                    ..envelope
-                },
-                payload,
-            );
-        } else {
-            self.network.undelivered_datagrams.push_message(envelope, payload);
         }
     }
 
     /// Routes the inputs among `datagrams` again, after the sockets of a port have changed.
     pub(super) fn redeliver_inputs(
         &mut self,
-        datagrams: impl Iterator<Item = (Envelope, Vec<u8>)>,
+        datagrams: impl Iterator<Item = (Option<PlayerIndex>, Vec<u8>)>,
     ) {
-        for (envelope, payload) in datagrams {
-            if let Some(player) = envelope.player {
+        for (sender, payload) in datagrams {
+            if let Some(player) = sender {
                 self.apply_input(player, &payload);
             }
         }
     }
 
     fn get_connection(&self, player: PlayerIndex) -> Option<FileId> {
-        self.network.players.get(&player)?.connection
+        self.network.players.get(player)?.connection
     }
 
     pub(crate) fn apply_input_end(&mut self, player: PlayerIndex) {
@@ -156,9 +146,9 @@ impl Kernel {
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
         if let Some(id) = self.get_connection(player) {
             self.release_send_space(id, |kernel| {
-                kernel.network.players.entry(player).and_modify(|state| {
-                    state.acknowledged_byte_count = byte_count.min(state.sent_byte_count)
-                });
+                if let Some(state) = kernel.network.players.get_mut(player) {
+                    state.acknowledged_byte_count = byte_count.min(state.sent_byte_count);
+                }
             });
         }
     }
@@ -166,7 +156,7 @@ impl Kernel {
 
 impl Context<'_> {
     pub fn apply_join(&mut self, player: PlayerIndex, port: Port) {
-        if self.kernel.network.players.contains_key(&player) {
+        if self.kernel.network.players.get(player).is_some() {
             return;
         }
         let Some(id) = self.kernel.find_player_socket(player, port) else {
@@ -193,7 +183,7 @@ impl Context<'_> {
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue
     /// overflow: nothing else bounds what departed players leave there.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
-        let Some(state) = self.kernel.network.players.remove(&player) else { return };
+        let Some(state) = self.kernel.network.players.remove(player) else { return };
         let receivers = self.kernel.get_bound_sockets(state.port).to_vec();
         let Some(id) = state.connection else {
             self.kernel.network.undelivered_datagrams.remove_player_messages(player);
@@ -208,7 +198,7 @@ impl Context<'_> {
         self.kernel.get_socket_mut(id).peer = Peer::Departed;
         self.kernel.consume_stream(id, 0);
         // A writer that waits for acknowledgements would otherwise wait for ever.
-        self.kernel.notify_watchers(id, crate::readiness::WRITABLE);
+        self.kernel.notify_watchers(id, WRITABLE);
         for listener in receivers {
             if let Some(queue) = &mut self.kernel.get_socket_mut(listener).accept_queue
                 && queue.len() > MAX_BACKLOG
@@ -222,7 +212,7 @@ impl Context<'_> {
 
     /// Ends the session of `player`, whose connection the program has closed.
     pub(super) fn close_player(&mut self, player: PlayerIndex) {
-        if let Some(mut state) = self.kernel.network.players.remove(&player) {
+        if let Some(mut state) = self.kernel.network.players.remove(player) {
             state.report_consumption(self.guest, player);
             self.guest.emit_output(&Output::Closed { player });
         }
