@@ -31,12 +31,13 @@ fn run_understudy(directory: &TempDir, arguments: &str) -> Outcome {
 /// Returns a directory with the executable `server`, whose `main` function has `body`.
 fn compile_server(body: &str) -> TempDir {
     let directory = TempDir::new().unwrap();
-    let headers = ["immintrin", "netinet/in", "stdio", "sys/random", "sys/syscall", "unistd"];
+    let headers =
+        ["immintrin", "netinet/in", "pthread", "stdio", "sys/random", "sys/syscall", "unistd"];
     let includes = headers.map(|name| format!("#include <{name}.h>\n")).concat();
     fs::write(directory.path().join("server.c"), format!("{includes}int main(void) {{ {body} }}"))
         .unwrap();
     let mut command = Command::new("cc");
-    command.current_dir(&directory).args(["-mrdrnd", "server.c", "-o", "server"]);
+    command.current_dir(&directory).args(["-D_GNU_SOURCE", "-mrdrnd", "server.c", "-o", "server"]);
     assert!(command.status().unwrap().success());
     directory
 }
@@ -52,6 +53,15 @@ const ECHO_SERVER: &str = r#"
         getrandom(buffer + 8, 8, 0);
         sendto(descriptor, buffer, 16, 0, (void *)&address, length);
     }"#;
+
+/// Counts until another thread ends, so its output depends on where it is preempted.
+const PREEMPTED_SERVER: &str = r#"
+    long count = 0;
+    pthread_t thread;
+    pthread_create(&thread, NULL, (void *)usleep, (void *)10000);
+    while (pthread_tryjoin_np(thread, NULL) != 0) count++;
+    sleep(1);
+    printf("%ld\n", count);"#;
 
 const CRASHING_SERVER: &str = r#"
     FILE *file = fopen("/tmp/score", "w");
@@ -79,6 +89,14 @@ fn check_names_a_path_that_is_not_declared() {
     run_understudy(&directory, "check -- ./server")
         .assert_result(false, &[r#""/etc/shells", which is hidden without --read"#]);
     run_understudy(&directory, "check --read /etc/shells -- ./server").assert_result(true, &[]);
+}
+
+#[test]
+fn check_compares_from_the_last_preemption_and_replay_names_it() {
+    let directory = compile_server(PREEMPTED_SERVER);
+    run_understudy(&directory, "check --record recording -- ./server")
+        .assert_result(true, &["1 steps preempted", "ok       outputs", "ok       memory"]);
+    run_understudy(&directory, "replay recording").assert_result(false, &["was preempted"]);
 }
 
 #[test]

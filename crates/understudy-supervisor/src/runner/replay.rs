@@ -58,6 +58,8 @@ pub struct Replayer<R> {
     process: MatchProcess,
     step: Step,
     digest: OutputDigest,
+    was_preempted: bool,
+    record: Vec<u8>,
     output: Vec<u8>,
     contents: Vec<ContentReference>,
 }
@@ -79,6 +81,8 @@ impl<R: Read> Replayer<R> {
             content_directories,
             step: Step(0),
             digest: OutputDigest::default(),
+            was_preempted: false,
+            record: Vec::new(),
             output: Vec::new(),
             contents: Vec::new(),
         })
@@ -86,6 +90,35 @@ impl<R: Read> Replayer<R> {
 
     /// Runs the next record, and returns its verified output, or `None` at the end of the recording.
     pub fn replay_step(&mut self) -> Result<Option<StepOutput<'_>>, ReplayError> {
+        let Some(expected_digest) = self.read_record()? else { return Ok(None) };
+        self.process.steps.run_record(&self.record, &mut self.output).map_err(RunnerError::from)?;
+        let output = StepOutput::decode(&self.output).map_err(RunnerError::from)?;
+        self.digest = extend_digest(self.digest, &output);
+        self.was_preempted |= output.status.was_preempted;
+        if self.digest != expected_digest {
+            return Err(ReplayError::Diverged(self.step));
+        }
+        Ok(Some(output))
+    }
+
+    /// Passes over the records up to `step`, and continues in `process`, which has run them.
+    pub fn skip_to_step(&mut self, step: Step, process: MatchProcess) -> Result<(), ReplayError> {
+        while self.step < step
+            && let Some(digest) = self.read_record()?
+        {
+            self.digest = digest;
+        }
+        self.process = process;
+        Ok(())
+    }
+
+    /// Returns whether a step has preempted a thread, at a point that no other run reproduces.
+    pub fn was_preempted(&self) -> bool {
+        self.was_preempted
+    }
+
+    /// Reads the next record, imports the content that it names, and returns its recorded digest.
+    fn read_record(&mut self) -> Result<Option<OutputDigest>, ReplayError> {
         let Some(entry) = self.reader.read_entry()? else { return Ok(None) };
         let record = Record::decode(entry.record)?;
         self.step = self.step.get_next();
@@ -101,13 +134,8 @@ impl<R: Read> Replayer<R> {
                 self.contents.push(reference);
             }
         }
-        self.process.steps.run_record(entry.record, &mut self.output).map_err(RunnerError::from)?;
-        let output = StepOutput::decode(&self.output).map_err(RunnerError::from)?;
-        self.digest = extend_digest(self.digest, &output);
-        if self.digest != entry.digest {
-            return Err(ReplayError::Diverged(self.step));
-        }
-        Ok(Some(output))
+        entry.record.clone_into(&mut self.record);
+        Ok(Some(entry.digest))
     }
 
     /// Continues in a fresh process that has loaded a whole snapshot, and returns its size in bytes.

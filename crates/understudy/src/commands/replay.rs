@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
 use understudy_supervisor::runner::{LocalHost, ReplayError, Replayer};
 
@@ -43,7 +43,16 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
             .map_err(describe_error)?;
 
     let (mut status, mut update_count) = (StepStatus::default(), 0_u64);
-    while let Some(output) = replayer.replay_step().map_err(describe_error)? {
+    loop {
+        let was_preempted = replayer.was_preempted();
+        let output = match replayer.replay_step() {
+            Ok(Some(output)) => output,
+            Ok(None) => break,
+            Err(error @ ReplayError::Diverged(_)) if was_preempted => {
+                bail!("{}; a thread was preempted, which is not repeatable", describe_error(error))
+            }
+            Err(error) => return Err(describe_error(error)),
+        };
         for item in output.iterate_outputs() {
             match item? {
                 Output::Update { .. } => update_count += 1,

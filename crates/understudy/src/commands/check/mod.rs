@@ -13,8 +13,10 @@ use bytesize::ByteSize;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::Step;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
+use understudy_supervisor::MatchProcess;
 use understudy_supervisor::runner::{
-    LocalHost, LocalRunner, ReplayError, Replayer, RunnerError, RunnerOptions,
+    LocalHost, LocalRunner, ReplayError, Replayer, RunnerError, RunnerOptions, Transcript,
+    transfer_snapshot,
 };
 
 use self::instructions::find_untrappable_instructions;
@@ -113,26 +115,49 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
         std::fs::write(path, runner.get_recording())
             .with_context(|| format!("cannot write {path:?}"))?;
     }
-    result?;
+    let checkpoint = result?;
 
     let mut findings = Findings::default();
     report_run(&mut findings, &runner, &program.ports)?;
-    let contents = compare_replay(&mut findings, &runner, host.clone())?;
+    let contents = compare_replay(&mut findings, &runner, checkpoint, host.clone())?;
     report_instructions(&mut findings, &host, &contents)?;
     findings.report_verdict(&program.program)
 }
 
-/// Runs the program, with one player on each of `ports` once it listens there.
+/// A copy of the match after a preempted step, which a second run cannot reproduce. A cluster seeds
+/// a new backup at that point.
+struct Checkpoint {
+    step: Step,
+    memory_digest_count: usize,
+    process: MatchProcess,
+}
+
+fn create_checkpoint(runner: &LocalRunner) -> Result<Checkpoint, RunnerError> {
+    let (transcript, process) = (runner.get_transcript(), runner.get_launcher().spawn_process()?);
+    transfer_snapshot(&runner.get_process().snapshots, &process.snapshots)?;
+    let memory_digest_count = transcript.memory_digests.len();
+    Ok(Checkpoint { step: transcript.status.step, memory_digest_count, process })
+}
+
+/// Runs the program, with one player on each of `ports` once it listens there. Returns the
+/// checkpoint of the last preemption.
 fn run_program(
     runner: &mut LocalRunner,
     ports: &[Port],
     input: Option<&[u8]>,
     duration: Duration,
-) -> Result<(), RunnerError> {
-    let deadline = Instant::now() + RUN_TIMEOUT;
+) -> Result<Option<Checkpoint>, RunnerError> {
+    let (deadline, mut checkpoint) = (Instant::now() + RUN_TIMEOUT, None);
     let (mut unjoined_ports, mut players) = (ports.to_vec(), Vec::new());
-    while runner.get_elapsed_time() < duration {
-        match runner.run_until(INPUT_INTERVAL, |_| Instant::now() > deadline) {
+    while runner.get_elapsed_time() < duration && Instant::now() < deadline {
+        let preemption_count = runner.get_transcript().preemption_count;
+        let is_interrupted = |transcript: &Transcript| {
+            transcript.preemption_count > preemption_count || Instant::now() > deadline
+        };
+        match runner.run_until(INPUT_INTERVAL, is_interrupted) {
+            Ok(()) if runner.get_transcript().preemption_count > preemption_count => {
+                checkpoint = Some(create_checkpoint(runner)?);
+            }
             Err(RunnerError::Timeout { .. }) => {}
             Ok(()) | Err(RunnerError::Ended { .. }) => break,
             Err(error) => return Err(error),
@@ -144,7 +169,7 @@ fn run_program(
             players.iter().for_each(|&player| runner.send_input(player, input));
         }
     }
-    Ok(())
+    Ok(checkpoint)
 }
 
 fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> Result<()> {
@@ -199,8 +224,9 @@ fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> 
     }
     if transcript.preemption_count > 0 {
         let count = transcript.preemption_count;
-        let text =
-            format_args!("{count} steps preempted a busy thread; each would replace the backup");
+        let text = format_args!(
+            "{count} steps preempted a busy thread; in play, each replaces the backup"
+        );
         findings.report_finding(Severity::Warning, "threads", text)?;
     }
     Ok(())
@@ -210,12 +236,19 @@ fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> 
 fn compare_replay(
     findings: &mut Findings,
     runner: &LocalRunner,
+    checkpoint: Option<Checkpoint>,
     host: Arc<LocalHost>,
 ) -> Result<Vec<ContentReference>> {
     let transcript = runner.get_transcript();
     let restore_interval = transcript.status.step.0.div_ceil(RESTORE_COUNT);
     let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new())?;
     let mut expected_digests = transcript.memory_digests.iter();
+    if let Some(Checkpoint { step, memory_digest_count, process }) = checkpoint {
+        replayer.skip_to_step(step, process)?;
+        expected_digests = transcript.memory_digests[memory_digest_count..].iter();
+        let text = format_args!("the second run starts from a snapshot of step {step}");
+        findings.report_finding(Severity::Note, "threads", text)?;
+    }
     let mut memory_drift_step: Option<Step> = None;
     let (mut restore_count, mut restore_time, mut snapshot_bytes) = (0, Duration::ZERO, 0);
     let output_drift_step = loop {
