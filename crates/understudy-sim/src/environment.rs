@@ -35,7 +35,8 @@ pub(crate) struct SlotEnvironment<'a> {
     pub now: Time,
     pub agent: &'a mut Agent,
     pub effects: &'a mut Vec<Effect>,
-    pub has_false_verdict: bool,
+    /// The agent that `Defect::FalseVerdict` reports as failed.
+    pub misjudged_agent: Option<AgentId>,
 }
 
 impl PacketSink for SlotEnvironment<'_> {
@@ -51,11 +52,7 @@ impl Environment for SlotEnvironment<'_> {
 
     fn get_health(&self, agent: AgentId) -> PeerHealth {
         let health = self.agent.detector.get_health(agent);
-        if self.has_false_verdict && agent.0.is_multiple_of(2) {
-            PeerHealth::Failed
-        } else {
-            health
-        }
+        if self.misjudged_agent == Some(agent) { PeerHealth::Failed } else { health }
     }
 
     fn is_cordoned(&self, agent: AgentId) -> bool {

@@ -266,9 +266,11 @@ impl World {
         let agent = self.hosts[host].agent.as_mut().expect("a host with replicas is up");
         let now = agent.clock.get_host_time(self.now);
         let replica_time = if has_stopped_clock { agent.clock.get_host_time(SECOND) } else { now };
+        let misjudged_agent =
+            replica.get_peer().filter(|_| has_false_verdict).map(|peer| peer.host.agent);
         let mut effects = std::mem::take(&mut self.effects);
         let environment =
-            &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, has_false_verdict };
+            &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, misjudged_agent };
         let deadline = replica.advance(replica_time, environment);
 
         let watched_hosts = replica.list_watched_hosts();

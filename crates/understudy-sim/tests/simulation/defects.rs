@@ -1,20 +1,22 @@
 //! Each checker reports a deliberate defect, in a scenario that passes without it.
 
 use understudy_sim::scenario::{
-    Defect, Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Target,
+    Defect, Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Stage, Target,
 };
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Property, run_scenario};
 
-use crate::plans::{ISOLATION, START, plan_fault};
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 
 #[track_caller]
 fn assert_detection(defect: Defect, faults: &[PlannedFault], expected: Property) {
-    let mut scenario = Scenario::new(1, 4, faults.to_vec());
-    scenario.matches[0].ticks_per_file = Some(10);
-    run_scenario(scenario.clone()).unwrap();
-    let violation = run_scenario(Scenario { defect: Some(defect), ..scenario }).unwrap_err();
-    assert_eq!(violation.property, expected, "{violation}");
+    for seed in 0..10 {
+        let mut scenario = Scenario::new(seed, 4, faults.to_vec());
+        scenario.matches[0].ticks_per_file = Some(10);
+        run_scenario(scenario.clone()).unwrap();
+        let violation = run_scenario(Scenario { defect: Some(defect), ..scenario }).unwrap_err();
+        assert_eq!(violation.property, expected, "seed {seed}: {violation}");
+    }
 }
 
 #[test]
@@ -47,11 +49,11 @@ fn detects_a_late_resumption() {
 
 #[test]
 fn detects_an_epoch_that_is_stored_twice() {
-    let delay = Impairment { delay: 150 * MILLISECOND, ..Impairment::default() };
+    let delay = Impairment { delay: 500 * MILLISECOND, ..Impairment::default() };
     let slow_replies = Fault::Network(Remote::Arbiter, Direction::Inbound, delay);
     let faults = [
         plan_fault(START, Target::Primary, Fault::Crash, 0),
-        plan_fault(START, Target::Backup, slow_replies, 500),
+        aim_fault(Stage::ClaimSent, Target::Seeder, slow_replies, 500),
     ];
     assert_detection(Defect::UnconditionalSwap, &faults, Property::OrderedEpochs);
 }
