@@ -5,6 +5,7 @@
 //! Patches are state like any other: every replica makes them at the same point, and snapshots hold
 //! them. Only read-only mappings of files are patched.
 
+mod decode;
 mod guard;
 mod scan;
 mod syscall_site;
@@ -12,7 +13,6 @@ mod syscall_site;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use iced_x86::{Decoder, DecoderOptions, Instruction};
 use serde::{Deserialize, Serialize};
 
 use self::guard::Guard;
@@ -75,12 +75,6 @@ impl CodePatches {
         traps |= self.step_traps;
         traps
     }
-}
-
-/// Returns the valid instructions from the start of `code`, with their offsets as addresses.
-fn decode_instructions(code: &[u8]) -> impl Iterator<Item = Instruction> {
-    let instructions = Decoder::new(64, code, DecoderOptions::NONE).into_iter();
-    instructions.take_while(|instruction| !instruction.is_invalid())
 }
 
 impl Executor<'_> {

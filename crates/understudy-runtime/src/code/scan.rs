@@ -8,14 +8,13 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSection};
-use iced_x86::Mnemonic;
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
 
-use super::{TrappedInstruction, decode_instructions};
+use super::TrappedInstruction;
+use super::decode::{MAX_INSTRUCTION_BYTES, decode_instructions};
 
-const MAX_INSTRUCTION_BYTES: usize = 15;
 /// How far before a match decoding starts if no function is known to contain it. Decoding from a
 /// wrong offset joins the true instruction stream within a few instructions.
 const SYNCHRONIZATION_BYTES: usize = 96;
@@ -63,14 +62,15 @@ fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
 /// Decodes from `start`, and returns what that makes of the match at `offset`, or `None` if the bytes
 /// in between are not instructions.
 fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
-    let distance = (offset - start) as u64;
+    let distance = offset - start;
     let instruction =
-        decode_instructions(&file[start..]).find(|instruction| instruction.next_ip() > distance)?;
-    Some(match instruction.mnemonic() {
-        _ if instruction.ip() == distance => Verdict::Instruction,
-        // The instruction has a prefix.
-        Mnemonic::Cpuid | Mnemonic::Rdtsc | Mnemonic::Rdtscp => Verdict::Uncertain,
-        _ => Verdict::NoInstruction,
+        decode_instructions(&file[start..]).find(|instruction| instruction.end > distance)?;
+    Some(if instruction.prefix_end != distance {
+        Verdict::NoInstruction
+    } else if instruction.start == distance {
+        Verdict::Instruction
+    } else {
+        Verdict::Uncertain
     })
 }
 

@@ -5,9 +5,8 @@
 //! placed where those three bytes of the jump's displacement are invalid opcodes: whatever lands on
 //! them traps, and continues at its copy. The guest never sees an address in the stub after a syscall.
 
-use iced_x86::{Instruction, Mnemonic};
-
-use super::{CodePatches, Patch, decode_instructions};
+use super::decode::{ESCAPED_MAP, Instruction, ONE_BYTE_MAP, decode_instructions};
+use super::{CodePatches, Patch};
 use crate::cpu::CALL_GATE;
 use crate::executor::Executor;
 use crate::memory::{
@@ -35,18 +34,23 @@ const INVALID_OPCODES: [u8; 4] = [0x60, 0x3f, 0xea, 0x9a];
 
 /// Returns whether `instruction` has the same effect at any address.
 fn is_movable(instruction: &Instruction) -> bool {
-    use Mnemonic::{Add, Cmp, Int3, Lea, Mov, Movsxd, Neg, Nop, Pop, Ret, Sub, Test, Xor};
-    matches!(
-        instruction.mnemonic(),
-        Add | Cmp | Int3 | Lea | Mov | Movsxd | Neg | Nop | Pop | Ret | Sub | Test | Xor
-    ) && !instruction.is_ip_rel_memory_operand()
+    let is_known = match (instruction.map, instruction.opcode) {
+        // Arithmetic, logic and comparisons.
+        (ONE_BYTE_MAP, 0x00..=0x3f | 0x80..=0x85 | 0xf7) => true,
+        // pop, movsxd, mov, lea and nop.
+        (ONE_BYTE_MAP, 0x58..=0x5f | 0x63 | 0x88..=0x8b | 0x8d | 0x90 | 0xb8..=0xbf) => true,
+        // ret, and the int3 and long nop that pad functions.
+        (ONE_BYTE_MAP, 0xc3 | 0xcc) | (ESCAPED_MAP, 0x1f) => true,
+        _ => false,
+    };
+    is_known && !instruction.is_rip_relative
 }
 
 /// Returns the instructions after the `syscall` at the start of `code` that the jump overlaps.
 fn find_moved_code(code: &[u8]) -> Option<&[u8]> {
     let following = code.strip_prefix(&SYSCALL)?;
     let instructions = decode_instructions(following).take_while(is_movable);
-    let mut ends = instructions.map(|instruction| instruction.next_ip() as usize);
+    let mut ends = instructions.map(|instruction| instruction.end);
     ends.find(|end| SYSCALL.len() + end >= JUMP_BYTES).map(|end| &following[..end])
 }
 
