@@ -1,4 +1,5 @@
-// A thread waits in a loop for a flag that a sleeping thread sets. The argument selects the loop.
+// A thread waits in a loop for a flag that a sleeping thread or a signal handler sets. The argument
+// selects the loop.
 #include "check.h"
 #include <sched.h>
 #include <x86intrin.h>
@@ -11,7 +12,15 @@ static void *set_flag(void *) {
     return NULL;
 }
 
+static void set_flag_in_handler(int, siginfo_t *, void *) { is_set = true; }
+
 int main(int, char **arguments) {
+    if (strcmp(arguments[1], "signal") == 0) {
+        install_handler(SIGALRM, set_flag_in_handler, 0);
+        ualarm(10000, 0);
+        while (!is_set) {}
+        return 0;
+    }
     pthread_t thread = start_thread(set_flag, NULL);
     if (strcmp(arguments[1], "pause") == 0)
         while (!is_set) _mm_pause();

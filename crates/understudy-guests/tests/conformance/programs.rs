@@ -51,6 +51,7 @@ define_tests! {
     spin_on_memory: "waiting_loops.c pause",
     /// The kind of failure in shadow/shadow#3371.
     spin_on_sched_yield: "waiting_loops.c yield",
+    spin_until_a_signal: "waiting_loops.c signal",
     spin_on_rdtsc: "waiting_loops.c rdtsc",
     spin_on_the_clock: "waiting_loops.c clock",
     /// The kind of failure in facebookexperimental/hermit#33.
@@ -73,6 +74,7 @@ define_tests! {
     sqlite_with_a_write_ahead_log: "sqlite_database.py wal",
 
     anonymous_memory: "anonymous_memory.c",
+    process_calls: "process_calls.c",
     host_properties: "host_properties.c",
     execve: "execve.c" => Exited(3),
     jit_with_writable_code: "generated_code.c writable",

@@ -12,7 +12,7 @@ use crate::harness::assert_success;
 const UNDERSTUDY_PATH: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// Returns a command prefix for a host with another uptime, one core, another environment, other
-/// limits, another host name and no address randomisation.
+/// limits, another network and no address randomisation.
 fn create_other_host() -> Vec<String> {
     let cpus = rustix::thread::sched_getaffinity(None).unwrap();
     let last_cpu = (0..rustix::thread::CpuSet::MAX_CPU).rfind(|&cpu| cpus.is_set(cpu)).unwrap();
@@ -70,7 +70,7 @@ fn hosts_that_differ_give_the_same_run() {
 }
 
 #[test]
-fn hosts_without_cpuid_faulting_give_the_same_run_and_have_their_own_class() {
+fn hosts_without_cpuid_faulting_give_the_same_run_and_a_warning() {
     let (directory, build_directory) = (build_guest(), TempDir::new().unwrap());
     let wrapper = build_program("without_cpuid_faulting.c", &[], build_directory.path()).unwrap();
     let host = vec![wrapper.program];
