@@ -27,3 +27,19 @@ impl SendLease {
         (now < self.expires_at).then_some(self.epoch)
     }
 }
+
+#[cfg(feature = "benchmark")]
+impl CommittedStep {
+    /// Returns a proof for `step` that no backup has given.
+    pub fn create_unchecked(step: Step) -> Self {
+        Self(step)
+    }
+}
+
+#[cfg(feature = "benchmark")]
+impl SendLease {
+    /// Returns a lease for `epoch` that no backup has granted, and that never expires.
+    pub fn create_unchecked(epoch: Epoch) -> Self {
+        Self { epoch, expires_at: HostTime(u64::MAX) }
+    }
+}
