@@ -127,7 +127,7 @@ impl PlayerSessions {
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()
         {
-            let Some(link) = self.links.get_mut(&player) else { continue };
+            let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_inputs = false;
             while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input() {
                 match write_next_input(writer, player, link) {
@@ -145,7 +145,7 @@ impl PlayerSessions {
     fn write_acknowledgements(&mut self, writer: &mut RecordWriter<'_>) {
         self.events.acknowledgement_deadline = None;
         for player in self.events.acknowledging_players.drain(..) {
-            let Some(link) = self.links.get_mut(&player) else { continue };
+            let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_acknowledgement = false;
             // The leave of this player may be in an earlier record.
             let is_joined = link.leave_reason.is_none();

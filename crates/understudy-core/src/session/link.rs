@@ -73,7 +73,6 @@ pub(super) struct QueueMembership {
     pub(super) has_acknowledgement: bool,
     pub(super) has_leave: bool,
     pub(super) is_ready: bool,
-    pub(super) timer: Option<HostTime>,
 }
 
 /// An announcement that the client has not confirmed.

@@ -12,11 +12,12 @@ mod reachability;
 mod receive;
 mod replicated;
 mod schedule;
+mod table;
 #[cfg(test)]
 mod tests;
 mod transmit;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::{Epoch, PlayerIndex, Step};
@@ -38,6 +39,7 @@ use self::link::Link;
 use self::reachability::ReachabilityMonitor;
 use self::replicated::{Change, ReplicatedState};
 use self::schedule::Schedule;
+use self::table::PlayerTable;
 use crate::authority::CommittedStep;
 
 /// The reason why a step or a snapshot does not fit the session state.
@@ -101,12 +103,14 @@ pub struct PlayerSessions {
     last_packet_number: u64,
     /// The latest time that the caller has passed.
     now: HostTime,
-    links: BTreeMap<PlayerIndex, Box<Link>>,
+    links: PlayerTable<Link>,
     players_by_session: HashMap<SessionId, PlayerIndex>,
     admission: Admission,
     events: PendingEvents,
     schedule: Schedule,
     reachability: ReachabilityMonitor,
+    /// Empty between calls; it keeps its allocation.
+    scratch_players: Vec<PlayerIndex>,
 }
 
 impl PlayerSessions {
@@ -122,12 +126,13 @@ impl PlayerSessions {
             announcement_version: 0,
             last_packet_number: 0,
             now: HostTime(0),
-            links: BTreeMap::new(),
+            links: PlayerTable::default(),
             players_by_session: HashMap::new(),
             admission: Admission::new(keys, descriptor),
             events: PendingEvents::default(),
             schedule: Schedule::default(),
             reachability: ReachabilityMonitor::default(),
+            scratch_players: Vec::new(),
         }
     }
 
@@ -179,7 +184,7 @@ impl PlayerSessions {
         self.reachability = ReachabilityMonitor::default();
         for player in self.list_players() {
             let identity = self.replicated.get_player(player).map(|state| state.identity);
-            match self.links.get_mut(&player) {
+            match self.links.get_mut(player) {
                 Some(link) if Some(link.identity) == identity => link.unreachable_report = None,
                 _ => drop(self.remove_link(player)),
             }
@@ -196,7 +201,7 @@ impl PlayerSessions {
             primary.epoch = epoch;
         } else {
             let mut held_changes = VecDeque::new();
-            for (&player, link) in &mut self.links {
+            for (player, link) in self.links.iterate_mut() {
                 let state =
                     self.replicated.get_player(player).expect("standby links are replicated");
                 link.take_over(now, state);
@@ -236,7 +241,8 @@ impl PlayerSessions {
 
     /// Returns whether no session remains and every reason has been sent. A standby sends nothing.
     pub fn is_flushed(&self) -> bool {
-        self.primary.is_none() || (self.links.is_empty() && !self.admission.has_replies())
+        self.primary.is_none()
+            || (self.links.get_values().is_empty() && !self.admission.has_replies())
     }
 
     /// Returns the number of sessions after the last applied step.
@@ -251,12 +257,12 @@ impl PlayerSessions {
     }
 
     fn list_players(&self) -> Vec<PlayerIndex> {
-        self.links.keys().copied().collect()
+        self.links.get_players().to_vec()
     }
 
     fn start_announcement(&mut self) {
         self.announcement_version += 1;
-        for (&player, link) in &mut self.links {
+        for (player, link) in self.links.iterate_mut() {
             link.start_announcement(self.now);
             self.schedule.update_link(self.now, player, link);
         }
@@ -267,7 +273,7 @@ impl PlayerSessions {
             && let Some((_, change)) =
                 primary.held_changes.pop_front_if(|(step, _)| *step <= self.committed_step)
         {
-            let Some(link) = self.links.get_mut(&change.player) else { continue };
+            let Some(link) = self.links.get_mut(change.player) else { continue };
             match change.progress {
                 Some(progress) => {
                     link.release_progress(self.now, progress);
@@ -283,7 +289,7 @@ impl PlayerSessions {
             primary.has_ended = true;
             self.events = PendingEvents::default();
             let reason = CloseReason::MatchEnded(status.clone());
-            for link in self.links.values_mut() {
+            for (_, link) in self.links.iterate_mut() {
                 link.end_match(self.now, &reason);
             }
             for player in self.list_players() {
@@ -294,7 +300,7 @@ impl PlayerSessions {
 
     /// Queues the events, the transmission and the timer that the link of `player` now needs.
     fn advance_link(&mut self, player: PlayerIndex) {
-        let (Some(primary), Some(link)) = (&self.primary, self.links.get_mut(&player)) else {
+        let (Some(primary), Some(link)) = (&self.primary, self.links.get_mut(player)) else {
             return;
         };
         link.check_completion();
@@ -320,13 +326,13 @@ impl PlayerSessions {
         let link = Link::new(self.now, identity, self.admission.derive_key(&identity), transport);
         self.players_by_session.insert(link.key.get_session_id(), player);
         self.admission.add_session(&identity);
-        self.links.insert(player, Box::new(link));
+        self.links.insert(player, link);
     }
 
     /// Creates links for the replicated players from `first_player` on that have none.
     fn add_missing_links(&mut self, first_player: PlayerIndex) {
         let missing_players: Vec<_> = (self.replicated.iterate_players(first_player))
-            .filter(|(player, _)| !self.links.contains_key(player))
+            .filter(|&(player, _)| self.links.get(player).is_none())
             .map(|(player, state)| (player, state.identity, state.transport))
             .collect();
         for (player, identity, transport) in missing_players {
@@ -334,9 +340,10 @@ impl PlayerSessions {
         }
     }
 
-    fn remove_link(&mut self, player: PlayerIndex) -> Option<Box<Link>> {
-        let link = self.links.remove(&player)?;
+    fn remove_link(&mut self, player: PlayerIndex) -> Option<Link> {
+        let link = self.links.remove(player)?;
         self.players_by_session.remove(&link.key.get_session_id());
+        self.schedule.remove_timer(player);
         self.admission.remove_session(&link.identity);
         Some(link)
     }

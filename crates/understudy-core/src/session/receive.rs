@@ -86,7 +86,7 @@ impl PlayerSessions {
         primary.next_player = player.get_next();
         self.events.add_join(player, port, identity);
         self.add_link(player, identity, port.transport);
-        let link = self.links.get_mut(&player)?;
+        let link = self.links.get_mut(player)?;
         link.address = Some(source);
         link.replay_window.insert_number(header.packet_number);
         link.start_announcement(self.now);
@@ -102,7 +102,7 @@ impl PlayerSessions {
         packet: &mut [u8],
     ) -> Option<()> {
         let now = self.now;
-        let link = self.links.get_mut(&player).filter(|link| !link.is_over_rate_limit(now))?;
+        let link = self.links.get_mut(player).filter(|link| !link.is_over_rate_limit(now))?;
         let body = link.key.open_packet(header, header_length, packet)?;
         link.replay_window.insert_number(header.packet_number).then_some(())?;
         link.charge_rate_limit(now);
@@ -141,7 +141,7 @@ impl PlayerSessions {
             link.unreachable_report =
                 UnreachableReport::extend_series(previous_report, now, status.silence);
             if previous_report.or(link.unreachable_report).is_some() {
-                let reports = self.links.values().map(|link| link.unreachable_report);
+                let reports = self.links.get_values().iter().map(|link| link.unreachable_report);
                 self.reachability.evaluate_reports(now, reports);
             }
             return None;
@@ -154,7 +154,7 @@ impl PlayerSessions {
                 if data.flags.is_leaving {
                     link.leave(CloseReason::Left);
                 }
-                if is_newest && let Some(state) = self.replicated.get_player(player) {
+                if is_newest {
                     let mut acknowledgement = data.acknowledgement;
                     if header.epoch < primary.epoch {
                         // The packet number is that of an earlier primary.
@@ -162,7 +162,8 @@ impl PlayerSessions {
                     } else if status.announcement_version == self.announcement_version {
                         link.announcement = None;
                     }
-                    let stream_length = state.updates.get_end_offset();
+                    // Whatever an earlier primary has sent is committed at the activation.
+                    let stream_length = link.committed.update_length;
                     link.updates.handle_acknowledgement(now, &acknowledgement, stream_length);
                 }
             }

@@ -1,6 +1,6 @@
 //! The session state that is a function of the executed steps alone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
@@ -13,6 +13,7 @@ use understudy_protocol::player::stream::{Frame, StreamBuffer, WINDOW_UPDATE_BYT
 use understudy_protocol::program::Transport;
 
 use super::link::MAX_UNCONSUMED_INPUT_COUNT;
+use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
 
 const STATE_FORMAT_VERSION: u8 = 1;
@@ -206,7 +207,7 @@ impl PlayerState {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct ReplicatedState {
     next_player: PlayerIndex,
-    players: BTreeMap<PlayerIndex, Box<PlayerState>>,
+    players: PlayerTable<PlayerState>,
 }
 
 impl ReplicatedState {
@@ -223,7 +224,7 @@ impl ReplicatedState {
             });
         }
         let decoded: Self = decode_value(bytes)?;
-        for (&player, state) in &decoded.players {
+        for (player, state) in decoded.iterate_players(PlayerIndex(0)) {
             if player >= decoded.next_player || !state.has_valid_counters() {
                 let problem = "its index or one of its counters is out of range";
                 return Err(SessionError::Inconsistent { player, problem });
@@ -237,18 +238,18 @@ impl ReplicatedState {
     }
 
     pub(super) fn get_player_count(&self) -> usize {
-        self.players.len()
+        self.players.get_values().len()
     }
 
     pub(super) fn get_player(&self, player: PlayerIndex) -> Option<&PlayerState> {
-        self.players.get(&player).map(Box::as_ref)
+        self.players.get(player)
     }
 
     pub(super) fn iterate_players(
         &self,
         first_player: PlayerIndex,
     ) -> impl Iterator<Item = (PlayerIndex, &PlayerState)> {
-        self.players.range(first_player..).map(|(&player, state)| (player, state.as_ref()))
+        self.players.iterate_from(first_player)
     }
 
     /// Applies one step, and passes each change that players may learn to `report_change`.
@@ -275,7 +276,7 @@ impl ReplicatedState {
                 continue;
             };
             // The program may still read the inputs of a player that has left.
-            let Some(state) = self.players.get_mut(&player) else { continue };
+            let Some(state) = self.players.get_mut(player) else { continue };
             effects.has_player_output |= (state.apply_output(&output))
                 .map_err(|problem| SessionError::Inconsistent { player, problem })?;
             if let Output::Update { payload, .. } = output {
@@ -297,11 +298,11 @@ impl ReplicatedState {
                     },
                 )?;
                 self.next_player = player.get_next();
-                self.players.insert(player, Box::new(PlayerState::new(identity, port.transport)));
+                self.players.insert(player, PlayerState::new(identity, port.transport));
                 return Ok(Some(Change { player, progress: Some(Progress::default()) }));
             }
             Event::Leave { player } => {
-                self.players.remove(&player);
+                self.players.remove(player);
                 return Ok(Some(Change { player, progress: None }));
             }
             Event::Input { player, payload } => {
@@ -319,7 +320,6 @@ impl ReplicatedState {
 
     fn get_joined_player(&mut self, player: PlayerIndex) -> Result<&mut PlayerState, SessionError> {
         let problem = "an event names a player that has no session";
-        (self.players.get_mut(&player).map(Box::as_mut))
-            .ok_or(SessionError::Inconsistent { player, problem })
+        self.players.get_mut(player).ok_or(SessionError::Inconsistent { player, problem })
     }
 }

@@ -1,15 +1,17 @@
 //! Which links have a packet to send, and when the others need attention.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::time::HostTime;
 
 use super::link::Link;
+use super::table::PlayerTable;
 
 /// Timers are rounded up to a multiple of this, so that the players of all matches share wake-ups.
 const TIMER_GRANULARITY_NANOSECONDS: u64 = 10_000_000;
+
+const STOPPED_TIMER: HostTime = HostTime(u64::MAX);
 
 /// Returns the wake-up time for `deadline`.
 pub(super) fn round_deadline(deadline: HostTime) -> HostTime {
@@ -21,9 +23,11 @@ pub(super) fn round_deadline(deadline: HostTime) -> HostTime {
 pub(super) struct Schedule {
     /// Holds each link at most once.
     pub(super) ready_players: VecDeque<PlayerIndex>,
-    /// A timer is never postponed: it fires and is set again. An entry that differs from the timer
-    /// of its link is obsolete, and leaves within the check interval.
-    timers: BinaryHeap<Reverse<(HostTime, PlayerIndex)>>,
+    /// The deadline of each link that has had one. Nearly every packet postpones a deadline, so
+    /// they are kept unsorted, apart from the links, and are scanned at most once per granule.
+    deadlines: PlayerTable<HostTime>,
+    /// At or before the earliest deadline.
+    next_scan_at: Option<HostTime>,
 }
 
 impl Schedule {
@@ -42,20 +46,37 @@ impl Schedule {
     }
 
     /// Sets the timer of `link`, which has no packet to send.
-    pub(super) fn set_timer(&mut self, player: PlayerIndex, link: &mut Link) {
+    pub(super) fn set_timer(&mut self, player: PlayerIndex, link: &Link) {
         let deadline = round_deadline(link.get_next_deadline());
-        if link.queues.timer.is_none_or(|timer| deadline < timer) {
-            link.queues.timer = Some(deadline);
-            self.timers.push(Reverse((deadline, player)));
-        }
+        self.deadlines.insert(player, deadline);
+        self.next_scan_at = Some(self.next_scan_at.map_or(deadline, |other| other.min(deadline)));
+    }
+
+    pub(super) fn remove_timer(&mut self, player: PlayerIndex) {
+        self.deadlines.remove(player);
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<HostTime> {
-        self.timers.peek().map(|Reverse((deadline, _))| *deadline)
+        self.next_scan_at
     }
 
-    pub(super) fn pop_expired_timer(&mut self, now: HostTime) -> Option<(HostTime, PlayerIndex)> {
-        self.get_next_deadline().filter(|&deadline| deadline <= now)?;
-        self.timers.pop().map(|Reverse(timer)| timer)
+    /// Stops the timers that have expired, and appends their players to `expired_players`.
+    pub(super) fn take_expired_timers(
+        &mut self,
+        now: HostTime,
+        expired_players: &mut Vec<PlayerIndex>,
+    ) {
+        if self.next_scan_at.is_none_or(|next_scan_at| now < next_scan_at) {
+            return;
+        }
+        let mut earliest_deadline = STOPPED_TIMER;
+        for (player, deadline) in self.deadlines.iterate_mut() {
+            if *deadline <= now {
+                *deadline = STOPPED_TIMER;
+                expired_players.push(player);
+            }
+            earliest_deadline = earliest_deadline.min(*deadline);
+        }
+        self.next_scan_at = Some(earliest_deadline).filter(|&deadline| deadline != STOPPED_TIMER);
     }
 }

@@ -121,7 +121,7 @@ impl PlayerSessions {
             buffer: [0; MAX_PACKET_BYTES],
         };
         while let Some(player) = self.schedule.ready_players.pop_front() {
-            let Some(link) = self.links.get_mut(&player) else { continue };
+            let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.is_ready = false;
             match link.get_destination().zip(self.replicated.get_player(player)) {
                 Some((destination, state)) => {
@@ -149,14 +149,14 @@ impl PlayerSessions {
     pub fn handle_timeout(&mut self, now: HostTime) {
         self.now = now;
         self.events.handle_timeout(now);
-        while let Some((deadline, player)) = self.schedule.pop_expired_timer(now) {
-            if let Some(link) = self.links.get_mut(&player)
-                && link.queues.timer.take_if(|timer| *timer == deadline).is_some()
-                && !link.queues.is_ready
-            {
+        let mut expired_players = std::mem::take(&mut self.scratch_players);
+        self.schedule.take_expired_timers(now, &mut expired_players);
+        for player in expired_players.drain(..) {
+            if let Some(link) = self.links.get_mut(player).filter(|link| !link.queues.is_ready) {
                 link.handle_timeout(now);
                 self.advance_link(player);
             }
         }
+        self.scratch_players = expired_players;
     }
 }

@@ -250,15 +250,8 @@ fn limits_the_rate_of_a_flooding_player() {
     world.players[0].sent_inputs = vec![Some(Vec::new()); 1_000_000];
     for _ in 0..1000 {
         // Each packet has 1,000 empty datagrams.
-        let offset = world
-            .get_primary()
-            .sessions
-            .links
-            .values()
-            .next()
-            .unwrap()
-            .inputs
-            .get_received_offset();
+        let offset =
+            world.get_primary().sessions.links.get_values()[0].inputs.get_received_offset();
         let packet = client.build_data_packet(&world, offset, &[1; 1000]);
         world.deliver_packet(packet);
         world.advance_time();
