@@ -12,13 +12,8 @@ must be able to continue the session from the log alone. One agent handles 588,0
 - **A sequence number per message, with fragment indexes.** Not built. It needs a reassembly table, a
   second mechanism to coalesce small messages, and an allocation or a slab entry per message.
 - **A byte stream of length-prefixed frames.** Chosen. Fragmentation, coalescing, flow control and the
-  position after a takeover are all one offset, and storage is one buffer per session. Replicas compute
-  offsets from payload lengths, so a frame prefix must be in its shortest form.
-
-Its cost: trimming acknowledged updates walks their prefixes, which misses the cache. In a profile of an
-agent with 30 `full` matches, `decode_frame` had 2.4% of the samples, `apply_event` 3.0% and
-`handle_packet` 4.0%; the kernel had 55%. A separate queue of lengths might save 3%. It was not tried,
-because the machine was too noisy to show that.
+  position after a takeover are all one offset, and storage is one buffer per session. The prefix was a
+  varint at first; [session-cpu.md](session-cpu.md) says why it is now two bytes.
 
 ## Loss recovery
 

@@ -71,7 +71,7 @@ fn build_example_packet() -> Vec<u8> {
         let status = ClientStatus { announcement_version: 1, ..ClientStatus::default() };
         builder.write_client_status(&status);
         builder.write_acknowledgement(0, 0, 2, &[]);
-        builder.write_stream_data(DataFlags::default(), 0, b"\x03hi");
+        builder.write_stream_data(DataFlags::default(), 0, b"\x00\x02hi");
     })
 }
 

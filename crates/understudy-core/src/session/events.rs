@@ -13,6 +13,7 @@ use understudy_protocol::time::HostTime;
 
 use super::PlayerSessions;
 use super::link::Link;
+use super::prefetch::prefetch_link;
 use super::schedule::round_deadline;
 
 /// Acknowledgements are collected for this long. A longer time makes the log smaller, and the
@@ -28,7 +29,7 @@ const URGENT_ACKNOWLEDGEMENT_BYTES: u64 = 16 << 10;
 const MAX_RECORD_INPUT_BYTES: u64 = 512 << 10;
 
 /// The longest encoding of an input event, less the length of its frame.
-const INPUT_EVENT_OVERHEAD_BYTES: u64 = 6;
+const INPUT_EVENT_OVERHEAD_BYTES: u64 = 7;
 
 /// How soon the waiting events need a step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,6 +128,7 @@ impl PlayerSessions {
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()
         {
+            prefetch_link(&self.links, self.events.input_players.get(1));
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_inputs = false;
             while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input() {

@@ -8,6 +8,7 @@
 mod admission;
 mod events;
 mod link;
+mod prefetch;
 mod reachability;
 mod receive;
 mod replicated;

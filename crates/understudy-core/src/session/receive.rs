@@ -14,6 +14,7 @@ use understudy_protocol::time::{HostTime, WallTime};
 
 use super::PlayerSessions;
 use super::admission::{Reply, ReplyBody};
+use super::prefetch::prefetch_value;
 use super::reachability::UnreachableReport;
 
 /// The shortest time between two challenges for a new address of one session.
@@ -102,7 +103,13 @@ impl PlayerSessions {
         packet: &mut [u8],
     ) -> Option<()> {
         let now = self.now;
-        let link = self.links.get_mut(player).filter(|link| !link.is_over_rate_limit(now))?;
+        let link = self.links.get_mut(player)?;
+        prefetch_value(link);
+        self.schedule.prefetch_timer(player);
+        link.updates.get_oldest_segment().inspect(|segment| prefetch_value(*segment));
+        if link.is_over_rate_limit(now) {
+            return None;
+        }
         let body = link.key.open_packet(header, header_length, packet)?;
         link.replay_window.insert_number(header.packet_number).then_some(())?;
         link.charge_rate_limit(now);

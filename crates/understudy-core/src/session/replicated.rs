@@ -1,15 +1,16 @@
 //! The session state that is a function of the executed steps alone.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{Output, StepOutput};
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::player::packet::SessionIdentity;
-use understudy_protocol::player::stream::{Frame, StreamBuffer, WINDOW_UPDATE_BYTES};
+use understudy_protocol::player::stream::{
+    FRAME_PREFIX_BYTES, Frame, StreamBuffer, WINDOW_UPDATE_BYTES,
+};
 use understudy_protocol::program::Transport;
 
 use super::link::MAX_UNCONSUMED_INPUT_COUNT;
@@ -65,6 +66,10 @@ impl UpdatePrefix {
     }
 }
 
+fn sum_frame_lengths(payload_lengths: impl Iterator<Item = u16>) -> u64 {
+    payload_lengths.map(|length| FRAME_PREFIX_BYTES + u64::from(length)).sum()
+}
+
 /// The replicated state of one session.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PlayerState {
@@ -72,9 +77,9 @@ pub(super) struct PlayerState {
     pub(super) transport: Transport,
     consumed_offset: u64,
     consumed_count: u64,
-    /// The frame lengths of the logged inputs that are not consumed. The primary logs at most
-    /// `MAX_UNCONSUMED_INPUT_COUNT` of them.
-    unconsumed_lengths: VecDeque<u32>,
+    /// The payload lengths of the logged inputs that are not consumed. The primary logs at most
+    /// `MAX_UNCONSUMED_INPUT_COUNT` of them, and usually so few that they are stored inline.
+    unconsumed_lengths: SmallVec<[u16; 8]>,
     pub(super) is_input_ended: bool,
     /// The updates whose acknowledgement is not logged. The send buffer of the virtual kernel
     /// bounds them for TCP; a UDP player is disconnected at `MAX_UNACKNOWLEDGED_UPDATE_BYTES`.
@@ -92,7 +97,7 @@ impl PlayerState {
             transport,
             consumed_offset: 0,
             consumed_count: 0,
-            unconsumed_lengths: VecDeque::new(),
+            unconsumed_lengths: SmallVec::new(),
             is_input_ended: false,
             updates: StreamBuffer::default(),
             acknowledged_update_count: 0,
@@ -113,7 +118,7 @@ impl PlayerState {
 
     /// Returns the length of the logged prefix of the input stream.
     pub(super) fn compute_logged_input_offset(&self) -> u64 {
-        self.consumed_offset + self.unconsumed_lengths.iter().copied().map(u64::from).sum::<u64>()
+        self.consumed_offset + sum_frame_lengths(self.unconsumed_lengths.iter().copied())
     }
 
     pub(super) fn get_logged_input_count(&self) -> u64 {
@@ -129,20 +134,18 @@ impl PlayerState {
     }
 
     fn add_input(&mut self, frame: Frame<'_>) {
-        self.unconsumed_lengths.push_back(frame.get_encoded_length() as u32);
+        self.unconsumed_lengths.push(frame.get_payload().len() as u16);
         self.is_input_ended |= frame == Frame::End;
     }
 
-    fn discard_updates(&mut self, update_count: u64) -> Result<(), &'static str> {
-        let mut prefix = self.get_acknowledged_prefix();
-        while prefix.update_count < update_count {
-            if !prefix.add_update(&self.updates, self.updates.get_end_offset()) {
-                return Err("more updates are acknowledged than the program has produced");
-            }
+    fn discard_updates(&mut self, update_count: u64, byte_count: u64) -> Result<(), &'static str> {
+        let offset = update_count.saturating_mul(FRAME_PREFIX_BYTES).saturating_add(byte_count);
+        if !(self.updates.get_start_offset()..=self.updates.get_end_offset()).contains(&offset) {
+            return Err("the acknowledged updates decrease or exceed the produced ones");
         }
-        self.updates.discard_before(prefix.offset);
-        self.acknowledged_update_count = prefix.update_count;
-        self.acknowledged_byte_count = prefix.byte_count;
+        self.updates.discard_before(offset);
+        self.acknowledged_update_count = update_count;
+        self.acknowledged_byte_count = byte_count;
         Ok(())
     }
 
@@ -157,7 +160,7 @@ impl PlayerState {
         };
         let previous_index = get_window_index(self);
         let lengths = self.unconsumed_lengths.drain(..(input_count - self.consumed_count) as usize);
-        self.consumed_offset += lengths.map(u64::from).sum::<u64>();
+        self.consumed_offset += sum_frame_lengths(lengths);
         self.consumed_count = input_count;
         Ok(get_window_index(self) != previous_index)
     }
@@ -309,8 +312,8 @@ impl ReplicatedState {
                 self.get_joined_player(player)?.add_input(Frame::Message(payload));
             }
             Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
-            Event::UpdatesAcknowledged { player, update_count, .. } => {
-                (self.get_joined_player(player)?.discard_updates(update_count))
+            Event::UpdatesAcknowledged { player, update_count, byte_count } => {
+                (self.get_joined_player(player)?.discard_updates(update_count, byte_count))
                     .map_err(|problem| SessionError::Inconsistent { player, problem })?;
             }
             _ => {}

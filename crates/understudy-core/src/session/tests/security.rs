@@ -232,8 +232,8 @@ fn replayed_and_corrupted_packets_do_not_disturb_a_session() {
 
 #[test]
 fn an_invalid_frame_ends_the_session() {
-    // The end of a UDP stream, a prefix that is not in its shortest form, and too large a length.
-    for frame in [&[0][..], &[0x82, 0x00, 1], &[0xff, 0xff, 0x7f]] {
+    // The end of a UDP stream, and too large a length.
+    for frame in [&[0xff, 0xff], &[0xff, 0xe4]] {
         let mut world = World::new(7, Conditions::PERFECT, Behavior::ECHOING);
         let mut client = ManualClient::new(&mut world);
         let packet = client.build_data_packet(&world, 0, frame);
@@ -249,10 +249,10 @@ fn limits_the_rate_of_a_flooding_player() {
     let mut client = ManualClient::new(&mut world);
     world.players[0].sent_inputs = vec![Some(Vec::new()); 1_000_000];
     for _ in 0..1000 {
-        // Each packet has 1,000 empty datagrams.
+        // Each packet has 500 empty datagrams.
         let offset =
             world.get_primary().sessions.links.get_values()[0].inputs.get_received_offset();
-        let packet = client.build_data_packet(&world, offset, &[1; 1000]);
+        let packet = client.build_data_packet(&world, offset, &[0; 1000]);
         world.deliver_packet(packet);
         world.advance_time();
     }
@@ -280,7 +280,7 @@ fn arbitrary_authentic_packets_affect_only_their_own_session() {
                     draw_value(),
                     &ranges,
                 );
-                let bytes = vec![(draw_value() % 127 + 1) as u8; draw_value() as usize % 1000];
+                let bytes = vec![(draw_value() % 3) as u8; draw_value() as usize % 1000];
                 builder.write_stream_data(DataFlags::default(), draw_value(), &bytes);
             });
             if round % 200 == 199 {

@@ -6,10 +6,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::player::MAX_MESSAGE_BYTES;
-use crate::player::wire::{Reader, Writer};
 
-/// The longest frame prefix: the varint of `MAX_MESSAGE_BYTES + 1`.
-const MAX_PREFIX_BYTES: usize = 3;
+/// The length of the big-endian payload length that starts a frame. Since it is fixed, a replica
+/// computes an offset from the number and the total length of messages, without reading them.
+pub const FRAME_PREFIX_BYTES: u64 = 2;
+
+/// The prefix of [`Frame::End`].
+const END_PREFIX: u16 = u16::MAX;
 
 /// A buffer keeps this much capacity however little it holds.
 const RETAINED_CAPACITY_BYTES: usize = 16 << 10;
@@ -23,22 +26,22 @@ pub enum Frame<'a> {
     End,
 }
 
-impl Frame<'_> {
-    fn get_prefix_value(&self) -> u64 {
+impl<'a> Frame<'a> {
+    /// Returns the bytes that follow the prefix.
+    pub fn get_payload(&self) -> &'a [u8] {
         match self {
-            Self::Message(payload) => payload.len() as u64 + 1,
-            Self::End => 0,
+            Self::Message(payload) => payload,
+            Self::End => &[],
         }
     }
 
     /// Returns the number of stream bytes that the frame occupies.
     pub fn get_encoded_length(&self) -> u64 {
-        let value = self.get_prefix_value();
-        u64::from(value.max(1).ilog2() / 7 + 1) + value.saturating_sub(1)
+        FRAME_PREFIX_BYTES + self.get_payload().len() as u64
     }
 }
 
-/// The stream has a frame prefix that is too large or is not in its shortest form.
+/// The stream has a frame whose length exceeds `MAX_MESSAGE_BYTES`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the stream has an invalid frame prefix at offset {offset}")]
 pub struct InvalidFrame {
@@ -82,13 +85,10 @@ impl StreamBuffer {
 
     /// Appends `frame`.
     pub fn push_frame(&mut self, frame: Frame<'_>) {
-        let mut prefix = [0; MAX_PREFIX_BYTES];
-        let mut writer = Writer::new(&mut prefix);
-        writer.write_varint(frame.get_prefix_value());
-        self.bytes.extend_from_slice(writer.get_written());
-        if let Frame::Message(payload) = frame {
-            self.bytes.extend_from_slice(payload);
-        }
+        let prefix =
+            if frame == Frame::End { END_PREFIX } else { frame.get_payload().len() as u16 };
+        self.bytes.extend_from_slice(&prefix.to_be_bytes());
+        self.bytes.extend_from_slice(frame.get_payload());
     }
 
     /// Stores `bytes` at `offset`, which is not before the start. A gap is filled with zeros.
@@ -105,24 +105,14 @@ impl StreamBuffer {
 
     /// Returns the frame at the start of `range`, or `None` if `range` holds only part of it.
     pub fn decode_frame(&self, range: Range<u64>) -> Result<Option<Frame<'_>>, InvalidFrame> {
-        let invalid_frame = InvalidFrame { offset: range.start };
-        let bytes = self.get_bytes(range);
-        let mut reader = Reader::new(bytes);
-        let frame = match reader.read_varint() {
-            None if bytes.len() < MAX_PREFIX_BYTES => return Ok(None),
-            Some(0) => Frame::End,
-            Some(value) if value - 1 <= MAX_MESSAGE_BYTES as u64 => {
-                let Some(payload) = reader.read_bytes(value as usize - 1) else { return Ok(None) };
-                Frame::Message(payload)
-            }
-            _ => return Err(invalid_frame),
+        let offset = range.start;
+        let Some((prefix, remainder)) = self.get_bytes(range).split_first_chunk() else {
+            return Ok(None);
         };
-        // Replicas compute offsets from payload lengths, so a frame has only one encoding.
-        let encoded_length = (bytes.len() - reader.get_remainder().len()) as u64;
-        if encoded_length == frame.get_encoded_length() {
-            Ok(Some(frame))
-        } else {
-            Err(invalid_frame)
+        match u16::from_be_bytes(*prefix) {
+            END_PREFIX => Ok(Some(Frame::End)),
+            length if usize::from(length) > MAX_MESSAGE_BYTES => Err(InvalidFrame { offset }),
+            length => Ok(remainder.get(..length.into()).map(Frame::Message)),
         }
     }
 

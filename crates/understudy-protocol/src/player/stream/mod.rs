@@ -10,7 +10,7 @@ mod sender;
 
 use std::time::Duration;
 
-pub use self::buffer::{Frame, InvalidFrame, StreamBuffer};
+pub use self::buffer::{FRAME_PREFIX_BYTES, Frame, InvalidFrame, StreamBuffer};
 pub use self::receiver::StreamReceiver;
 pub use self::sender::{StreamSender, Transmission};
 
