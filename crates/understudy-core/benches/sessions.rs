@@ -216,6 +216,18 @@ impl Match {
     }
 }
 
+/// Returns the heap bytes that dropping `value` frees.
+fn measure_heap_bytes<T>(value: T) -> usize {
+    let count_bytes = || {
+        // SAFETY: `mallinfo2` has no preconditions.
+        let statistics = unsafe { libc::mallinfo2() };
+        statistics.uordblks + statistics.hblkhd
+    };
+    let previous_bytes = count_bytes();
+    drop(value);
+    previous_bytes - count_bytes()
+}
+
 fn main() {
     let mut matches: Vec<_> = (0..MATCH_COUNT).map(Match::new).collect();
     let (mut profile, mut queue) = (Profile::default(), PacketQueue::default());
@@ -240,4 +252,10 @@ fn main() {
         println!("{phase:<32}{nanoseconds:>6.0}");
     }
     println!("{:<32}{sum:>6.0}", "total");
+
+    let (primaries, backups): (Vec<_>, Vec<_>) =
+        matches.into_iter().map(|state| (state.primary, state.backup)).unzip();
+    for (role, replicas) in [("primary", primaries), ("backup", backups)] {
+        println!("KiB per {role}: {}", measure_heap_bytes(replicas) / MATCH_COUNT as usize / 1024);
+    }
 }

@@ -13,7 +13,6 @@ use understudy_protocol::time::HostTime;
 
 use super::PlayerSessions;
 use super::link::Link;
-use super::prefetch::prefetch_link;
 use super::schedule::round_deadline;
 
 /// Acknowledgements are collected for this long. A longer time makes the log smaller, and the
@@ -128,7 +127,6 @@ impl PlayerSessions {
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()
         {
-            prefetch_link(&self.links, self.events.input_players.get(1));
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_inputs = false;
             while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input() {

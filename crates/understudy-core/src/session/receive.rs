@@ -105,8 +105,6 @@ impl PlayerSessions {
         let now = self.now;
         let link = self.links.get_mut(player)?;
         prefetch_value(link);
-        self.schedule.prefetch_timer(player);
-        link.updates.get_oldest_segment().inspect(|segment| prefetch_value(*segment));
         if link.is_over_rate_limit(now) {
             return None;
         }

@@ -6,7 +6,6 @@ use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::time::HostTime;
 
 use super::link::Link;
-use super::prefetch::prefetch_value;
 use super::table::PlayerTable;
 
 /// Timers are rounded up to a multiple of this, so that the players of all matches share wake-ups.
@@ -51,10 +50,6 @@ impl Schedule {
         let deadline = round_deadline(link.get_next_deadline());
         self.deadlines.insert(player, deadline);
         self.next_scan_at = Some(self.next_scan_at.map_or(deadline, |other| other.min(deadline)));
-    }
-
-    pub(super) fn prefetch_timer(&self, player: PlayerIndex) {
-        self.deadlines.get(player).inspect(|deadline| prefetch_value(*deadline));
     }
 
     pub(super) fn remove_timer(&mut self, player: PlayerIndex) {

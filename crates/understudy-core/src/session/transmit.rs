@@ -12,7 +12,6 @@ use understudy_protocol::time::HostTime;
 use super::PlayerSessions;
 use super::admission::ReplyBody;
 use super::link::Link;
-use super::prefetch::prefetch_link;
 use crate::authority::SendLease;
 use crate::sink::PacketSink;
 
@@ -122,7 +121,6 @@ impl PlayerSessions {
             buffer: [0; MAX_PACKET_BYTES],
         };
         while let Some(player) = self.schedule.ready_players.pop_front() {
-            prefetch_link(&self.links, self.schedule.ready_players.get(1));
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.is_ready = false;
             match link.get_destination().zip(self.replicated.get_player(player)) {

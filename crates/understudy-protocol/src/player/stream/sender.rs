@@ -123,11 +123,6 @@ impl StreamSender {
         self.consumed_offset
     }
 
-    /// Returns the heap memory that the next acknowledgement reads first, for prefetching.
-    pub fn get_oldest_segment(&self) -> Option<&impl Sized> {
-        self.segments.front()
-    }
-
     /// Returns the time to wait for an answer after `timeout_count` consecutive timeouts.
     pub fn get_timeout(&self, timeout_count: u32) -> Duration {
         let timeout = self.round_trip.map_or(INITIAL_TIMEOUT, |estimate| {
