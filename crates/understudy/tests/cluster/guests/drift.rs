@@ -1,15 +1,17 @@
 //! Programs that the replicas cannot run in exact step.
 
+use std::time::Duration;
+
 use understudy_guests::build::ServerKind;
 use understudy_operator::api::{Failover, MatchDetails};
-use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::records::ReconfigurationCause::{self, Drift, Preemption};
 
 use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
 use super::tick_servers::{start_tick_server, wait_for_play};
 use crate::harness::TestContext;
 
-/// Enough repeats for the delay before a replacement to exceed 1 s.
-const DRIFT_COUNT: usize = 7;
+/// The backoff exceeds this after six repeats. Without backoff, each tick would replace a backup.
+const LONG_BACKOFF: Duration = Duration::from_millis(1500);
 
 fn list_failovers(details: &MatchDetails, cause: ReconfigurationCause) -> Vec<&Failover> {
     details.history.iter().filter(|failover| failover.cause == cause).collect()
@@ -19,26 +21,24 @@ fn list_failovers(details: &MatchDetails, cause: ReconfigurationCause) -> Vec<&F
 async fn rdrand_in_the_output_replaces_backups_with_backoff_and_never_forks() {
     let (server, mut players) =
         start_tick_server("output-drift", ServerKind::StaticC, &[("RDRAND", "output")]).await;
-    let list_drifts = |details: &MatchDetails| -> Vec<Failover> {
-        list_failovers(details, ReconfigurationCause::Drift).into_iter().cloned().collect()
-    };
     wait_for_play(&mut players).await;
     server.assert_no_drift().await;
     server.send_user_signal();
-    let details = server.wait_for_details(|it| list_drifts(it).len() >= DRIFT_COUNT).await;
+    let details = server.wait_for_details(|it| !list_failovers(it, Drift).is_empty()).await;
+    let first_step = list_failovers(&details, Drift)[0].drift_step.unwrap();
+    let has_backed_off = |details: &MatchDetails| {
+        let [.., previous, last] = list_failovers(details, Drift)[..] else { return false };
+        last.completed_at > previous.completed_at + LONG_BACKOFF
+    };
+    let details = server.wait_for_details(has_backed_off).await;
     server.send_user_signal();
     wait_for_play(&mut players).await;
 
-    let drifts = list_drifts(&details);
-    assert!(details.summary.drift_count as usize >= DRIFT_COUNT - 1, "{details:#?}");
-    assert_eq!(details.summary.preemption_count, 0);
+    let drifts = list_failovers(&details, Drift);
     assert!(drifts.is_sorted_by(|earlier, later| earlier.drift_step < later.drift_step));
-    let [.., previous, last] = &drifts[..DRIFT_COUNT] else { unreachable!() };
-    let interval = last.completed_at.duration_since(previous.completed_at).unwrap();
-    assert!(interval.as_secs_f64() > 1.0, "no backoff: {drifts:#?}");
+    assert!(details.summary.drift_count >= 2 && details.summary.preemption_count == 0);
 
     // A replay executes the instruction a third time, so it first differs at the reported step.
-    let first_step = drifts[0].drift_step.unwrap();
     server.run_command(&format!("match recording {MATCH_NAME} --output recording"));
     let output = server.create_command("replay recording").output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
@@ -85,7 +85,7 @@ async fn a_spin_stays_in_step_and_a_preemption_is_counted_apart_from_drift() {
     // The count differs between the members, so only a new backup can confirm it.
     let count = server.connect_client().await.fetch_reply("count").await;
     assert!(count.parse::<u64>().unwrap() > 0);
-    let has_report = |it: &_| !list_failovers(it, ReconfigurationCause::Preemption).is_empty();
+    let has_report = |it: &_| !list_failovers(it, Preemption).is_empty();
     let summary = server.wait_for_details(has_report).await.summary;
     assert_eq!((summary.preemption_count, summary.drift_count), (1, 0));
     assert_eq!(server.connect_client().await.fetch_reply("spin").await, "done");
