@@ -18,8 +18,8 @@ use crate::signals::{MAX_SIGNAL, SignalRecord};
 /// current time, which turns a busy-wait into a sleep and lets inputs in.
 const MAX_LEAD_NANOSECONDS: u64 = 1_000_000;
 
-/// A timer that is this close to the record's sample fires within the step. A step costs more than
-/// such a sleep lasts: a record, a round trip and four context switches.
+/// A sleep of at most this length ends within the step, as far as the lead allows. A step costs more
+/// than such a sleep lasts: a record, a round trip and four context switches.
 const MAX_SKIPPED_SLEEP_NANOSECONDS: u64 = 250_000;
 
 /// The outputs at which a step ends early. One more syscall, and the end of the step, still fit.
@@ -125,7 +125,8 @@ impl<'a> Executor<'a> {
                 continue;
             }
             if let Some(timer) = next_timer
-                && self.task.clock.get_lead(timer) <= MAX_SKIPPED_SLEEP_NANOSECONDS
+                && timer.0.saturating_sub(now.0) <= MAX_SKIPPED_SLEEP_NANOSECONDS
+                && self.task.clock.get_lead(timer) <= MAX_LEAD_NANOSECONDS
             {
                 self.task.clock.advance_to(timer.max(GuestTime(now.0 + SYSCALL_NANOSECONDS)));
                 continue;
