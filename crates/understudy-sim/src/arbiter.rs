@@ -61,12 +61,19 @@ pub(crate) struct Batch {
 /// One batch is in flight at a time, and is resent until it is answered or times out.
 #[derive(Default)]
 pub(crate) struct ArbiterClient {
-    /// Bounded by one call per replica and a few per player.
+    /// Bounded by one call per replica and per player.
     pending_calls: VecDeque<Call>,
     batch: Option<Rc<Batch>>,
     resend_count: u32,
     /// The arrival and the latency of the latest reply.
     latency_sample: (Time, Time),
+}
+
+impl ArbiterClient {
+    /// Returns whether a request of the player at `address` waits to be sent. The agent merges those.
+    pub fn has_pending_locate(&self, address: SocketAddr) -> bool {
+        (self.pending_calls.iter()).any(|call| matches!(call, Call::Locate { source, .. } if *source == address))
+    }
 }
 
 pub(crate) struct Arbiter {

@@ -26,13 +26,13 @@ const UNLIMITED_BYTES_PER_SECOND: u64 = 1 << 40;
 const WARM_UP_DURATION: Time = 6 * SECOND;
 
 /// The time before the failure for which the measured matches play.
-const PLAY_DURATION: Time = SECOND;
+const PLAY_DURATION: Time = 500 * MILLISECOND;
 
 /// The measured election of etcd with a timeout of 250 ms.
 const ELECTION_DURATION: Time = 300 * MILLISECOND;
 
 const POLL_INTERVAL: Time = 250 * MILLISECOND;
-const RECOVERY_TIMEOUT: Time = 900 * SECOND;
+const RECOVERY_TIMEOUT: Time = 300 * SECOND;
 
 /// The size of the matches.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -114,6 +114,9 @@ pub fn simulate_rack_loss(options: &FleetOptions) -> Result<FleetReport, Violati
         toggle_ticks(&mut world, *match_index);
         world.add_player(*match_index);
     }
+    wait_for_matches(&mut world, measured.clone(), |world, index| {
+        world.players[world.matches[index].players[0]].history.update_count > 0
+    })?;
     world.run_until(world.now + PLAY_DURATION)?;
 
     let (failed_at, [_, earlier_request_count]) = (world.now, count_traffic(&world));

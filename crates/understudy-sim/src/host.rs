@@ -64,7 +64,8 @@ pub(crate) struct Agent {
     /// Whether the arbiter has answered with the host list.
     pub has_joined: bool,
     pub listed_revision: u64,
-    polled_at: Time,
+    /// Its first value is random, as if the hosts had started at different times.
+    next_poll_at: Time,
     poll_count: u32,
     next_renewal_at: Time,
     pub is_load_stale: bool,
@@ -181,8 +182,8 @@ impl World {
             heartbeats: Vec::new(),
             has_joined: false,
             listed_revision: 0,
-            polled_at: self.now,
-            poll_count: 0,
+            next_poll_at: self.now + self.random.u64(..POLL_INTERVAL_PER_HOST * self.hosts.len() as u64),
+            poll_count: self.random.u32(..POLLS_PER_LIVENESS_SCAN),
             next_renewal_at: self.now + self.random.u64(..get_renewal_interval()),
             is_load_stale: false,
             slots: Vec::new(),
@@ -234,9 +235,8 @@ impl World {
             agent.next_renewal_at = now + get_renewal_interval();
             calls.push(Call::RenewLiveness(agent.get_liveness()));
         }
-        if now - agent.polled_at >= POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64
-        {
-            agent.polled_at = now;
+        if agent.next_poll_at <= now {
+            agent.next_poll_at = now + POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64;
             agent.poll_count += 1;
             calls.push(Call::ListHosts { changed_since: agent.listed_revision });
             let is_scan_due = agent.poll_count.is_multiple_of(POLLS_PER_LIVENESS_SCAN);

@@ -176,11 +176,11 @@ impl World {
                     });
                 }
             }
-            Some((_, PacketClass::Locate)) => {
+            Some((_, PacketClass::Locate)) if !self.get_agent(host).arbiter.has_pending_locate(source) => {
                 let request = decode_locate_request(&self.cluster_key, &bytes).map(Box::new);
                 self.call_arbiter(host, request.map(|request| Call::Locate { request, source }));
             }
-            None => {}
+            _ => {}
         }
     }
 
@@ -229,7 +229,9 @@ impl World {
         let duration = slow_duration.unwrap_or(plan.step_duration);
         let finished_at = self.now + self.random.u64(duration * 4 / 5..=duration * 6 / 5);
         if slow_duration.is_some() {
-            self.disturbances.excused_until = self.disturbances.excused_until.max(finished_at);
+            // The other member is allowed to take twice as long.
+            let tolerated_until = 2 * finished_at - self.now;
+            self.disturbances.excused_until = self.disturbances.excused_until.max(tolerated_until);
         }
         self.schedule_work(finished_at, self.slots[slot].host, Work::FinishStep(slot));
     }
