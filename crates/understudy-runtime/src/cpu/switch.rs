@@ -160,6 +160,10 @@ fn enter_guest(
     unsafe { understudy_enter_guest(context, resume_address, is_single_step) };
     let registers = &mut context.registers;
     registers.normalize_flags();
+    // A jump to an address that is not canonical faults at the jump, which is in the runtime.
+    if matches!(exit, Exit::Fault(_)) && resume_address > CALL_GATE {
+        registers.rip = resume_address;
+    }
     if matches!(exit, Exit::GateCall | Exit::Syscall) {
         (registers.rcx, registers.r11) = (registers.rip, registers.rflags);
     }

@@ -1,0 +1,22 @@
+# XSAVE residue
+
+**Problem.** The dynamic linker saves vector registers on the guest's stack with XSAVE, and signal frames hold them too. What
+XSAVE writes depends on hidden state: which components count as in use, and what an earlier save left. A timer tick, a trapped
+or patched syscall and a restore each pass the registers through XSAVE in a different way.
+
+| Option | Verdict |
+|---|---|
+| `LD_BIND_NOW`, which avoids the linker's XSAVE | Breaks `dlopen` of a plugin with an unresolved lazy symbol |
+| Hide XSAVE in `cpuid` | Hides AVX too |
+| Hide XSAVEOPT and XSAVEC, which skip components, and write frames and snapshots in a canonical form | Chosen |
+
+The canonical form first zeroed the address of the last x87 instruction. That was wrong: `fnstenv` shows it, so a restored
+replica could differ from the one that it came from. It is kept now, and `tests/programs/xsave_residue.c` checks it.
+
+**What remains.** The first version of that test also zeroed a dirty AVX register with `vpxor`, and failed. The runtime was the
+first suspect, but the same loop varies natively on this AMD EPYC: of 800,000 saves in that state, 44,000 had the AVX in-use bit set
+and the others did not. After `vzeroupper`, or with a non-zero upper half, the bit never varied. The test now covers only those states.
+
+A program is affected only if it makes the first call of a lazily bound function with dirty but zero upper halves, and
+compilers emit `vzeroupper` before calls. One bit of dead stack would then differ, which memory digests can see and outputs do not.
+Trapping every XSAVE would remove it; none of the tested programs needed that.
