@@ -27,8 +27,12 @@ const QUERY_SILENCE: Duration = Duration::from_secs(1);
 
 /// The silence after which the client asks other agents. A single failure needs no locate request,
 /// and they load the arbiter, so they start late and back off.
-const LOCATE_SILENCE: Duration = Duration::from_secs(2);
+const LOCATE_SILENCE: Duration = Duration::from_millis(1_500);
 const MAX_LOCATE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The agents that a connected client asks at once. It has lost its match only if several hosts have
+/// failed, so several of the agents that it knows are likely to be dead.
+const LOCATE_FANOUT: usize = 2;
 
 /// When updates pause for this long, the backup is told the exact position. It is longer than the
 /// tick of a 20 Hz game, and shorter than the detection of a failure.
@@ -207,12 +211,14 @@ impl Discovery {
         }
         if self.next_locate_at <= now {
             self.next_locate_at = now + (silence / 8).min(MAX_LOCATE_INTERVAL);
-            let agent = self.agents[self.next_agent_index % self.agents.len()];
-            self.next_agent_index += 1;
-            if self.primary.is_none() {
-                self.requests.push_back((Request::Join, agent));
+            for _ in 0..if is_connected { LOCATE_FANOUT } else { 1 } {
+                let agent = self.agents[self.next_agent_index % self.agents.len()];
+                self.next_agent_index += 1;
+                if self.primary.is_none() {
+                    self.requests.push_back((Request::Join, agent));
+                }
+                self.requests.push_back((Request::Locate, agent));
             }
-            self.requests.push_back((Request::Locate, agent));
         }
     }
 
