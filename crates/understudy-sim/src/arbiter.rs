@@ -72,7 +72,8 @@ pub(crate) struct ArbiterClient {
 impl ArbiterClient {
     /// Returns whether a request of the player at `address` waits to be sent. The agent merges those.
     pub fn has_pending_locate(&self, address: SocketAddr) -> bool {
-        (self.pending_calls.iter()).any(|call| matches!(call, Call::Locate { source, .. } if *source == address))
+        (self.pending_calls.iter())
+            .any(|call| matches!(call, Call::Locate { source, .. } if *source == address))
     }
 }
 

@@ -182,7 +182,8 @@ impl World {
             heartbeats: Vec::new(),
             has_joined: false,
             listed_revision: 0,
-            next_poll_at: self.now + self.random.u64(..POLL_INTERVAL_PER_HOST * self.hosts.len() as u64),
+            next_poll_at: self.now
+                + self.random.u64(..POLL_INTERVAL_PER_HOST * self.hosts.len() as u64),
             poll_count: self.random.u32(..POLLS_PER_LIVENESS_SCAN),
             next_renewal_at: self.now + self.random.u64(..get_renewal_interval()),
             is_load_stale: false,
@@ -236,7 +237,8 @@ impl World {
             calls.push(Call::RenewLiveness(agent.get_liveness()));
         }
         if agent.next_poll_at <= now {
-            agent.next_poll_at = now + POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64;
+            agent.next_poll_at =
+                now + POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64;
             agent.poll_count += 1;
             calls.push(Call::ListHosts { changed_since: agent.listed_revision });
             let is_scan_due = agent.poll_count.is_multiple_of(POLLS_PER_LIVENESS_SCAN);

@@ -176,7 +176,9 @@ impl World {
                     });
                 }
             }
-            Some((_, PacketClass::Locate)) if !self.get_agent(host).arbiter.has_pending_locate(source) => {
+            Some((_, PacketClass::Locate))
+                if !self.get_agent(host).arbiter.has_pending_locate(source) =>
+            {
                 let request = decode_locate_request(&self.cluster_key, &bytes).map(Box::new);
                 self.call_arbiter(host, request.map(|request| Call::Locate { request, source }));
             }

@@ -73,7 +73,7 @@ pub(super) struct Follower {
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
     pub lease_expiry: HostTime,
-    /// When the follower last ran a step or fetched content.
+    /// When the follower last ran a step, fetched content or received part of a backlog.
     pub progressed_at: HostTime,
     /// When the follower last answered that it had not run all flushed steps.
     pub seen_running_at: HostTime,
@@ -161,8 +161,15 @@ impl Follower {
             self.round_trip_time
                 .add_sample((now - requested_at).saturating_sub(acknowledgement.response_delay));
         }
-        if self.log.acknowledge_bytes(acknowledgement.received_offset) || has_run_steps {
+        let was_window_limited = self.log.is_window_limited();
+        let has_received_bytes = self.log.acknowledge_bytes(acknowledgement.received_offset);
+        let has_fetched_content =
+            self.is_fetching_content() && !acknowledgement.is_fetching_content;
+        // A host also receives the log for a process that has stopped, so only a backlog counts.
+        if has_run_steps || has_fetched_content || (has_received_bytes && was_window_limited) {
             self.progressed_at = now;
+        }
+        if has_received_bytes || has_run_steps {
             self.probe_timer_started_at = now;
             self.unanswered_probe_count = 0;
         } else if acknowledgement.executed_step >= self.flushed_step {

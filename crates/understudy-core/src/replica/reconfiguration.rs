@@ -118,13 +118,12 @@ impl Replica {
 
         let has_caught_up =
             self.reconfiguration.candidate.as_ref().is_some_and(Candidate::has_caught_up);
-        if self.sealed_step.is_none() {
-            // Sealing stops the match until a claim is decided, so it waits for evidence of the arbiter.
-            // The read also shows whether this replica is still a member.
-            let is_arbiter_reachable = self.arbiter.require_recent_read(turn);
-            if verdict.is_decided && has_caught_up && is_arbiter_reachable {
-                self.seal_epoch();
-            }
+        // Sealing stops the match until a claim is decided, so it waits for evidence of the arbiter.
+        // The reads also show whether this replica is still a member, so they continue after the seal.
+        let is_arbiter_reachable = self.arbiter.require_recent_read(turn);
+        if self.sealed_step.is_none() && verdict.is_decided && has_caught_up && is_arbiter_reachable
+        {
+            self.seal_epoch();
         }
         self.claim_next_epoch(turn.now);
     }
