@@ -49,6 +49,8 @@ pub struct Outcome {
     pub update_count: u64,
     /// The longest time between two updates of a player.
     pub longest_gap: Time,
+    /// The longest time for which a replica has outlived its membership.
+    pub longest_retirement_delay: Time,
 }
 
 /// Runs `scenario` until its faults are over and all matches have recovered.
@@ -87,6 +89,10 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         reconfiguration_count: world.count_reconfigurations(),
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
         longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
+        longest_retirement_delay: (world.slots.iter())
+            .filter_map(|slot| slot.history.get_retirement_delay())
+            .max()
+            .unwrap_or(0),
     })
 }
 

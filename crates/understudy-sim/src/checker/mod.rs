@@ -86,14 +86,23 @@ pub(crate) struct MatchHistory {
 pub(crate) struct ReplicaHistory {
     /// Whether a fault has destroyed the process.
     pub is_destroyed: bool,
-    /// Whether the replica has removed itself.
-    has_completed: bool,
+    /// When the replica removed itself.
+    completed_at: Option<Time>,
+    /// When a record omitted this former member.
+    omitted_at: Option<Time>,
     /// Whether the replica has sent a claim, and has not read its outcome.
     pub is_claiming: bool,
     /// The latest epoch in which the replica has promised to send no more.
     pub surrendered_epoch: Option<Epoch>,
     /// The true time at which the lease from each follower ends.
     leases: Vec<(ReplicaId, Time)>,
+}
+
+impl ReplicaHistory {
+    /// Returns the time for which a former member has outlived its membership, if it has retired.
+    pub fn get_retirement_delay(&self) -> Option<Time> {
+        self.completed_at?.checked_sub(self.omitted_at?)
+    }
 }
 
 #[derive(Debug, Default)]

@@ -239,7 +239,7 @@ impl World {
             let history = &self.slots[member].history;
             match record.end.as_ref().map(|end| &end.outcome) {
                 None => check!(
-                    !history.has_completed || history.is_destroyed,
+                    history.completed_at.is_none() || history.is_destroyed,
                     NoLoss,
                     "the record names slot {member}, which has discarded itself"
                 ),
@@ -256,8 +256,12 @@ impl World {
             }
         }
         let Some(previous) = previous.filter(|_| record.end.is_none()) else { return Ok(()) };
+        let previous_members = self.find_members(previous);
+        for slot in previous_members.into_iter().filter(|slot| !members.contains(slot)) {
+            self.slots[slot].history.omitted_at = Some(self.now);
+        }
         let [primary_noise, backup_noise] =
-            self.find_members(previous).map(|slot| self.slots[slot].process.program.noise_hash);
+            previous_members.map(|slot| self.slots[slot].process.program.noise_hash);
         let state = &mut self.matches[match_index];
         state.history.reconfiguration_count += 1;
         // A drift may reach the output long after its fault.
@@ -283,7 +287,7 @@ impl World {
         slot: usize,
         completion: &Completion,
     ) -> Result<(), Violation> {
-        self.slots[slot].history.has_completed = true;
+        self.slots[slot].history.completed_at = Some(self.now);
         let Some(record) = self.arbiter.get_record(self.slots[slot].match_index) else {
             let has_exited = self.slots[slot].process.program.exit_status.is_some();
             check!(

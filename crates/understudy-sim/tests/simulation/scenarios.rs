@@ -3,6 +3,7 @@
 use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
 use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, Stage,
+    Trigger,
 };
 use understudy_sim::time::{MILLISECOND, SECOND};
 use understudy_sim::{Outcome, run_scenario};
@@ -167,4 +168,44 @@ fn reordered_log_fragments_cause_no_retransmission_storm() {
         scenario.cluster.latency = 100_000;
     });
     assert_reconfigurations(&outcomes, 0);
+}
+
+#[test]
+fn sealed_member_without_a_candidate_retires_when_it_is_omitted() {
+    let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        plan_fault(START, Primary, Fault::Migrate { destination: None }, 100),
+        aim_fault(Stage::Sealed, Candidate, Fault::Crash, 0),
+        aim_fault(Stage::Sealed, Seeder, partition, 4_000),
+    ];
+    // The long steps keep the candidate from confirming the sealed step before it crashes.
+    let outcomes =
+        run_variants(6, &faults, |scenario| scenario.matches[0].step_duration = 25 * MILLISECOND);
+    assert!(outcomes.iter().all(|it| it.longest_retirement_delay < SECOND), "{outcomes:?}");
+}
+
+#[test]
+fn stopped_backup_is_replaced_1200_ms_after_its_last_step() {
+    let outcomes = run_faults(4, &[plan_fault(START, Backup, Fault::StopProcess, 5_000)]);
+    assert_freeze(&outcomes, 1_350);
+}
+
+#[test]
+fn players_find_the_match_after_three_crashes_in_a_row() {
+    let crash_winner = |not_before: u64| PlannedFault {
+        trigger: Trigger::Stage {
+            stage: Stage::ClaimStored,
+            not_before: not_before * MILLISECOND,
+            delay: 0,
+        },
+        ..plan_fault(0, Seeder, Fault::Crash, 0)
+    };
+    let faults = [
+        plan_fault(START, Primary, Fault::Crash, 0),
+        crash_winner(START),
+        crash_winner(START + 180),
+    ];
+    let outcomes =
+        run_variants(6, &faults, |scenario| scenario.cluster.player_latency = 75 * MILLISECOND);
+    assert_freeze(&outcomes, 2_700);
 }

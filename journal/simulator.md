@@ -1,0 +1,82 @@
+# The simulator: design, what it found, and what it could not see at first
+
+## Problem
+
+The replica had been written in one piece and had almost no tests. A million seeds have to pass on a shared
+machine, so one seed may cost 15 ms of CPU at most.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Time | Fixed 1 ms steps, as in the session tests; an event queue | Events. A replica advances only after an input or at the deadline that it returned, so a missing wake-up shows |
+| Heartbeats | One event each, and a poll every 5 ms as in the agent; a list per host | A list, read with its arrival times at the detector's own deadlines. Only a probe schedules a poll. The first option was not built |
+| P1 | Compare digests that the replicas report; decrypt each packet | Decrypt, and compare its bytes with the streams that the processes of both recorded members have produced. A digest would trust the code under test |
+| P4 | Order of sends; overlap of leases | Both. Leases are read from the acknowledgements on the wire and converted to true time, so an overlap is found even if the stale primary has nothing to send |
+| End of a run | A fixed time; until recovered | Until recovered, plus 0.9 s. The mean is 4.3 s, and rare seeds get the 70 s that they need |
+| Defects for the checkers | Switches in the core; tampering by the environment | The environment, so the core has no test-only code. The core was mutated once, below |
+
+The first version took 2.9 ms a seed, so nothing was optimised.
+
+## Bugs
+
+Seeds belong to the commit named, since every change of the generator changes all scenarios. Each but the last has a
+test in `tests/simulation/scenarios.rs`, which was seen to fail with the fix disabled.
+
+| Commit, seed | Check | Cause | Fix |
+|---|---|---|---|
+| b09fb02, 21432 | P1: console output forked | A candidate took its leader's committed step on trust. One that had drifted wrote its own console bytes to the disk as the committed ones, where a later seeding would have kept them | A leader reports to a follower only the committed steps that it has verified on that follower |
+| dc22775, 1092 | P5 | The process of a primary stopped while it copied out a snapshot. No record follows a snapshot, so the backup had no lag to see, and the match froze for as long as the process | A snapshot that takes 1.2 s counts as a stall, and the other member competes |
+| b09fb02, 47784 | P5 | The tolerance for a stalled primary includes the backup's time for the step, measured until its acknowledgement arrived. A partition of n seconds so delayed detection by another n | The time runs until the backup was last heard to be running |
+| b09fb02, 311 | 23,865 events in 50 ms | The follower dropped fragments beyond a gap. On a path that reorders it kept a few of each window, and every acknowledgement rewound the whole window | It keeps up to 256 early fragments, and the leader rewinds at most once a round trip |
+| dc22775, 251 | A reconfiguration without a fault | A preemption in epoch 0 was ignored even if it followed the snapshot. It then raised a false drift alert | It is remembered in every epoch |
+| 258360d, 452450 | A leaked replica | A member stopped reading the record once it had sealed. When its candidate had failed and it had missed its dismissal, it retried its seeding every 50 ms for as long as the hosts refused it | It reads the record throughout a reconfiguration |
+| 258360d, 212735, 267958 and 471360 | P5 at a player | After three failovers in a row, every host in the client's route was dead. From 2 s of silence on it asked one agent every 400 ms, and half of those were dead too | It starts at 1.5 s, and asks two at a time |
+| 258360d, 212063 | P5 | Log bytes that a host received for its stopped process counted as progress, which added 330 ms to the timeout. A stopped spare took another 1.5 s | Only steps, the end of a content fetch and the transfer of a backlog count. The end of a fetch had not counted at all, which was found by reading and has no test |
+| dc22775, 17383 | P5 | After 3 s of heavy loss, the TCP link of a seeding waited 3 s more in its backoff. This was found in the model of TCP, not on a real link | Links set `TCP_RTO_MAX_MS` to 1 s, the least that the kernel accepts. Before Linux 6.15 the delay remains |
+
+None of them lost a match or showed a player a wrong update. The first 2,000 seeds found two; the three bugs of
+258360d appeared in five of about 500,000 seeds, after 50,000 had been clean. The entry
+`replication-protocol.md` guessed that plain go-back-N was enough; that holds only for ticks of a few fragments.
+
+## Errors of the simulator
+
+| Commit, seed | Error | Change |
+|---|---|---|
+| dc22775, 347 | A pause reordered a migration request and its withdrawal | Both read the current wish |
+| dcc4162, 6219 | A drift reached the output after the run had counted as settled | A `Drift` claim is justified if the processes really differ |
+| dcc4162, 6718 | P5 was demanded when a live primary had drifted and the only other host was cordoned | While the primary runs, it is the member that needs a host with room |
+| dbfce3c, 93268 | A match counted as lost while a claim was pending. The claim landed, and the candidate saved the match | No claim may be pending |
+| Between 042907f and 87b7fbb | Delays of two rules added up, beyond the time at which faults counted as over | The larger one applies |
+| 258360d, 152808 | A backup stopped during a tick of 1.4 s was replaced after 2.6 s more, as designed, and the 3 s counted from the end of the tick | They count from twice its length |
+
+The third and the last make the check of P5 accept more than before. Neither case is a crash of a primary.
+
+## Mutations of the core
+
+A clean run proves little unless the same seeds fail on a broken core. Sixteen rules were disabled one at a time by a
+temporary switch, for 4,000 seeds each, on 042907f.
+
+| Mutation | Failing seeds | After aimed faults |
+|---|---|---|
+| Commit without the backup | 3,918 | |
+| Send after the lease has expired | 2,155 | |
+| Ignore unequal digests | 925 | |
+| A candidate does not adopt its epoch | 380 | |
+| Record a loss on a timeout | 77 | |
+| Send after returning the lease | 59 | |
+| A candidate discards itself on a timeout | 32 | |
+| Claim before the candidate confirms the sealed step | 13 | |
+| A backup seals at the committed step | 13 | |
+| Do not wait out the last grant | 4 | 129 |
+| A primary commits after sealing | 3 | |
+| A grant is 10% shorter than its lease | 3 | |
+| Forget a claim after its timeout | 0 | 11 |
+| Return a lease before the inherited one has expired | 0 | 7 |
+| Claim before the candidate has granted the inherited lease | 0 | 0 |
+| A sealed backup still answers appends | 0 | not run |
+
+Independent faults almost never produce two takeovers within one lease, or a late claim together with a reason to
+abandon its candidate. So two in ten bursts now start from such a pattern. The last two mutations are masked by other
+code: every append asks for the inherited lease, and a sealed backup runs no further record and still records its grant.
+The model check covers both rules.
