@@ -27,6 +27,14 @@ the first transmission:
 A game at 20 Hz or more never triggers that probe in normal play. A slower one pays a probe per update.
 A planned handover has no silence, so it repeats about the first row's amount, which clients discard.
 
+## An address that changes near a takeover
+
+The backup then has a stale address, and the client first searched after 700 ms of silence. Now a client whose
+primary was streaming pings all known hosts after 100 ms. Simulated with 5% loss, a 150 ms round trip, a new
+address every 8 s and 240 takeovers of 120 ms, the longest of 590,000 gaps fell from 1,543 ms to 876 ms. Without
+takeovers and before this change it was 843 ms. One gap of 2.07 s on a real, busy cluster, 3.5 s after a
+takeover, did not recur in simulation and is unexplained.
+
 ## Replayed joins
 
 Remembering ended sessions until their tokens expire would put unbounded state into snapshots; one

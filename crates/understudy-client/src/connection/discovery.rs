@@ -22,6 +22,12 @@ const SLOW_RETRY_SILENCE: Duration = Duration::from_secs(15);
 /// The silence after which the primary is pinged. It is the keep-alive interval of a quiet game.
 const PING_SILENCE: Duration = Duration::from_millis(500);
 
+/// A primary is streaming after this many consecutive packets with gaps below `FAST_RETRY_INTERVAL`.
+/// Its silence is then unexpected, so the client pings all known hosts early and often. That finds
+/// a successor which lacks the client's current address.
+const STREAMING_PACKET_COUNT: u32 = 4;
+const FAST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The silence after which the client asks whether its session has ended, once a second.
 const QUERY_SILENCE: Duration = Duration::from_secs(1);
 
@@ -74,6 +80,8 @@ pub(super) struct Discovery {
     last_heard_at: HostTime,
     next_retry_at: HostTime,
     retry_count: u32,
+    /// The number of consecutive short gaps between packets from the primary.
+    short_gap_count: u32,
     next_query_at: HostTime,
     next_locate_at: HostTime,
     position_probe_at: Option<HostTime>,
@@ -95,6 +103,7 @@ impl Discovery {
             last_heard_at: now,
             next_retry_at: now,
             retry_count: 0,
+            short_gap_count: 0,
             next_query_at: now,
             next_locate_at: now,
             position_probe_at: None,
@@ -149,10 +158,18 @@ impl Discovery {
         self.retry_count = 0;
     }
 
+    fn is_streaming(&self) -> bool {
+        self.short_gap_count >= STREAMING_PACKET_COUNT
+    }
+
     /// Notes a packet from the primary.
     pub(super) fn reset_silence(&mut self, now: HostTime) {
+        let is_short_gap = self.get_silence(now) < FAST_RETRY_INTERVAL;
+        self.short_gap_count =
+            if is_short_gap { self.short_gap_count.saturating_add(1) } else { 0 };
         self.last_heard_at = now;
-        self.next_retry_at = now + PING_SILENCE;
+        self.next_retry_at =
+            now + if self.is_streaming() { FAST_RETRY_INTERVAL } else { PING_SILENCE };
         self.retry_count = 0;
         self.next_query_at = now + QUERY_SILENCE;
         self.next_locate_at = now + LOCATE_SILENCE;
@@ -192,13 +209,18 @@ impl Discovery {
 
     fn queue_retry(&mut self, now: HostTime, is_connected: bool) {
         let silence = self.get_silence(now);
-        let interval =
-            if silence < SLOW_RETRY_SILENCE { RETRY_INTERVAL } else { SLOW_RETRY_INTERVAL };
+        let interval = if self.is_streaming() && silence < QUERY_SILENCE {
+            FAST_RETRY_INTERVAL
+        } else if silence < SLOW_RETRY_SILENCE {
+            RETRY_INTERVAL
+        } else {
+            SLOW_RETRY_INTERVAL
+        };
         self.next_retry_at = now + interval;
 
         let request = if is_connected { Request::Ping } else { Request::Join };
         self.requests.extend(self.primary.map(|primary| (request, primary)));
-        if let Some(route) = self.route.filter(|_| self.retry_count > 0) {
+        if let Some(route) = self.route.filter(|_| self.retry_count > 0 || self.is_streaming()) {
             let successors = std::iter::once(route.backup).chain(route.spare);
             self.requests.extend(successors.map(|address| (request, address)));
         }

@@ -143,3 +143,37 @@ fn follows_a_player_to_a_new_port_and_a_new_ip_address() {
     let gaps = world.players[0].update_times.windows(2).map(|times| times[1] - times[0]);
     assert!(gaps.max().unwrap() < Duration::from_millis(150));
 }
+
+#[test]
+fn gaps_stay_short_with_loss_delay_and_changing_addresses() {
+    let conditions = Conditions {
+        one_way_delay: Duration::from_millis(75),
+        loss_probability: 0.05,
+        ..Conditions::PERFECT
+    };
+    let mut gaps = Vec::new();
+    for seed in 0..20 {
+        let mut world = World::new(seed, conditions, Behavior::TICKING);
+        let mut random = fastrand::Rng::with_seed(seed);
+        world.connect_players(UDP_PORT, 16);
+        for round in 1..=120 {
+            world.play_for(Duration::from_millis(random.u64(..1000)));
+            let index = round % world.players.len();
+            match random.bool() {
+                true => world.players[index].nat.clear_mappings(),
+                false => world.players[index].nat.ip = [10, 1, index as u8, round as u8].into(),
+            }
+            if round % 10 == 0 {
+                world.crash_primary();
+                world.play_for(Duration::from_millis(120));
+                world.take_over();
+            }
+        }
+        let times = world.players.iter().flat_map(|player| player.update_times.windows(2));
+        gaps.extend(times.map(|times| times[1] - times[0]));
+    }
+    gaps.sort();
+    let longest_gaps = &gaps[gaps.len() - 20..];
+    println!("the longest of {} gaps: {longest_gaps:?}", gaps.len());
+    assert!(longest_gaps.iter().all(|&gap| gap < Duration::from_secs(1)));
+}
