@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::classify_packet;
+use understudy_protocol::player::packet::PacketType;
 use understudy_protocol::time::HostTime;
 
 use super::game::Behavior;
@@ -110,7 +111,13 @@ fn inputs_of_a_freeze_land_one_round_trip_after_it_in_few_packets() {
         world.run_until(Duration::from_millis(16), |world| {
             world.players[0].committed_input_count == world.players[0].sent_inputs.len()
         });
-        assert!(world.iterate_packets(start).count() <= 10);
+        // Until the announcement arrives, the client's periodic search goes on.
+        let announced_at = start + Conditions::PERFECT.one_way_delay;
+        assert!(world.iterate_packets(announced_at).count() <= 10);
+        let input_packets = (world.iterate_packets(start)).filter(|packet| {
+            packet.bytes[0] == PacketType::ClientData as u8 && packet.bytes.len() > 90
+        });
+        assert_eq!(input_packets.count(), 2);
     }
 }
 
