@@ -14,10 +14,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use understudy_operator::local_cluster::HostNamespace;
 
-/// The address of the router, and so of the bots and of etcd.
-pub const ROUTER_IP: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
-const FIRST_HOST_IP: Ipv4Addr = Ipv4Addr::new(10, 78, 0, 1);
-const HOST_SUBNET: &str = "10.78.0.0/16";
+/// The address of the router, and so of the bots and of etcd. RFC 2544 reserves the range for benchmarks.
+pub const ROUTER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+const FIRST_HOST_IP: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 1);
+const HOST_SUBNET: &str = "198.19.0.0/16";
 
 /// Proof that this process has its own user, mount and network namespaces.
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +35,7 @@ impl Isolation {
         write_setting("/proc/self/uid_map", &format!("0 {user_id} 1"))?;
         write_setting("/proc/self/gid_map", &format!("0 {group_id} 1"))?;
         write_setting("/proc/sys/net/ipv4/ip_forward", "1")?;
+        enable_arp_replies()?;
         run_script(
             &["ip", "-batch", "-"],
             &format!("link set lo up\naddress add {ROUTER_IP}/32 dev lo\n"),
@@ -93,6 +94,7 @@ impl Network {
                 // SAFETY: the flags do not include FILES.
                 unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
                     .context("create a network namespace")?;
+                enable_arp_replies()?;
                 let script = format!(
                     "link set lo up\nlink add name eth0 type veth peer name host{index} netns {router_id}\n\
                      address add {host_ip} peer {ROUTER_IP} dev eth0\nlink set eth0 up\nroute add default via {ROUTER_IP}\n"
@@ -152,6 +154,13 @@ fn format_selector(endpoint: Endpoint, field: &str) -> String {
         Endpoint::Players => format!("ip {field} {ROUTER_IP} ip protocol udp"),
         Endpoint::Control => format!("ip {field} {ROUTER_IP} ip protocol tcp"),
     }
+}
+
+/// A new namespace inherits `arp_ignore` from the machine, and a nonzero value silences links that
+/// have peer addresses.
+fn enable_arp_replies() -> Result<()> {
+    write_setting("/proc/sys/net/ipv4/conf/all/arp_ignore", "0")?;
+    write_setting("/proc/sys/net/ipv4/conf/default/arp_ignore", "0")
 }
 
 fn write_setting(path: &str, value: &str) -> Result<()> {
