@@ -8,9 +8,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use understudy_arbiter::Arbiter;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::player::{LocateAnswer, LocateRequest, Route, encode_locate_reply};
+use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
 use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::{MatchOutcome, MatchRecord};
+use understudy_protocol::records::MatchRecord;
 
 /// The bound on waiting requests. Further ones are dropped, and the client repeats them.
 pub(crate) const MAX_QUEUED_REQUEST_COUNT: usize = 8_192;
@@ -51,19 +51,10 @@ pub(crate) async fn run_locator(
 }
 
 fn create_answer(match_id: MatchId, record: Option<&MatchRecord>) -> LocateAnswer {
-    let Some(record) = record.filter(|record| record.descriptor.id == match_id) else {
-        return LocateAnswer::Ended(ExitStatus::Aborted(
-            "the record of the match has expired".into(),
-        ));
-    };
-    match record.end.as_ref().map(|end| &end.outcome) {
-        Some(MatchOutcome::Ended(status)) => LocateAnswer::Ended(status.clone()),
-        Some(MatchOutcome::Lost) => LocateAnswer::Lost,
-        None => LocateAnswer::Route(Route {
-            epoch: record.epoch,
-            primary: record.primary.host.player_address,
-            backup: record.backup.host.player_address,
-            spare: None,
-        }),
+    match record.filter(|record| record.descriptor.id == match_id) {
+        Some(record) => record.into(),
+        None => {
+            LocateAnswer::Ended(ExitStatus::Aborted("the record of the match has expired".into()))
+        }
     }
 }

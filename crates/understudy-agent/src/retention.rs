@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
@@ -51,7 +52,7 @@ async fn remove_expired_state(host: &Arc<Host>, retention: Duration) -> anyhow::
         }
         if let Ok(name) = tokio::fs::read_to_string(host.store.get_end_marker_path(match_id)).await
         {
-            delete_records(host, match_id, &name).await?;
+            delete_records(&host.arbiter, match_id, &name).await?;
         }
         tokio::fs::remove_dir_all(directory).await?;
     }
@@ -68,17 +69,28 @@ async fn get_age(directory: &Path) -> std::io::Result<Duration> {
     Ok(modified_at.elapsed().unwrap_or_default())
 }
 
-async fn delete_records(host: &Host, match_id: MatchId, name: &str) -> anyhow::Result<()> {
-    if let Some(status) = host.arbiter.get_record::<MatchStatus>(name).await?
-        && status.value.id == match_id
-    {
-        host.arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
-    }
-    if let Some(record) = host.arbiter.get_record::<MatchRecord>(name).await?
+/// Deletes the records under `name`, unless they belong to another match or the match has not ended.
+async fn delete_records(arbiter: &Arbiter, match_id: MatchId, name: &str) -> anyhow::Result<()> {
+    delete_status(arbiter, match_id, name).await?;
+    if let Some(record) = arbiter.get_record::<MatchRecord>(name).await?
         && record.value.descriptor.id == match_id
         && record.value.end.is_some()
     {
-        host.arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?;
+        arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?;
+    }
+    Ok(())
+}
+
+/// Deletes the status under `name`, unless it belongs to another match than `match_id`.
+pub(crate) async fn delete_status(
+    arbiter: &Arbiter,
+    match_id: MatchId,
+    name: &str,
+) -> Result<(), ArbiterError> {
+    if let Some(status) = arbiter.get_record::<MatchStatus>(name).await?
+        && status.value.id == match_id
+    {
+        arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
     }
     Ok(())
 }

@@ -12,7 +12,4 @@ pub mod scenario;
 pub mod testbed;
 pub mod wait;
 
-/// Returns the number of cores that this process may use.
-pub fn count_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
+pub use understudy_operator::count_cores;

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use understudy_client::{ConnectOptions, Connection, MAX_PACKET_BYTES, Port, Route, Transport};
 use understudy_core::authority::{CommittedStep, SendLease};
 use understudy_core::session::PlayerSessions;
-use understudy_core::sink::PacketSink;
 use understudy_protocol::codec::{encode_into, encode_value};
 use understudy_protocol::ids::{Epoch, MatchId, PlayerIndex, Step};
 use understudy_protocol::log::{Event, Record, RecordHeader, RecordWriter};
 use understudy_protocol::output::{Output, StepOutput, StepStatus};
 use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::{ClusterKey, TokenClaims, issue_token};
 

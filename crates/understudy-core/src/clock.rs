@@ -40,11 +40,6 @@ impl MatchClock {
         Self { latest, anchor: now }
     }
 
-    /// Returns the header of the latest record.
-    pub fn get_latest_header(&self) -> RecordHeader {
-        self.latest
-    }
-
     /// Returns the host time at which `timer` is due.
     pub fn get_due_time(&self, timer: GuestTime) -> HostTime {
         self.anchor + (timer - self.latest.time)

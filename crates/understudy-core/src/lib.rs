@@ -2,16 +2,9 @@
 //! drive the same code.
 
 pub mod authority;
-
 pub mod clock;
-
-pub mod digest;
-
-pub mod session;
-
-pub mod sink;
-
 pub mod detector;
-
+pub mod digest;
 pub mod placement;
 pub mod replica;
+pub mod session;

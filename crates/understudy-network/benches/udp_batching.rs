@@ -4,10 +4,10 @@ use std::hint::black_box;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use understudy_core::sink::PacketSink;
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch, bind_steered_sockets};
 use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::token::ClusterKey;
 
 const ROUND_COUNT: usize = 2001;

@@ -4,7 +4,6 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use understudy_core::sink::PacketSink;
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::{
     MAX_PACKET_BYTES, ReceiveBatch, SendBatch, SendCounters, bind_peer_sockets,
@@ -12,6 +11,7 @@ use understudy_network::udp::{
 };
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::player::MATCH_ID_OFFSET;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::token::ClusterKey;
 
 fn bind_socket(address: &str) -> (UdpSocket, SocketAddr) {

@@ -157,7 +157,8 @@ impl HostLimits {
     }
 }
 
-pub(crate) fn count_cores() -> usize {
+/// Returns the number of cores that this process may use.
+pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 

@@ -11,6 +11,6 @@ pub mod fleet;
 pub mod local_cluster;
 
 pub use client::{ApiClient, ClientError};
-pub use config::{AdminConfig, AgentConfig};
+pub use config::{AdminConfig, AgentConfig, count_cores};
 pub use error::SetupError;
 pub use local_cluster::{LocalCluster, LocalClusterOptions, LocalHost};

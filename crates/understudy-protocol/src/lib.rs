@@ -4,27 +4,16 @@
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
 pub mod codec;
-
 pub mod files;
-
-pub mod ids;
-
-pub mod log;
-
-pub mod output;
-
-pub mod player;
-
-pub mod program;
-
-pub mod recording;
-
-pub mod records;
-
-pub mod time;
-
-pub mod peer;
-
-pub mod token;
-
 pub mod heartbeat;
+pub mod ids;
+pub mod log;
+pub mod output;
+pub mod peer;
+pub mod player;
+pub mod program;
+pub mod recording;
+pub mod records;
+pub mod sink;
+pub mod time;
+pub mod token;

@@ -1,7 +1,7 @@
 //! Time values. State machines receive time as a parameter and never read a clock.
 
 use std::ops::{Add, Sub};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -52,4 +52,17 @@ define_time! {
 define_time! {
     /// Nanoseconds since the Unix epoch.
     WallTime
+}
+
+impl From<SystemTime> for WallTime {
+    /// A `time` before the Unix epoch becomes 0.
+    fn from(time: SystemTime) -> Self {
+        Self(0) + time.duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+}
+
+impl From<WallTime> for SystemTime {
+    fn from(time: WallTime) -> Self {
+        UNIX_EPOCH + Duration::from_nanos(time.0)
+    }
 }

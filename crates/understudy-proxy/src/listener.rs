@@ -7,10 +7,10 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use socket2::{Domain, Socket, Type};
 use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
-use understudy_core::sink::PacketSink;
 use understudy_network::udp::{MAX_PACKET_BYTES, SendBatch};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MAX_SESSION_COUNT;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::HostTime;
 use understudy_protocol::token::generate_random_bytes;
 

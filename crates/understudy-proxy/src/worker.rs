@@ -13,9 +13,9 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use understudy_client::{
     Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
 };
-use understudy_core::sink::PacketSink;
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::player::get_recipient_session;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::HostTime;
 
 use crate::listener::{Listener, ListenerSocket, bind_udp_socket};

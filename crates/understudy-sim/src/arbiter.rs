@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use understudy_core::replica::{ArbiterReply, ReplicaEvent};
 use understudy_protocol::ids::{AgentId, Revision};
-use understudy_protocol::player::{LocateAnswer, LocateRequest, Route, encode_locate_reply};
-use understudy_protocol::records::{HostLiveness, HostRecord, MatchOutcome, MatchRecord};
+use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 
 use crate::network::Node;
 use crate::scenario::{Defect, Scenario, Stage};
@@ -272,7 +272,7 @@ impl World {
                 (Call::Locate { request, source }, Some(Answer::Record(Some((record, _))))) => {
                     let is_false = self.has_defect(Defect::FalseLocateAnswer);
                     let answer =
-                        if is_false { LocateAnswer::Lost } else { create_locate_answer(&record) };
+                        if is_false { LocateAnswer::Lost } else { LocateAnswer::from(&*record) };
                     let reply = encode_locate_reply(request, &answer);
                     self.send_to_player(host, *source, reply);
                 }
@@ -286,18 +286,5 @@ impl World {
                 _ => {}
             }
         }
-    }
-}
-
-fn create_locate_answer(record: &MatchRecord) -> LocateAnswer {
-    match record.end.as_ref().map(|end| &end.outcome) {
-        Some(MatchOutcome::Ended(status)) => LocateAnswer::Ended(status.clone()),
-        Some(MatchOutcome::Lost) => LocateAnswer::Lost,
-        None => LocateAnswer::Route(Route {
-            epoch: record.epoch,
-            primary: record.primary.host.player_address,
-            backup: record.backup.host.player_address,
-            spare: None,
-        }),
     }
 }

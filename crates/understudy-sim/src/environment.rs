@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
-use understudy_core::sink::PacketSink;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::records::HostIdentity;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
 
 use crate::arbiter::Call;

@@ -12,6 +12,7 @@ use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
 use super::summary::{derive_state, rank_members, summarize_match};
 use crate::clock::read_wall_time;
+use crate::retention::delete_status;
 
 /// The limit on the writes that one listing makes at a time. They share a queue with claims.
 const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
@@ -178,10 +179,7 @@ impl ApiState {
     pub(super) async fn delete_match(&self, record: &Versioned<MatchRecord>) -> ApiResult<bool> {
         let descriptor = &record.value.descriptor;
         let name = &descriptor.name;
-        let status = self.arbiter.get_record::<MatchStatus>(name).await?;
-        if let Some(status) = status.filter(|status| status.value.id == descriptor.id) {
-            self.arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
-        }
+        delete_status(&self.arbiter, descriptor.id, name).await?;
         Ok(self.arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?)
     }
 }

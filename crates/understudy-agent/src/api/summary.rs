@@ -1,18 +1,13 @@
 //! The state of a match, derived from its record, its status and the condition of its hosts.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState};
 use understudy_protocol::records::{
     MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
-use understudy_protocol::time::WallTime;
 
 use super::host_table::{AgentCondition, HostTable};
-
-fn convert_time(time: WallTime) -> SystemTime {
-    UNIX_EPOCH + Duration::from_nanos(time.0)
-}
 
 /// Returns the conditions of the agents of the members, the better one first.
 pub(super) fn rank_members(record: &MatchRecord, hosts: &HostTable) -> [AgentCondition; 2] {
@@ -60,8 +55,8 @@ pub(super) fn summarize_match(
         id: record.descriptor.id.to_string(),
         ports: record.descriptor.ports.clone(),
         labels: record.descriptor.labels.clone(),
-        created_at: convert_time(record.descriptor.created_at),
-        ended_at: record.end.as_ref().map(|end| convert_time(end.ended_at)),
+        created_at: SystemTime::from(record.descriptor.created_at),
+        ended_at: record.end.as_ref().map(|end| SystemTime::from(end.ended_at)),
         exit_status: record.end.as_ref().and_then(|end| match &end.outcome {
             MatchOutcome::Ended(status) => Some(status.clone()),
             MatchOutcome::Lost => None,
@@ -92,7 +87,7 @@ pub(super) fn describe_failover(report: &ReconfigurationReport) -> Failover {
         cause: report.cause,
         primary: report.primary_host.clone(),
         backup: report.backup_host.clone(),
-        completed_at: convert_time(report.completed_at),
+        completed_at: SystemTime::from(report.completed_at),
         detected_seconds: convert_duration(report.detected_microseconds),
         seeded_seconds: convert_duration(report.seeded_microseconds),
         claimed_seconds: convert_duration(report.claimed_microseconds),

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use understudy_core::detector::{PROBE_INTERVAL, PeerHealth};
-use understudy_core::sink::PacketSink;
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::codec::{decode_value, encode_into};
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::AgentId;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::token::ClusterKey;
 
 use super::Shared;

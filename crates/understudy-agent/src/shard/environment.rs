@@ -8,13 +8,13 @@ use foldhash::HashMap;
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment};
-use understudy_core::sink::PacketSink;
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::records::HostIdentity;
+use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::StepChannel;
 

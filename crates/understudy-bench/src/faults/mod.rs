@@ -14,9 +14,9 @@ use fastrand::Rng;
 use tokio::time::sleep;
 use understudy_operator::api::Failover;
 use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::time::WallTime;
 
 pub(crate) use self::host::fail_with_etcd_leader;
-use crate::clock::convert_system_time;
 use crate::experiment::Experiment;
 use crate::load::plan::{LoadOptions, MatchPlan, format_choice};
 use crate::recording::Recording;
@@ -231,7 +231,7 @@ fn count_evictions(recording: &Recording) -> usize {
         ) && recording.faults.iter().any(|fault| {
             fault.lossy_host.as_ref() == Some(&failover.primary)
                 && (fault.started_at..fault.ended_at)
-                    .contains(&convert_system_time(failover.completed_at))
+                    .contains(&WallTime::from(failover.completed_at))
         })
     };
     failovers.filter(is_eviction).count()

@@ -15,7 +15,7 @@ use understudy_protocol::time::WallTime;
 use self::plan::{Access, LoadOptions, MatchPlan};
 use self::starter::{API_CONCURRENCY, MatchStarter, StartedMatch, retry_call};
 use crate::bots::{Bots, Target};
-use crate::clock::{convert_system_time, read_wall_time};
+use crate::clock::read_wall_time;
 use crate::history::latency::Measurements;
 use crate::recording::{FaultRecord, Recording};
 use crate::testbed::child::ChildProcess;
@@ -182,7 +182,7 @@ impl Load {
             recorded.reconfigurations = reports.failovers;
             recorded
                 .reconfigurations
-                .retain(|failover| convert_system_time(failover.completed_at) >= self.started_at);
+                .retain(|failover| WallTime::from(failover.completed_at) >= self.started_at);
         }
         Ok(Recording {
             started_at: self.started_at,

@@ -8,7 +8,7 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
-use crate::clock::{NEVER, convert_system_time};
+use crate::clock::NEVER;
 use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
 
 /// Losses of members that are at most this far apart belong to one failure.
@@ -88,7 +88,7 @@ fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
             report.cause,
             ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
         ) {
-            let lost_at = convert_system_time(report.completed_at)
+            let lost_at = WallTime::from(report.completed_at)
                 .0
                 .saturating_sub((report.resumed_seconds * 1e9) as u64);
             losses.entry(previous_epoch).or_insert(WallTime(lost_at));

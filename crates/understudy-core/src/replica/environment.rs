@@ -11,7 +11,7 @@ use understudy_protocol::time::WallTime;
 
 use crate::detector::PeerHealth;
 use crate::placement::PlacementRequest;
-use crate::sink::PacketSink;
+use understudy_protocol::sink::PacketSink;
 
 /// What a replica can ask of its host. No method blocks.
 ///

@@ -13,7 +13,7 @@ use super::PlayerSessions;
 use super::admission::ReplyBody;
 use super::link::Link;
 use crate::authority::SendLease;
-use crate::sink::PacketSink;
+use understudy_protocol::sink::PacketSink;
 
 /// Numbers and builds the packets of one call of [`PlayerSessions::transmit_packets`].
 struct Transmitter<'a> {

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 
 use socket2::{SockAddr, Socket};
-use understudy_core::sink::PacketSink;
 use understudy_protocol::player::MATCH_ID_OFFSET;
+use understudy_protocol::sink::PacketSink;
 
 use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
 

@@ -133,11 +133,6 @@ impl LocalCluster {
         process.signal_group(signal)
     }
 
-    /// Sends `signal` to the built-in arbiter.
-    pub fn signal_arbiter(&self, signal: Signal) -> Result<(), SetupError> {
-        self.signal_host(ARBITER_NAME, signal)
-    }
-
     /// Kills the agent of `host_name` and its match processes, and waits for their exit.
     pub fn kill_host(&self, host_name: &str) -> Result<(), SetupError> {
         self.kill_processes(&self.load_manifest()?, &[host_name.to_owned()])

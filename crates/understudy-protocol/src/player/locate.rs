@@ -8,6 +8,7 @@ use super::wire::{Reader, Writer};
 use super::{Route, SessionId};
 use crate::ids::MatchId;
 use crate::program::ExitStatus;
+use crate::records::{MatchOutcome, MatchRecord};
 use crate::token::{ClusterKey, ConnectToken, MAX_MATCH_NAME_BYTES, TokenSecret};
 
 /// The length of a request. The padding makes it longer than every reply.
@@ -33,6 +34,21 @@ pub enum LocateAnswer {
     Ended(ExitStatus),
     /// Both replicas are gone.
     Lost,
+}
+
+impl From<&MatchRecord> for LocateAnswer {
+    fn from(record: &MatchRecord) -> Self {
+        match record.end.as_ref().map(|end| &end.outcome) {
+            Some(MatchOutcome::Ended(status)) => Self::Ended(status.clone()),
+            Some(MatchOutcome::Lost) => Self::Lost,
+            None => Self::Route(Route {
+                epoch: record.epoch,
+                primary: record.primary.host.player_address,
+                backup: record.backup.host.player_address,
+                spare: None,
+            }),
+        }
+    }
 }
 
 fn compute_tag(secret: &TokenSecret, bytes: &[u8]) -> [u8; TAG_BYTES] {

@@ -129,7 +129,11 @@ impl LocalRunner {
     /// Starts a match process. The first step loads `program`.
     pub fn new(program: ProgramSpec, options: RunnerOptions) -> Result<Self, RunnerError> {
         let host = options.host.clone().map_or_else(LocalHost::new, Ok)?;
-        let wall_time = if options.uses_real_time { read_wall_time() } else { VIRTUAL_START_TIME };
+        let wall_time = if options.uses_real_time {
+            WallTime::from(SystemTime::now())
+        } else {
+            VIRTUAL_START_TIME
+        };
         let mut runner = Self {
             files: HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]),
             process: host.launcher.spawn_process()?,
@@ -164,11 +168,6 @@ impl LocalRunner {
     /// Returns the log so far, in the format of [`understudy_protocol::recording`].
     pub fn get_recording(&self) -> &[u8] {
         &self.recording
-    }
-
-    /// Returns the encoded record of the latest step, and its encoded output.
-    pub fn get_latest_step(&self) -> (&[u8], &[u8]) {
-        (&self.record, &self.output)
     }
 
     /// Returns the current match process.
@@ -213,7 +212,7 @@ impl LocalRunner {
             self.wait_for_time(due_time);
         }
         let wall_time = match self.options.uses_real_time {
-            true => read_wall_time(),
+            true => WallTime::from(SystemTime::now()),
             false => VIRTUAL_START_TIME + self.get_elapsed_time(),
         };
         let next_timer = self.transcript.status.next_timer;
@@ -332,8 +331,4 @@ impl LocalRunner {
             false => self.virtual_time = time,
         }
     }
-}
-
-fn read_wall_time() -> WallTime {
-    WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::Step;
+use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_supervisor::MatchProcess;
 use understudy_supervisor::runner::{
@@ -91,12 +92,11 @@ impl CheckArguments {
     }
 
     fn read_input(&self) -> Result<Option<Vec<u8>>> {
-        const MAX_DATAGRAM_BYTES: usize = 65_507;
         let Some(path) = &self.input_path else { return Ok(None) };
         let input = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
         ensure!(
-            (1..=MAX_DATAGRAM_BYTES).contains(&input.len()),
-            "{path:?} has {} bytes; an input has 1 to {MAX_DATAGRAM_BYTES}",
+            (1..=MAX_MESSAGE_BYTES).contains(&input.len()),
+            "{path:?} has {} bytes; an input has 1 to {MAX_MESSAGE_BYTES}",
             input.len()
         );
         ensure!(self.udp_ports.len() + self.tcp_ports.len() > 0, "--input needs --udp or --tcp");
