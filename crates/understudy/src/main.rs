@@ -5,6 +5,7 @@ mod connection;
 mod findings;
 mod logging;
 mod output;
+mod program;
 
 use std::io;
 use std::process::ExitCode;

@@ -35,3 +35,25 @@ impl ProgramArguments {
     }
 }
 
+/// Parses `KEY=VALUE`. The value may contain `=`.
+pub fn parse_assignment(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+/// Searches `PATH` for a name without a slash, as a shell does. A path need not exist on this
+/// machine: the host of the primary checks it.
+fn resolve_program(program: &str) -> Result<String> {
+    if program.contains('/') {
+        return resolve_path(Path::new(program));
+    }
+    let path =
+        which::which(program).map_err(|_| anyhow!("program {program:?} was not found in PATH"))?;
+    resolve_path(&path)
+}
+
+/// Makes `path` absolute. Symbolic links are kept, since programs inspect their own name.
+fn resolve_path(path: &Path) -> Result<String> {
+    let absolute_path = path::absolute(path).with_context(|| format!("invalid path {path:?}"))?;
+    absolute_path.into_os_string().into_string().map_err(|path| anyhow!("{path:?} is not UTF-8"))
+}

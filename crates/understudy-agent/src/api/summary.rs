@@ -1,6 +1,6 @@
 //! The state of a match, derived from its record, its status and the condition of its hosts.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState};
 use understudy_protocol::records::{

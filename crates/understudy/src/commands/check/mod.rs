@@ -3,7 +3,7 @@
 mod instructions;
 
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,10 +21,9 @@ use understudy_supervisor::runner::{
 };
 
 use self::instructions::find_untrappable_instructions;
-use super::matches::parse_assignment;
-use super::matches::start::{resolve_path, resolve_program};
 use crate::findings::{Findings, Severity};
 use crate::output::print_bytes;
+use crate::program::ProgramArguments;
 
 /// The real time after which the first run stops early. With its replay, the check takes a minute.
 const RUN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -45,15 +44,8 @@ pub struct CheckArguments {
     /// A TCP port on which the program must listen
     #[arg(long = "tcp", value_name = "PORT")]
     tcp_ports: Vec<u16>,
-    /// A file or directory that the program may read
-    #[arg(long = "read", value_name = "PATH")]
-    read_paths: Vec<PathBuf>,
-    /// An environment variable of the program
-    #[arg(long = "env", value_name = "K=V", value_parser = parse_assignment)]
-    environment: Vec<(String, String)>,
-    /// A directory that the program may read and starts in [default: its empty home directory]
-    #[arg(long = "working-dir", value_name = "DIR")]
-    working_directory: Option<PathBuf>,
+    #[command(flatten)]
+    program: ProgramArguments,
     /// How long the program runs on its own clock. Waits take no real time
     #[arg(long, default_value = "30s")]
     duration: humantime::Duration,
@@ -63,31 +55,23 @@ pub struct CheckArguments {
     /// Write a recording of the run for `understudy replay`
     #[arg(long = "record", value_name = "FILE")]
     recording_path: Option<PathBuf>,
-    /// The program and its arguments
-    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
-    command: Vec<String>,
 }
 
 impl CheckArguments {
     fn create_program_spec(&self) -> Result<ProgramSpec> {
-        let (program, arguments) = self.command.split_first().context("no program")?;
-        let program = resolve_program(program)?;
-        let read_paths =
-            self.read_paths.iter().chain(&self.working_directory).map(PathBuf::as_path);
-        for path in read_paths.clone().chain([Path::new(&program)]) {
-            path.metadata().with_context(|| format!("cannot read {path:?}"))?;
+        let mut program = self.program.create_program_spec()?;
+        program.read_paths.extend(program.working_directory.clone());
+        for path in program.read_paths.iter().chain([&program.program]) {
+            std::fs::metadata(path).with_context(|| format!("cannot read {path:?}"))?;
         }
         let udp_ports =
             self.udp_ports.iter().map(|&number| Port { transport: Transport::Udp, number });
         let tcp_ports =
             self.tcp_ports.iter().map(|&number| Port { transport: Transport::Tcp, number });
         Ok(ProgramSpec {
-            environment: self.environment.clone(),
-            read_paths: read_paths.map(resolve_path).collect::<Result<_>>()?,
-            working_directory: self.working_directory.as_deref().map(resolve_path).transpose()?,
             ports: udp_ports.chain(tcp_ports).collect(),
             hang_timeout_seconds: HANG_TIMEOUT_SECONDS,
-            ..ProgramSpec::new(program, arguments.to_vec())
+            ..program
         })
     }
 

@@ -10,8 +10,8 @@ use strum::VariantNames;
 use understudy_operator::ApiClient;
 use understudy_operator::api::{Failover, ListMatchesQuery, MatchDetails, MatchInfo, MatchState};
 
-use super::parse_assignment;
 use crate::output::{format_optional, print_json, print_line, print_table, print_titled_table};
+use crate::program::parse_assignment;
 
 #[derive(clap::Args)]
 pub struct ListArguments {

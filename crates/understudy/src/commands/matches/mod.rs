@@ -3,9 +3,9 @@
 mod control;
 mod download;
 mod inspect;
-pub mod start;
+mod start;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use crate::connection::ConnectionArguments;
 
@@ -59,10 +59,4 @@ pub async fn run_command(arguments: MatchArguments) -> Result<()> {
         MatchCommand::Stop(arguments) => control::stop_match(client, arguments).await,
         MatchCommand::Remove(arguments) => control::remove_match(client, arguments).await,
     }
-}
-
-/// Parses `KEY=VALUE`. The value may contain `=`.
-pub fn parse_assignment(text: &str) -> Result<(String, String)> {
-    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
-    Ok((key.to_owned(), value.to_owned()))
 }
