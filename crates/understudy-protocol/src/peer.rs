@@ -107,6 +107,8 @@ pub struct Acknowledgement {
     pub response_delay: Duration,
     /// Whether the next record waits for file content.
     pub is_fetching_content: bool,
+    /// Whether a thread of the follower has been preempted, which may explain unequal digests.
+    pub was_preempted: bool,
     /// The agent and the staging state of the spare that the follower knows.
     pub known_spare: Option<(AgentId, bool)>,
 }

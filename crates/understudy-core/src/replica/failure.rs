@@ -7,6 +7,7 @@ use understudy_protocol::records::{Member, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::environment::Environment;
+use super::follower::Follower;
 use super::seeding::Candidate;
 use super::turn::Turn;
 use super::{Replica, Role};
@@ -120,7 +121,9 @@ impl Replica {
         {
             return decide(loss_cause);
         }
-        if self.preempted_step.is_some() {
+        if self.preempted_step.is_some()
+            || self.backup.as_ref().is_some_and(Follower::was_preempted)
+        {
             return decide(ReconfigurationCause::Preemption);
         }
         if self.backup.as_ref().is_some_and(|backup| backup.drift_step.is_some())

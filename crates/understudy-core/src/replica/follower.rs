@@ -134,6 +134,10 @@ impl Follower {
             .is_some_and(|acknowledgement| acknowledgement.is_fetching_content)
     }
 
+    pub fn was_preempted(&self) -> bool {
+        self.acknowledgement.as_ref().is_some_and(|acknowledgement| acknowledgement.was_preempted)
+    }
+
     pub fn get_known_spare(&self) -> Option<(AgentId, bool)> {
         self.acknowledgement.as_ref()?.known_spare
     }

@@ -254,10 +254,11 @@ impl Replica {
             Ok(summary) => summary,
             Err(error) => return self.fail_process(format!("invalid step output: {error}")),
         };
-        if self.role != Role::Primary {
+        let status = &self.execution.facts.status;
+        if let Some(upstream) = &mut self.upstream {
+            upstream.was_preempted |= status.was_preempted;
             return;
         }
-        let status = &self.execution.facts.status;
         if status.was_preempted {
             self.preempted_step = Some(status.step);
         }

@@ -44,6 +44,8 @@ pub(super) struct Upstream {
     /// The step in the latest acknowledgement, or `None` if another one is due at once.
     acknowledged_step: Option<Step>,
     content_fetch: ContentFetch,
+    /// Whether a step was preempted here. A slower host may preempt a step that the leader did not.
+    pub was_preempted: bool,
 }
 
 impl Upstream {
@@ -152,6 +154,7 @@ impl Replica {
             lease: upstream.lease,
             response_delay: turn.now - upstream.lease_received_at,
             is_fetching_content: matches!(upstream.content_fetch, ContentFetch::Running(_)),
+            was_preempted: upstream.was_preempted,
             known_spare: self.spare.get_summary(),
         };
         self.send_to_peer(turn.environment, PeerBody::Acknowledgement(acknowledgement));
