@@ -22,7 +22,6 @@ use crate::load::plan::{LoadOptions, MatchPlan, format_choice};
 use crate::recording::Recording;
 use crate::report::Report;
 use crate::scenario::{ClusterArguments, Environment, parse_seconds};
-use crate::testbed::network::Isolation;
 use crate::testbed::{ArbiterKind, DiskContent};
 
 /// The names of the matches that run from the first fault to the last start with this.
@@ -130,12 +129,10 @@ struct Fault {
 /// Runs the faults in a private network, on etcd unless the arguments say otherwise.
 pub async fn run_faults(
     environment: &Environment,
-    isolation: Isolation,
     arguments: &FaultArguments,
     report: &mut Report,
 ) -> Result<()> {
-    let mut options = arguments.cluster.create_options(environment, 6, ArbiterKind::Etcd)?;
-    options.isolation = Some(isolation);
+    let options = arguments.cluster.create_options(environment, 6, ArbiterKind::Etcd)?;
     let has_etcd = options.arbiter == ArbiterKind::Etcd;
     let mut kinds = arguments.kinds.clone();
     if kinds.is_empty() {

@@ -66,6 +66,9 @@ pub struct LatencyReport {
     pub added_update_p99_ms_by_run: Vec<f64>,
     /// The added p99 of replies in normal play, for each repetition.
     pub added_reply_p99_ms_by_run: Vec<f64>,
+    /// The CPU of agents and match processes in normal play, for each repetition. It is NaN if one
+    /// of the processes exited meanwhile.
+    pub cores_by_run: Vec<f64>,
 }
 
 impl LatencyReport {
@@ -96,7 +99,8 @@ impl fmt::Display for LatencyReport {
             formatter,
             "\nAdded p99 in ms by run: tick updates {:.2?}, replies {:.2?}",
             self.added_update_p99_ms_by_run, self.added_reply_p99_ms_by_run
-        )
+        )?;
+        writeln!(formatter, "Cores of agents and match processes by run: {:.3?}", self.cores_by_run)
     }
 }
 
@@ -128,6 +132,12 @@ pub struct UsageRow {
     pub overhead_mib_per_replica: f64,
     /// The part of `overhead_mib_per_replica` that is in the agents.
     pub agent_mib_per_replica: f64,
+    /// The part of `replica_cores` that is in the spares.
+    pub spare_cores: f64,
+    /// The memory of the spares, divided by the number of matches.
+    pub spare_mib_per_match: f64,
+    /// The pages that refresh the spares, divided by the number of matches.
+    pub staged_mib_per_match_second: f64,
 }
 
 /// Writes `rows` as a table.
@@ -153,6 +163,18 @@ pub fn write_usage_table(formatter: &mut fmt::Formatter<'_>, rows: &[UsageRow]) 
             row.game_mib,
             row.overhead_mib_per_replica,
             format!("({:+.2})", row.agent_mib_per_replica),
+        )?;
+    }
+    writeln!(formatter, "\nStaging, one row for each run")?;
+    writeln!(formatter, "  I/O    cores of spares  MiB per spare  MiB/s per match")?;
+    for row in rows {
+        writeln!(
+            formatter,
+            "  {:<7}{:>15.4}{:>15.1}{:>17.3}",
+            format!("{:?}", row.io_style).to_lowercase(),
+            row.spare_cores,
+            row.spare_mib_per_match,
+            row.staged_mib_per_match_second,
         )?;
     }
     Ok(())

@@ -180,8 +180,9 @@ pub fn add_freeze_targets(
 /// The options of the drain benchmark.
 #[derive(Debug, Clone, clap::Args)]
 pub struct DrainArguments {
+    /// The cluster.
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
     /// The number of drains, each with new matches

@@ -1,36 +1,33 @@
 //! The latency that protection adds, in normal play and while replication is disturbed.
 
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arena::IoStyle;
 use fastrand::Rng;
-use rustix::process::{Signal, kill_process_group};
 use tokio::time::sleep;
 use understudy_protocol::time::WallTime;
 
+use super::condition::{BACKUP_HOST_INDEX, Condition, ConditionSamples, PRIMARY_HOST_INDEX, Trial};
 use super::{ClusterArguments, Environment, parse_seconds};
 use crate::experiment::Experiment;
-use crate::history::latency::{LatencyHistogram, Measurements};
+use crate::history::latency::Measurements;
 use crate::load::plan::LoadOptions;
 use crate::load::unprotected::UnprotectedLoad;
 use crate::report::Report;
 use crate::report::distribution::Distribution;
 use crate::report::overhead::{LatencyReport, LatencyRow};
-use crate::testbed::network::{DropRule, Endpoint, Isolation};
+use crate::testbed::usage::CpuMeter;
 use crate::testbed::{ArbiterKind, SETTLE_TIMEOUT};
 use crate::wait::wait_until;
 
 const DEFAULT_PING_RATE: u32 = 60;
 /// Lets the joins and the first staging pass end before the measurement.
 pub(super) const WARM_UP_TIME: Duration = Duration::from_secs(2);
-const STALL_INTERVAL_MILLISECONDS: std::ops::Range<u64> = 150..350;
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A clock that gains less than this between two samples has caught up.
 const MAX_CLOCK_ADVANCE: Duration = Duration::from_micros(200);
-const PRIMARY_HOST_INDEX: usize = 0;
-const BACKUP_HOST_INDEX: usize = 1;
 
 /// How often and for how long the unprotected and the protected binary run in turn.
 #[derive(Debug, Clone, clap::Args)]
@@ -58,109 +55,63 @@ pub struct LatencyArguments {
     /// Also measure with this loss between hosts; the whole benchmark then runs in a private network
     #[arg(long = "loss", value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(1..=50))]
     pub loss_percent: Option<u32>,
+    /// What to measure besides normal play
+    #[arg(long, value_enum, value_delimiter = ',', num_args = 0.., default_values = ["stalls", "staging", "host-failure"])]
+    pub disturbances: Vec<Disturbance>,
 }
 
-#[derive(Debug, Clone, Copy)]
-enum Condition {
-    Normal,
-    /// The host of all backups is stopped for this long, four times a second.
-    Stalls(Duration),
-    Loss(u32),
+/// An event that may delay the measured matches.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Disturbance {
+    /// The host of the backups stops for 5 ms, then for 50 ms, four times a second.
+    Stalls,
+    /// The matches are copied to new spares.
+    Staging,
+    /// Their hosts take over as many matches from a host that has died.
+    HostFailure,
 }
 
-struct ConditionSamples {
-    condition: Condition,
-    measurements: Measurements,
-    injected_stalls: LatencyHistogram,
-}
-
-impl ConditionSamples {
-    async fn measure_condition(
-        &mut self,
-        experiment: &mut Experiment<'_>,
-        duration: Duration,
-        mut random: Rng,
-    ) -> Result<Measurements> {
-        experiment.load.take_measurements().await?;
-        match self.condition {
-            Condition::Normal => sleep(duration).await,
-            Condition::Stalls(length) => {
-                let agent_id = experiment.testbed.get_agent_id(BACKUP_HOST_INDEX)?;
-                let deadline = Instant::now() + duration;
-                while Instant::now() < deadline {
-                    let stopped_at = Instant::now();
-                    kill_process_group(agent_id, Signal::STOP)?;
-                    // The timer of the runtime would round up to a millisecond.
-                    std::thread::sleep(length);
-                    kill_process_group(agent_id, Signal::CONT)?;
-                    self.injected_stalls.add_sample(stopped_at.elapsed());
-                    sleep(Duration::from_millis(random.u64(STALL_INTERVAL_MILLISECONDS))).await;
+impl LatencyArguments {
+    fn list_conditions(&self) -> Vec<Condition> {
+        let mut conditions = vec![Condition::Normal];
+        conditions.extend(self.loss_percent.map(Condition::Loss));
+        for disturbance in &self.disturbances {
+            match disturbance {
+                Disturbance::Stalls => {
+                    conditions.extend([5, 50].map(Duration::from_millis).map(Condition::Stalls))
                 }
-            }
-            Condition::Loss(loss_percent) => {
-                let network = experiment.testbed.get_network()?;
-                network.set_rules(&[DropRule {
-                    source: Endpoint::AllHosts,
-                    destination: Endpoint::AllHosts,
-                    loss_percent,
-                }])?;
-                sleep(duration).await;
-                network.set_rules(&[])?;
+                Disturbance::Staging => conditions.push(Condition::Staging),
+                Disturbance::HostFailure => conditions.push(Condition::HostFailure),
             }
         }
-        let measurements = experiment.load.take_measurements().await?;
-        self.measurements.merge_measurements(&measurements);
-        Ok(measurements)
-    }
-
-    fn summarize_samples(self, baseline: &Measurements) -> LatencyRow {
-        let label = match self.condition {
-            Condition::Normal => "protected".into(),
-            Condition::Stalls(length) => format!("protected, {} ms stalls", length.as_millis()),
-            Condition::Loss(loss_percent) => {
-                format!("protected, {loss_percent}% loss between hosts")
-            }
-        };
-        LatencyRow::compare_measurements(
-            label,
-            self.measurements,
-            baseline,
-            Distribution::summarize_histogram(&self.injected_stalls),
-        )
+        conditions
     }
 }
 
 /// Measures the latency of tick updates and of replies against the unprotected binary.
 pub async fn run_latency(
     environment: &Environment,
-    isolation: Option<Isolation>,
     arguments: &LatencyArguments,
     report: &mut Report,
 ) -> Result<()> {
-    let mut options = arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?;
-    options.isolation = isolation;
+    let options = arguments.cluster.create_options(environment, 4, ArbiterKind::Builtin)?;
+    let rack_count = options.cluster.rack_count.unwrap_or(options.cluster.host_count);
+    ensure!(
+        rack_count >= 4 || !arguments.disturbances.contains(&Disturbance::Staging),
+        "the disturbance staging needs at least 4 racks, but the cluster has {rack_count}; set --disturbances"
+    );
     let mut testbed = environment.start_testbed(options).await?;
     let load = LoadOptions {
         io_style: arguments.load.io_style.or(Some(IoStyle::Wake)),
         ping_rate: arguments.load.ping_rate.or(Some(DEFAULT_PING_RATE)),
         ..arguments.load.clone()
     };
-    let stalls = [5, 50].map(|milliseconds| Condition::Stalls(Duration::from_millis(milliseconds)));
-    let conditions = [Condition::Normal]
-        .into_iter()
-        .chain(stalls)
-        .chain(arguments.loss_percent.map(Condition::Loss));
-    let mut samples: Vec<_> = conditions
-        .map(|condition| ConditionSamples {
-            condition,
-            measurements: Measurements::default(),
-            injected_stalls: LatencyHistogram::default(),
-        })
-        .collect();
+    let mut samples: Vec<_> =
+        arguments.list_conditions().into_iter().map(ConditionSamples::new).collect();
 
     let mut random = Rng::with_seed(load.seed);
     let mut baseline = Measurements::default();
-    let mut normal_runs = Vec::new();
+    let (mut normal_runs, mut cores_by_run) = (Vec::new(), Vec::new());
     for run_index in 0..arguments.runs.run_count.get() {
         eprintln!("Measuring latency, run {} of {}", run_index + 1, arguments.runs.run_count);
         let mut plans = load
@@ -181,10 +132,16 @@ pub async fn run_latency(
         sleep(WARM_UP_TIME).await;
         for condition_samples in &mut samples {
             wait_for_match_clocks(&mut experiment).await?;
-            let measurements = condition_samples
-                .measure_condition(&mut experiment, arguments.runs.duration, random.fork())
-                .await?;
+            let meter = CpuMeter::start_meter(&experiment.testbed.list_processes()?.concat());
+            let trial = Trial {
+                load: &load,
+                duration: arguments.runs.duration,
+                random: random.fork(),
+                report,
+            };
+            let measurements = condition_samples.measure_condition(&mut experiment, trial).await?;
             if matches!(condition_samples.condition, Condition::Normal) {
+                cores_by_run.push(meter.read_cores().unwrap_or(f64::NAN));
                 normal_runs.push(LatencyRow::compare_measurements(
                     String::new(),
                     measurements,
@@ -218,6 +175,7 @@ pub async fn run_latency(
             &baseline,
             Distribution::default(),
         ),
+        cores_by_run,
         added_update_p99_ms_by_run: normal_runs
             .iter()
             .map(|row| row.added_update.p99_ms.0)

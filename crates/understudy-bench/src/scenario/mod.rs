@@ -1,5 +1,6 @@
 //! The benchmarks. Each one adds its results to a [`Report`](crate::report::Report).
 
+mod condition;
 pub mod demo;
 pub mod failover;
 pub mod fleet;
@@ -7,13 +8,14 @@ pub mod latency;
 pub mod soak;
 pub mod usage;
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use understudy_operator::LocalClusterOptions;
 
+use crate::testbed::network::Isolation;
 use crate::testbed::{ArbiterKind, Executables, Testbed, TestbedOptions};
 
 /// Longer durations are typing errors.
@@ -26,6 +28,8 @@ pub struct Environment {
     pub executables: Executables,
     /// Where the logs of the agents are copied.
     pub log_directory: Option<PathBuf>,
+    /// Present if the benchmark runs in a private network.
+    pub isolation: Option<Isolation>,
 }
 
 impl Environment {
@@ -54,6 +58,9 @@ pub struct ClusterArguments {
     /// The least silence after which a peer counts as failed [default: that of the agent]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub failure_timeout: Option<Duration>,
+    /// Cap the link of each host, in each direction; the whole benchmark then runs in a private network
+    #[arg(long, value_name = "MBIT_PER_SECOND")]
+    pub link_rate: Option<NonZeroU32>,
 }
 
 impl ClusterArguments {
@@ -76,7 +83,8 @@ impl ClusterArguments {
         Ok(TestbedOptions {
             cluster,
             arbiter: self.arbiter.unwrap_or(default_arbiter),
-            isolation: None,
+            isolation: environment.isolation,
+            link_rate: self.link_rate,
             log_directory: environment.log_directory.clone(),
         })
     }

@@ -23,8 +23,9 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(500);
 /// The options of the benchmark of false reconfigurations.
 #[derive(Debug, Clone, clap::Args)]
 pub struct SteadyArguments {
+    /// The cluster.
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
     /// The length of the run
@@ -38,8 +39,9 @@ pub struct SteadyArguments {
 /// The options of the soak.
 #[derive(Debug, Clone, clap::Args)]
 pub struct SoakArguments {
+    /// The cluster.
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
     /// The length of the run

@@ -16,6 +16,7 @@ use crate::report::Report;
 use crate::report::overhead::UsageRow;
 use crate::testbed::ArbiterKind;
 use crate::testbed::child::ChildProcess;
+use crate::testbed::traffic::TrafficMeter;
 use crate::testbed::usage::{CpuMeter, measure_footprint};
 
 /// The primary, the backup and the spare.
@@ -106,9 +107,12 @@ async fn measure_pair(
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     sleep(WARM_UP_TIME).await;
     let [agent_ids, replica_ids] = experiment.testbed.list_processes()?;
+    let spare_ids = experiment.testbed.list_spare_processes().await?;
+    let traffic_meter = TrafficMeter::connect_hosts(experiment.testbed, 0..agent_ids.len())?;
+    let initial_staged_bytes = traffic_meter.read_staged_bytes().await?;
     experiment.load.take_measurements().await?;
     let started_at = Instant::now();
-    let meters = [&agent_ids[..], &replica_ids, &[std::process::id().cast_signed()]]
+    let meters = [&agent_ids[..], &replica_ids, &spare_ids, &[std::process::id().cast_signed()]]
         .map(CpuMeter::start_meter);
     let proxy_meter = experiment
         .load
@@ -116,11 +120,15 @@ async fn measure_pair(
         .as_ref()
         .map(|proxy| CpuMeter::start_meter(&[proxy.get_process_id()]));
     sleep(arguments.runs.duration).await;
-    let [agent_cores, replica_cores, bot_cores] = meters.map(|meter| meter.read_cores());
+    let [agent_cores, replica_cores, spare_cores, bot_cores] =
+        meters.map(|meter| meter.read_cores());
     let (agent_cores, replica_cores) = (agent_cores?, replica_cores?);
     let proxy_cores = proxy_meter.map(|meter| meter.read_cores()).transpose()?;
     let protected_input_rate =
         compute_input_rate(&experiment.load.take_measurements().await?, started_at);
+    let staged_bytes = traffic_meter.read_staged_bytes().await? - initial_staged_bytes;
+    let match_seconds = plans.len() as f64 * started_at.elapsed().as_secs_f64();
+    let spares_mib = measure_footprint(&spare_ids)?.memory_mib;
     let footprints = experiment.testbed.measure_footprints()?;
     let [agent_mib, process_mib] =
         [0, 1].map(|index| footprints[index].memory_mib - idle_footprints[index].memory_mib);
@@ -142,5 +150,8 @@ async fn measure_pair(
         overhead_mib_per_replica: (agent_mib + process_mib - COPY_COUNT * games_mib)
             / replica_count,
         agent_mib_per_replica: agent_mib / replica_count,
+        spare_cores: spare_cores?,
+        spare_mib_per_match: spares_mib / plans.len() as f64,
+        staged_mib_per_match_second: staged_bytes as f64 / f64::from(1 << 20) / match_seconds,
     })
 }

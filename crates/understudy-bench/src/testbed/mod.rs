@@ -4,10 +4,11 @@ pub mod child;
 pub mod cpu_load;
 pub mod disk;
 pub mod network;
+pub mod traffic;
 pub mod usage;
 
 use std::collections::BTreeSet;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -71,6 +72,8 @@ pub struct TestbedOptions {
     pub arbiter: ArbiterKind,
     /// If present, each host gets its own network namespace and a small disk.
     pub isolation: Option<Isolation>,
+    /// The rate of the link of each host in each direction, in Mbit/s. It needs `isolation`.
+    pub link_rate: Option<NonZeroU32>,
     /// Where the logs of the agents are copied at the end.
     pub log_directory: Option<PathBuf>,
 }
@@ -107,8 +110,9 @@ impl Testbed {
         executables: &Executables,
         mut options: TestbedOptions,
     ) -> Result<Self> {
-        let create_network =
-            |isolation| Network::create_network(isolation, options.cluster.host_count);
+        let create_network = |isolation| {
+            Network::create_network(isolation, options.cluster.host_count, options.link_rate)
+        };
         let network = options.isolation.map(create_network).transpose()?;
         let etcd = match options.arbiter {
             ArbiterKind::Builtin => None,
@@ -299,6 +303,17 @@ impl Testbed {
             self.agent_ids.iter().flatten().map(|id| id.as_raw_pid()).collect();
         let member_ids = list_group_members(&agent_ids)?;
         Ok([agent_ids, member_ids])
+    }
+
+    /// Returns the match processes that are spares, on the hosts that are up.
+    pub async fn list_spare_processes(&self) -> Result<Vec<i32>> {
+        let mut process_ids = Vec::new();
+        for host in self.list_live_hosts() {
+            let replicas = self.client.list_replicas(&host.name).await?;
+            let spares = replicas.iter().filter(|replica| replica.role == "spare");
+            process_ids.extend(spares.filter_map(|spare| spare.process_id).map(u32::cast_signed));
+        }
+        Ok(process_ids)
     }
 
     /// Returns the footprint of the agents and that of their match processes.

@@ -7,6 +7,7 @@ use std::fmt::Write as _;
 use std::fs::{self, File};
 use std::io::Write as _;
 use std::net::Ipv4Addr;
+use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
 
@@ -85,8 +86,12 @@ pub struct Network {
 }
 
 impl Network {
-    /// Creates a namespace for each host, linked to this process.
-    pub fn create_network(_: Isolation, host_count: usize) -> Result<Self> {
+    /// Creates a namespace for each host, linked to this process at `link_rate` Mbit/s, or without a limit.
+    pub fn create_network(
+        _: Isolation,
+        host_count: usize,
+        link_rate: Option<NonZeroU32>,
+    ) -> Result<Self> {
         let create_namespace = |index| {
             let (host_ip, router_id) = (get_host_ip(index), std::process::id());
             // Only this thread and its children enter the namespace.
@@ -100,13 +105,26 @@ impl Network {
                      address add {host_ip} peer {ROUTER_IP} dev eth0\nlink set eth0 up\nroute add default via {ROUTER_IP}\n"
                 );
                 run_script(&["ip", "-batch", "-"], &script)?;
+                if let Some(link_rate) = link_rate {
+                    // Like the queue of a real interface, it serves sockets by their priority.
+                    let script = format_rate_limit("eth0", link_rate)
+                        + "qdisc add dev eth0 parent 1:1 pfifo_fast\n";
+                    run_script(&["tc", "-batch", "-"], &script)?;
+                }
                 anyhow::Ok(File::open("/proc/thread-self/ns/net")?)
             });
             let file = thread.join().map_err(|_| anyhow!("the namespace thread panicked"))??;
             let script = format!(
                 "address add {ROUTER_IP} peer {host_ip} dev host{index}\nlink set host{index} up\n"
             );
-            run_script(&["ip", "-batch", "-"], &script).map(|()| file)
+            run_script(&["ip", "-batch", "-"], &script)?;
+            if let Some(link_rate) = link_rate {
+                run_script(
+                    &["tc", "-batch", "-"],
+                    &format_rate_limit(&format!("host{index}"), link_rate),
+                )?;
+            }
+            Ok(file)
         };
         Ok(Self { namespace_files: (0..host_count).map(create_namespace).collect::<Result<_>>()? })
     }
@@ -145,6 +163,14 @@ impl Network {
 
 fn get_host_ip(index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_HOST_IP.to_bits() + index as u32)
+}
+
+/// Returns the `tc` command for a token bucket on `device`. Its queue holds 10 ms and drops the excess,
+/// like a switch port without priorities. The bucket holds two 64 KiB segmentation offload packets.
+fn format_rate_limit(device: &str, link_rate: NonZeroU32) -> String {
+    format!(
+        "qdisc add dev {device} root handle 1: tbf rate {link_rate}mbit burst 140k latency 10ms\n"
+    )
 }
 
 fn format_selector(endpoint: Endpoint, field: &str) -> String {

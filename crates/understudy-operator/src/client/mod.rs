@@ -207,6 +207,13 @@ impl ApiClient {
         self.send_command(ApiRequest::new(Method::DELETE, format_host_path(host, "")?)).await
     }
 
+    /// Returns the metrics of the agent that answers, in the OpenMetrics text format.
+    pub async fn read_metrics(&self) -> Result<String, ClientError> {
+        let request = ApiRequest::new(Method::GET, "/metrics");
+        let response = self.endpoints.send_request(&request, read_body).await?;
+        Ok(String::from_utf8_lossy(response.body()).into_owned())
+    }
+
     async fn fetch_json<T: DeserializeOwned>(&self, request: ApiRequest) -> Result<T, ClientError> {
         decode_body(self.endpoints.send_request(&request, read_body).await?.body())
     }

@@ -7,14 +7,14 @@ use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 use understudy_bench::faults::{FaultArguments, run_faults};
 use understudy_bench::report::Report;
-use understudy_bench::scenario::Environment;
 use understudy_bench::scenario::failover::{
     DrainArguments, FailoverArguments, run_drain, run_failover,
 };
 use understudy_bench::scenario::fleet::{LoadArguments, MergeArguments, run_load, run_merge};
-use understudy_bench::scenario::latency::{LatencyArguments, run_latency};
+use understudy_bench::scenario::latency::{Disturbance, LatencyArguments, run_latency};
 use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
 use understudy_bench::scenario::usage::{UsageArguments, run_usage};
+use understudy_bench::scenario::{ClusterArguments, Environment};
 use understudy_bench::testbed::Executables;
 use understudy_bench::testbed::network::Isolation;
 
@@ -40,7 +40,7 @@ enum Scenario {
     All(UsageArguments),
     /// The freeze when hosts or racks die silently
     Failover(FailoverArguments),
-    /// The added latency, in normal play and with replication stalls
+    /// The added latency, in normal play and with stalls, staging, loss and the failure of another host
     Latency(LatencyArguments),
     /// The added CPU and memory
     Cpu(UsageArguments),
@@ -83,40 +83,42 @@ pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
 
 /// The namespaces of a private network are entered before the runtime starts any thread.
 fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
-    let find_environment = || {
-        let log_directory = arguments.output_dir.as_ref().map(|directory| directory.join("logs"));
-        Executables::find_installed().map(|executables| Environment { executables, log_directory })
+    let create_environment = |needs_isolation: bool| {
+        anyhow::Ok(Environment {
+            executables: Executables::find_installed()?,
+            log_directory: arguments.output_dir.as_ref().map(|directory| directory.join("logs")),
+            isolation: needs_isolation.then(Isolation::isolate_process).transpose()?,
+        })
     };
+    let prepare_cluster =
+        |cluster: &ClusterArguments| create_environment(cluster.link_rate.is_some());
     match &arguments.scenario {
         Scenario::All(arguments) => {
-            run_until_signal(run_all(&find_environment()?, arguments, report))
+            run_until_signal(run_all(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Failover(arguments) => {
-            run_until_signal(run_failover(&find_environment()?, arguments, report))
+            run_until_signal(run_failover(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Latency(arguments) => {
-            let isolation =
-                arguments.loss_percent.map(|_| Isolation::isolate_process()).transpose()?;
-            run_until_signal(run_latency(&find_environment()?, isolation, arguments, report))
+            let needs_isolation =
+                arguments.loss_percent.is_some() || arguments.cluster.link_rate.is_some();
+            run_until_signal(run_latency(&create_environment(needs_isolation)?, arguments, report))
         }
         Scenario::Cpu(arguments) => {
-            run_until_signal(run_usage(&find_environment()?, arguments, report))
+            run_until_signal(run_usage(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Drain(arguments) => {
-            run_until_signal(run_drain(&find_environment()?, arguments, report))
+            run_until_signal(run_drain(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Steady(arguments) => {
-            run_until_signal(run_steady(&find_environment()?, arguments, report))
+            run_until_signal(run_steady(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Soak(arguments) => {
-            run_until_signal(run_soak(&find_environment()?, arguments, report))
+            run_until_signal(run_soak(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
-        Scenario::Faults(arguments) => run_until_signal(run_faults(
-            &find_environment()?,
-            Isolation::isolate_process()?,
-            arguments,
-            report,
-        )),
+        Scenario::Faults(arguments) => {
+            run_until_signal(run_faults(&create_environment(true)?, arguments, report))
+        }
         Scenario::Load(arguments) => run_until_signal(run_load(arguments, report)),
         Scenario::Merge(arguments) => run_merge(arguments, report),
     }
@@ -132,8 +134,13 @@ async fn run_all(
         .await?;
     run_latency(
         environment,
-        None,
-        &LatencyArguments { cluster, load, runs, loss_percent: None },
+        &LatencyArguments {
+            cluster,
+            load,
+            runs,
+            loss_percent: None,
+            disturbances: vec![Disturbance::Stalls],
+        },
         report,
     )
     .await?;

@@ -40,8 +40,11 @@ impl TestContext {
             understudy: env!("CARGO_BIN_EXE_understudy").into(),
             arena: env!("CARGO_BIN_EXE_understudy-arena").into(),
         };
-        let environment =
-            Environment { executables, log_directory: Some(output_directory.join("logs")) };
+        let environment = Environment {
+            executables,
+            log_directory: Some(output_directory.join("logs")),
+            isolation: None,
+        };
         Self { environment, output_directory, _lock: lock.unwrap() }
     }
 
