@@ -10,6 +10,7 @@ use understudy_protocol::time::HostTime;
 use super::environment::{Action, Environment};
 use super::turn::Turn;
 use super::{Replica, Role};
+use crate::alternatives::{ALTERNATIVES, LogTiming};
 use crate::session::Urgency;
 
 /// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
@@ -96,7 +97,9 @@ impl Sequencer {
     }
 
     fn get_batch_window(&self) -> Duration {
-        if self.is_output_likely(Trigger::Input) {
+        if let Some(window) = ALTERNATIVES.input_window {
+            window
+        } else if self.is_output_likely(Trigger::Input) {
             REQUEST_BATCH_WINDOW
         } else {
             INPUT_BATCH_WINDOW
@@ -155,7 +158,11 @@ impl Replica {
         sequencer.running_trigger = trigger;
 
         // Log ahead: if the step is likely to have output, the followers run it at the same time.
-        let should_flush = sequencer.is_output_likely(trigger);
+        let should_flush = match ALTERNATIVES.log_timing {
+            LogTiming::Predicted => sequencer.is_output_likely(trigger),
+            LogTiming::AlwaysAhead => true,
+            LogTiming::AfterStep => false,
+        };
         for follower in self.backup.iter_mut().chain(self.reconfiguration.get_follower_mut()) {
             follower.push_record(turn.now, &sequencer.buffer);
             if should_flush {
