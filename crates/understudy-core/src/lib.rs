@@ -1,8 +1,6 @@
 //! Sans-I/O state machines. They receive time and seeds as parameters, so the agent and the simulator
 //! drive the same code.
 
-pub mod alternatives;
-
 pub mod authority;
 pub mod clock;
 pub mod detector;

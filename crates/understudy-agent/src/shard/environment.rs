@@ -18,7 +18,6 @@ use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::StepChannel;
 
-use super::tcp_transport::TcpTransport;
 use crate::clock::read_wall_time;
 use crate::host::Host;
 use crate::membership::Membership;
@@ -27,7 +26,6 @@ use crate::membership::Membership;
 pub(super) struct Outbox {
     pub players: SendBatch,
     pub peers: SendBatch,
-    pub tcp: Option<TcpTransport>,
     sealer: DatagramSealer,
     payload: Vec<u8>,
     datagram: Vec<u8>,
@@ -44,7 +42,6 @@ impl Outbox {
             players: SendBatch::new(player_socket)?,
             peers: SendBatch::new(peer_socket)?,
             sealer: DatagramSealer::new(&host.cluster_key, host.identity.agent, shard_index as u16),
-            tcp: None,
             payload: Vec::new(),
             datagram: Vec::new(),
         })
@@ -59,10 +56,7 @@ impl Outbox {
         self.payload.clear();
         encode_into(message, &mut self.payload);
         self.sealer.seal_datagram(Some(match_id), &self.payload, &mut self.datagram);
-        match &mut self.tcp {
-            Some(tcp) => tcp.queue_datagram(destination.ip(), &self.datagram),
-            None => self.peers.send_packet(destination, &self.datagram),
-        }
+        self.peers.send_packet(destination, &self.datagram);
     }
 }
 

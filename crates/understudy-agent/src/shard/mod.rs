@@ -7,17 +7,15 @@ mod mailbox;
 mod poll_schedule;
 mod slot;
 mod table;
-mod tcp_transport;
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tokio::sync::mpsc;
-use understudy_core::alternatives::ALTERNATIVES;
 use understudy_core::replica::{Action, ReplicaEvent, answer_for_missing_replica};
 use understudy_network::datagram::DatagramOpener;
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
@@ -31,7 +29,6 @@ pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
 use self::poll_schedule::PollSchedule;
 pub(crate) use self::slot::Slot;
 use self::table::ReplicaTable;
-use self::tcp_transport::{LISTENER_KEY, TcpTransport, take_frame};
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::locator::QueuedRequest;
@@ -75,7 +72,6 @@ struct Shard {
     host_states_expire_at: HostTime,
     received: ReceiveBatch,
     opener: DatagramOpener,
-    tcp_frames: Vec<u8>,
     output_buffer: Vec<u8>,
     actions: Vec<Action>,
     player_poll: PollSchedule,
@@ -122,7 +118,6 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         host_states: HostStateCache::default(),
         host_states_expire_at: HostTime(0),
         received: ReceiveBatch::new(),
-        tcp_frames: Vec::new(),
         output_buffer: Vec::new(),
         actions: Vec::new(),
         player_poll: PollSchedule::default(),
@@ -130,13 +125,6 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         peer_traffic: Traffic::default(),
         next_metrics_at: HostTime(0),
     };
-    if let Some(port) = ALTERNATIVES.log_tcp_port {
-        let address = SocketAddr::new(
-            shard.host.identity.peer_address.ip(),
-            port + shard.resources.index as u16,
-        );
-        shard.outbox.tcp = Some(TcpTransport::bind_port(&shard.epoll, address)?);
-    }
     thread.spawn(move || {
         let mut events = Vec::with_capacity(MAX_EVENT_COUNT);
         loop {
@@ -173,7 +161,6 @@ impl Shard {
                 PLAYER_SOCKET_KEY => has_player_packets = true,
                 PEER_SOCKET_KEY => self.receive_peer_datagrams()?,
                 MAILBOX_KEY => self.receive_commands(),
-                key if key >= LISTENER_KEY => self.receive_peer_frames(key)?,
                 index => {
                     if let Some(slot) = self.table.schedule_index(index as usize) {
                         slot.poll_process(&mut self.output_buffer);
@@ -198,9 +185,6 @@ impl Shard {
         }
         self.advance_replicas();
         self.outbox.peers.flush();
-        if let Some(tcp) = &mut self.outbox.tcp {
-            tcp.flush_connections();
-        }
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
@@ -301,27 +285,6 @@ impl Shard {
             }
             if packet_count < BATCH_PACKET_COUNT {
                 break;
-            }
-        }
-        Ok(())
-    }
-
-    fn receive_peer_frames(&mut self, key: u64) -> io::Result<()> {
-        let Some(tcp) = &mut self.outbox.tcp else { return Ok(()) };
-        self.tcp_frames.clear();
-        let Some(peer_ip) = tcp.receive_frames(key, &mut self.tcp_frames)? else { return Ok(()) };
-        let (now, mut frames) = (read_host_time(), &mut self.tcp_frames[..]);
-        while let Some(datagram) = take_frame(&mut frames) {
-            let Some((_, Some(match_id), payload)) = self.opener.open_datagram(datagram) else {
-                continue;
-            };
-            let Ok(message) = decode_value::<PeerMessage<'_>>(payload) else { continue };
-            let reply = match self.table.schedule_replica(message.receiver) {
-                Some(slot) => slot.replica.handle_message(now, message),
-                None => answer_for_missing_replica(&message),
-            };
-            if let Some(reply) = reply {
-                self.outbox.queue_message(SocketAddr::new(peer_ip, 0), match_id, &reply);
             }
         }
         Ok(())

@@ -120,9 +120,6 @@ impl Slot {
 
         // The longest path goes first: the backup must wake and run the step too.
         outbox.peers.flush();
-        if let Some(tcp) = &mut outbox.tcp {
-            tcp.flush_connections();
-        }
         if let Some(Err(error)) =
             self.hosted.as_mut().map(|hosted| hosted.process.steps.flush_records())
         {

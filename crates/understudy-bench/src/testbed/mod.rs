@@ -294,8 +294,7 @@ impl Testbed {
     /// Waits until each running match is protected and, if three racks are up, staged.
     pub async fn wait_until_settled(&self) -> Result<Vec<MatchInfo>> {
         let racks: BTreeSet<_> = self.list_live_hosts().map(|host| &host.rack).collect();
-        let has_no_spare = std::env::var_os("UNDERSTUDY_WHOLE_SNAPSHOT").is_some();
-        self.wait_for_copies(if has_no_spare { 2 } else { racks.len().clamp(2, 3) }).await
+        self.wait_for_copies(racks.len().clamp(2, 3)).await
     }
 
     /// Returns the agents of the hosts that are up, and their match processes.

@@ -8,7 +8,6 @@ use super::follower::LeaderState;
 use super::messages::Channel;
 use super::turn::Turn;
 use super::{Replica, Role};
-use crate::alternatives::ALTERNATIVES;
 use crate::authority::{CommittedStep, SendLease};
 
 impl Replica {
@@ -29,13 +28,6 @@ impl Replica {
     /// Advances the committed step, and forgets the steps that no follower still has to verify.
     pub(super) fn commit_steps<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         let committable_step = match (&self.backup, &self.upstream) {
-            (Some(backup), _)
-                if self.sealed_step.is_none()
-                    && ALTERNATIVES.commits_on_receipt
-                    && backup.drift_step.is_none() =>
-            {
-                backup.received_step.min(self.execution.get_executed_step())
-            }
             (Some(backup), _) if self.sealed_step.is_none() => backup.verified_step,
             (_, Some(upstream)) => upstream.committed_step.min(self.execution.get_executed_step()),
             _ => Step(0),
@@ -53,13 +45,6 @@ impl Replica {
             .reconfiguration
             .get_follower()
             .map_or(Step(u64::MAX), |follower| follower.verified_step);
-        // The digests are still compared, after the commit.
-        let unverified_step = match &self.backup {
-            Some(backup) if ALTERNATIVES.commits_on_receipt => {
-                unverified_step.min(backup.verified_step)
-            }
-            _ => unverified_step,
-        };
         self.execution.trim_history(unverified_step.min(self.execution.facts.committed_step));
     }
 

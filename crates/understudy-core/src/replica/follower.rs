@@ -1,7 +1,6 @@
 //! A leader's view of one follower: the log stream to it, the verification of its digests, and the
 //! lease that it has granted.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, Step};
@@ -13,7 +12,6 @@ use super::execution::Execution;
 use super::log_stream::LogSender;
 use super::messages::Channel;
 use super::turn::Turn;
-use crate::alternatives::ALTERNATIVES;
 use understudy_protocol::peer::PeerBody;
 
 /// The shortest lease. It is below the failure timeout, so that a successor rarely waits for it.
@@ -66,10 +64,6 @@ pub(super) struct Follower {
     /// The last step that the follower has been asked to run.
     flushed_step: Step,
     should_flush: bool,
-    /// The end offsets of the records after `received_step`. The bound on the log limits their number.
-    record_end_offsets: VecDeque<u64>,
-    /// The latest step whose record the follower has received, if steps commit on receipt.
-    pub received_step: Step,
     acknowledgement: Option<Acknowledgement>,
     /// The step of the snapshot, then the latest step with equal digests.
     pub verified_step: Step,
@@ -100,8 +94,6 @@ impl Follower {
             unflushed_since: None,
             flushed_step: step,
             should_flush: false,
-            record_end_offsets: VecDeque::new(),
-            received_step: step,
             acknowledgement: None,
             verified_step: step,
             is_confirmed: false,
@@ -120,9 +112,6 @@ impl Follower {
 
     pub fn push_record(&mut self, now: HostTime, record: &[u8]) {
         self.log.push_record(record);
-        if ALTERNATIVES.commits_on_receipt {
-            self.record_end_offsets.push_back(self.log.get_end_offset());
-        }
         self.unflushed_since.get_or_insert(now);
     }
 
@@ -178,13 +167,6 @@ impl Follower {
         }
         let was_window_limited = self.log.is_window_limited();
         let has_received_bytes = self.log.acknowledge_bytes(acknowledgement.received_offset);
-        while self
-            .record_end_offsets
-            .pop_front_if(|offset| *offset <= acknowledgement.received_offset)
-            .is_some()
-        {
-            self.received_step = self.received_step.get_next();
-        }
         let has_fetched_content =
             self.is_fetching_content() && !acknowledgement.is_fetching_content;
         // A host also receives the log for a process that has stopped, so only a backlog counts.
@@ -239,9 +221,6 @@ impl Follower {
     }
 
     fn get_probe_deadline(&self) -> HostTime {
-        if ALTERNATIVES.has_no_log_probes && self.is_confirmed {
-            return self.probe_timer_started_at + KEEPALIVE_INTERVAL;
-        }
         let timeout =
             (self.response_time.mean + 4 * self.response_time.deviation).max(MIN_PROBE_TIMEOUT);
         let backed_off = (timeout * (1 << self.unanswered_probe_count.min(8)))

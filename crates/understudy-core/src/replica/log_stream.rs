@@ -94,10 +94,6 @@ impl LogSender {
         self.flushed_offset = self.acknowledged_offset + self.get_buffered_byte_count() as u64;
     }
 
-    pub fn get_end_offset(&self) -> u64 {
-        self.acknowledged_offset + self.get_buffered_byte_count() as u64
-    }
-
     pub fn get_sent_offset(&self) -> u64 {
         self.sent_offset
     }

@@ -121,11 +121,7 @@ impl Replica {
         // Sealing stops the match until a claim is decided, so it waits for evidence of the arbiter.
         // The reads also show whether this replica is still a member, so they continue after the seal.
         let is_arbiter_reachable = self.arbiter.require_recent_read(turn);
-        if self.sealed_step.is_none()
-            && verdict.is_decided
-            && has_caught_up
-            && is_arbiter_reachable
-            && !self.upstream.as_ref().is_some_and(|upstream| upstream.has_committable_record())
+        if self.sealed_step.is_none() && verdict.is_decided && has_caught_up && is_arbiter_reachable
         {
             self.seal_epoch();
         }

@@ -14,7 +14,6 @@ use super::execution::{ExecutionError, find_content};
 use super::follower::MAX_LEASE_DURATION;
 use super::log_stream::LogReceiver;
 use super::turn::Turn;
-use crate::alternatives::ALTERNATIVES;
 use crate::clock::MatchClock;
 
 /// A grant lasts longer than its lease by one part in this many, which covers unequal clock rates.
@@ -50,11 +49,6 @@ pub(super) struct Upstream {
 }
 
 impl Upstream {
-    /// Returns whether a record that the primary may have committed has not been given to the process.
-    pub fn has_committable_record(&self) -> bool {
-        ALTERNATIVES.commits_on_receipt && self.log.queue.peek_record().is_some()
-    }
-
     pub fn request_acknowledgement(&mut self) {
         self.acknowledged_step = None;
     }
@@ -75,7 +69,7 @@ impl Replica {
         }
         upstream.committed_step = upstream.committed_step.max(append.committed_step);
         upstream.log.receive_fragment(append.offset, append.fragment);
-        if append.is_probe || ALTERNATIVES.commits_on_receipt || upstream.log.has_gap() {
+        if append.is_probe || upstream.log.has_gap() {
             upstream.request_acknowledgement();
         }
     }

@@ -10,7 +10,6 @@ use understudy_protocol::time::HostTime;
 use super::environment::{Action, Environment};
 use super::turn::Turn;
 use super::{Replica, Role};
-use crate::alternatives::{ALTERNATIVES, LogTiming};
 use crate::session::Urgency;
 
 /// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
@@ -97,9 +96,7 @@ impl Sequencer {
     }
 
     fn get_batch_window(&self) -> Duration {
-        if let Some(window) = ALTERNATIVES.input_window {
-            window
-        } else if self.is_output_likely(Trigger::Input) {
+        if self.is_output_likely(Trigger::Input) {
             REQUEST_BATCH_WINDOW
         } else {
             INPUT_BATCH_WINDOW
@@ -158,11 +155,7 @@ impl Replica {
         sequencer.running_trigger = trigger;
 
         // Log ahead: if the step is likely to have output, the followers run it at the same time.
-        let should_flush = match ALTERNATIVES.log_timing {
-            LogTiming::Predicted => sequencer.is_output_likely(trigger),
-            LogTiming::AlwaysAhead => true,
-            LogTiming::AfterStep => false,
-        };
+        let should_flush = sequencer.is_output_likely(trigger);
         for follower in self.backup.iter_mut().chain(self.reconfiguration.get_follower_mut()) {
             follower.push_record(turn.now, &sequencer.buffer);
             if should_flush {

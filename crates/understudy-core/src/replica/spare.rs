@@ -11,7 +11,6 @@ use super::environment::{Action, Environment};
 use super::seeding::exclude_agent;
 use super::turn::Turn;
 use super::{Replica, Role};
-use crate::alternatives::ALTERNATIVES;
 use crate::detector::PeerHealth;
 use crate::placement::{PlacementRequest, Purpose};
 use crate::session::Route;
@@ -176,9 +175,6 @@ impl Replica {
     }
 
     fn choose_spare_host(&mut self, environment: &mut impl Environment) -> Option<HostIdentity> {
-        if ALTERNATIVES.has_no_spare {
-            return None;
-        }
         if let Some(host) = self
             .spare
             .preferred_host
