@@ -90,7 +90,8 @@ fn get_crate_directory() -> PathBuf {
     env!("CARGO_MANIFEST_DIR").into()
 }
 
-fn compile_source(source: &Path, options: &[&str], executable: &Path) -> Result<ProgramSpec> {
+/// Compiles the C or C++ file `source` to `executable`. `options` are for the compiler.
+pub fn compile_source(source: &Path, options: &[&str], executable: &Path) -> Result<ProgramSpec> {
     let is_cpp = source.extension().is_some_and(|extension| extension == "cpp");
     let mut command = Command::new(if is_cpp { "c++" } else { "cc" });
     command.args(["-O2", "-Wall", "-Wextra", "-pthread", "-o"]).arg(executable).arg(source);

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use understudy_arbiter::{Arbiter, LocalEtcd, LocalEtcdOptions};
+use understudy_guests::build::compile_source;
 use understudy_operator::api::{MatchInfo, MatchState, StartMatchRequest};
 use understudy_operator::local_cluster::Signal;
 use understudy_operator::{AgentConfig, LocalCluster, LocalClusterOptions};
@@ -53,7 +54,7 @@ async fn main() -> Result<()> {
     };
     let directory = tempfile::tempdir()?;
     let program = directory.path().join("idle_server");
-    ensure!(Command::new("cc").arg("-o").arg(&program).arg(SERVER_SOURCE).status()?.success());
+    compile_source(SERVER_SOURCE.as_ref(), &[], &program)?;
     let cluster = LocalCluster::new(EXECUTABLE, directory.path())?;
     let options = LocalClusterOptions {
         etcd_endpoints: etcd.iter().flat_map(LocalEtcd::get_endpoints).collect(),

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use tempfile::TempDir;
+use understudy_guests::build::compile_source;
 
 struct Outcome {
     is_success: bool,
@@ -34,11 +35,10 @@ fn compile_server(body: &str) -> TempDir {
     let headers =
         ["immintrin", "netinet/in", "pthread", "stdio", "sys/random", "sys/syscall", "unistd"];
     let includes = headers.map(|name| format!("#include <{name}.h>\n")).concat();
-    fs::write(directory.path().join("server.c"), format!("{includes}int main(void) {{ {body} }}"))
-        .unwrap();
-    let mut command = Command::new("cc");
-    command.current_dir(&directory).args(["-D_GNU_SOURCE", "-mrdrnd", "server.c", "-o", "server"]);
-    assert!(command.status().unwrap().success());
+    let source = directory.path().join("server.c");
+    fs::write(&source, format!("{includes}int main(void) {{ {body} }}")).unwrap();
+    let options = ["-O0", "-D_GNU_SOURCE", "-mrdrnd"];
+    compile_source(&source, &options, &source.with_extension("")).unwrap();
     directory
 }
 

@@ -14,6 +14,9 @@ use understudy_network::udp::bind_peer_sockets;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::ClusterKey;
+use understudy_testing::wait_until_async;
+
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Cluster {
     pub arbiter: Arbiter,
@@ -119,19 +122,15 @@ impl Cluster {
         for host in &hosts {
             let count_partners =
                 || host.membership.list_hosts().iter().filter(|other| other.is_partner).count();
-            wait_until(|| count_partners() == host_count - 1).await;
+            wait_until_async(async || count_partners() == host_count - 1, TIMEOUT).await;
             for other in hosts.iter().filter(|other| other.identity != host.identity) {
-                wait_until(|| host.membership.get_last_heard(other.identity.agent).is_some()).await;
+                wait_until_async(
+                    async || host.membership.get_last_heard(other.identity.agent).is_some(),
+                    TIMEOUT,
+                )
+                .await;
             }
         }
         hosts
-    }
-}
-
-pub async fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition did not hold within 30 s");
-        tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }

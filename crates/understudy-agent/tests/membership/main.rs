@@ -2,6 +2,7 @@
 
 mod cluster;
 
+use std::future::ready;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
@@ -9,8 +10,9 @@ use understudy_agent::membership::MembershipError;
 use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, PeerHealth};
 use understudy_core::placement::{PlacementRequest, Purpose};
 use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+use understudy_testing::wait_until_async;
 
-use self::cluster::{Cluster, Host, wait_until};
+use self::cluster::{Cluster, Host, TIMEOUT};
 
 /// A timeout that no test waits out, so that a busy machine causes no verdict.
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,14 +27,11 @@ fn choose_backup(host: &Host) -> Option<HostIdentity> {
 }
 
 async fn wait_for_host_record(cluster: &Cluster, name: &str, condition: fn(&HostRecord) -> bool) {
-    let poll_record = async {
-        while !(cluster.arbiter.get_record::<HostRecord>(name).await.unwrap())
-            .is_some_and(|record| condition(&record.value))
-        {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
+    let check_record = async || {
+        let record = cluster.arbiter.get_record::<HostRecord>(name).await.unwrap();
+        record.is_some_and(|record| condition(&record.value))
     };
-    tokio::time::timeout(Duration::from_secs(30), poll_record).await.unwrap();
+    wait_until_async(check_record, TIMEOUT).await;
 }
 
 #[tokio::test]
@@ -43,7 +42,7 @@ async fn registers_hosts_and_opens_links_to_partners() {
         let liveness = cluster.arbiter.get_record::<HostLiveness>(&host.identity.name).await;
         assert_eq!(liveness.unwrap().unwrap().value.agent, host.identity.agent);
         assert_ne!(choose_backup(host).unwrap(), host.identity);
-        wait_until(|| host.link_pool.get_idle_link_count() == 2).await;
+        wait_until_async(async || host.link_pool.get_idle_link_count() == 2, TIMEOUT).await;
     }
 }
 
@@ -53,11 +52,16 @@ async fn detects_a_silent_host_and_places_elsewhere_while_the_arbiter_is_down() 
     let mut hosts = cluster.start_hosts(3, DEFAULT_FAILURE_TIMEOUT).await;
     cluster.arbiter_server.abort();
     let failed_agent = hosts.pop().unwrap().identity.agent;
-    wait_until(|| {
-        matches!(hosts[0].health_changes.try_recv(), Ok((_, agent, PeerHealth::Failed)) if agent == failed_agent)
-    })
+    let receive_failure = || {
+        let change = hosts[0].health_changes.try_recv();
+        ready(matches!(change, Ok((_, agent, PeerHealth::Failed)) if agent == failed_agent))
+    };
+    wait_until_async(receive_failure, TIMEOUT).await;
+    wait_until_async(
+        async || choose_backup(&hosts[0]).as_ref() == Some(&hosts[1].identity),
+        TIMEOUT,
+    )
     .await;
-    wait_until(|| choose_backup(&hosts[0]).as_ref() == Some(&hosts[1].identity)).await;
     assert!(hosts[0].link_pool.get_idle_link_count() <= 1);
 }
 
@@ -68,10 +72,22 @@ async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
     let previous = hosts.pop().unwrap().identity.clone();
     let _guard = hosts[0].membership.watch_host(&previous);
     let address = previous.peer_address;
-    wait_until(|| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()).await;
+    wait_until_async(
+        async || UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok(),
+        TIMEOUT,
+    )
+    .await;
     let restarted = cluster.start_host(1, address.port(), LONG_TIMEOUT).await.unwrap();
-    wait_until(|| hosts[0].membership.get_health(previous.agent) == PeerHealth::Failed).await;
-    wait_until(|| choose_backup(&hosts[0]).as_ref() == Some(&restarted.identity)).await;
+    wait_until_async(
+        async || hosts[0].membership.get_health(previous.agent) == PeerHealth::Failed,
+        TIMEOUT,
+    )
+    .await;
+    wait_until_async(
+        async || choose_backup(&hosts[0]).as_ref() == Some(&restarted.identity),
+        TIMEOUT,
+    )
+    .await;
     assert_eq!(hosts[0].membership.list_hosts().len(), 2);
 }
 
@@ -81,13 +97,13 @@ async fn publishes_load_and_cordon_state() {
     let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
     let load = HostLoad { primary_count: 3, backup_count: 4, spare_count: 5, memory_bytes: 6 };
     hosts[1].membership.set_load(load);
-    wait_until(|| hosts[0].membership.list_hosts()[1].load == load).await;
+    wait_until_async(async || hosts[0].membership.list_hosts()[1].load == load, TIMEOUT).await;
 
     hosts[1].membership.set_cordoned(true);
-    wait_until(|| choose_backup(&hosts[0]).is_none()).await;
+    wait_until_async(async || choose_backup(&hosts[0]).is_none(), TIMEOUT).await;
     wait_for_host_record(&cluster, "host-1", |record| record.is_cordoned).await;
     hosts[1].membership.set_cordoned(false);
-    wait_until(|| choose_backup(&hosts[0]).is_some()).await;
+    wait_until_async(async || choose_backup(&hosts[0]).is_some(), TIMEOUT).await;
 }
 
 #[tokio::test]

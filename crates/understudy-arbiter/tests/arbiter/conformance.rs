@@ -9,6 +9,7 @@ use understudy_arbiter::{
 };
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
+use understudy_testing::wait_until_async;
 
 use crate::race::Race;
 use crate::support::*;
@@ -197,7 +198,7 @@ async fn expires_record_without_renewal(config: &ArbiterConfig) {
         assert!(read_claim(&renewing, "renewed").await.is_some());
         is_expired
     };
-    wait_until(is_expired, TIMEOUT).await;
+    wait_until_async(is_expired, TIMEOUT).await;
     assert!(started_at.elapsed() >= time_to_live);
     assert!(read_claim(&renewing, "permanent").await.is_some());
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use tokio::task::JoinSet;
 use understudy_arbiter::{Arbiter, ArbiterConfig, Versioned};
+use understudy_testing::wait_until_async;
 
 use crate::support::*;
 
@@ -54,7 +55,7 @@ impl Race {
     pub async fn wait_for_progress(&self) {
         let get_epoch = |name| self.history.lock().unwrap().get_latest_epoch(name);
         for (name, epoch) in NAMES.map(|name| (name, get_epoch(name))) {
-            wait_until(async || get_epoch(name) >= epoch + 20, TIMEOUT).await;
+            wait_until_async(async || get_epoch(name) >= epoch + 20, TIMEOUT).await;
         }
     }
 

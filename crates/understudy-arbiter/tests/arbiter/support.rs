@@ -1,4 +1,4 @@
-//! Servers, records and wait helpers.
+//! Servers, records and calls with retries.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use understudy_arbiter::{
 };
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
+use understudy_testing::wait_until_async;
 
 pub const ABSENT: Revision = Revision(0);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -47,7 +48,7 @@ impl BuiltinServer {
             _directory: directory,
         };
         server.restart_task().await;
-        wait_until(async || server.socket_path.exists(), TIMEOUT).await;
+        wait_until_async(async || server.socket_path.exists(), TIMEOUT).await;
         server
     }
 
@@ -76,14 +77,6 @@ pub async fn start_etcd() -> LocalEtcd {
 
 pub async fn connect_client(config: &ArbiterConfig) -> Arbiter {
     Arbiter::connect(config).await.unwrap()
-}
-
-pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool, timeout: Duration) {
-    let deadline = Instant::now() + timeout;
-    while !condition().await {
-        assert!(Instant::now() < deadline, "condition is still false after {timeout:?}");
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
 }
 
 /// Repeats `call` while it fails as unavailable, as every caller of the arbiter does.

@@ -1,7 +1,7 @@
 //! The player sessions of one replica.
 //!
-//! The replicated state ([`replicated`]) is a function of the executed steps, and is part of every
-//! snapshot. The volatile state ([`link`]) is what this replica has learned from packets. A standby
+//! The replicated state (`replicated`) is a function of the executed steps, and is part of every
+//! snapshot. The volatile state (`link`) is what this replica has learned from packets. A standby
 //! replica only notes where each player is and what it has; a primary also admits players, logs
 //! their inputs, and sends what is committed.
 

@@ -19,10 +19,10 @@ use support::machine::Machine;
 use support::system::System;
 use understudy_protocol::files::FileKind;
 use understudy_protocol::program::ProgramSpec;
+use understudy_testing::enter_wrapper;
 
 const DEFAULT_SEED_COUNT: u64 = 400;
 const OPERATION_COUNT: usize = 300;
-const CHILD_VARIABLE: &str = "DIFFERENTIAL_TEST_CHILD";
 
 /// The descriptors that operations use. Higher ones are closed at once.
 const DESCRIPTORS: Range<i64> = 3..11;
@@ -64,19 +64,6 @@ fn generate_bytes(random: &mut Rng, lengths: &[usize]) -> Vec<u8> {
 fn summarize_bytes(bytes: Vec<u8>) -> (usize, u64) {
     use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
     (bytes.len(), BuildHasherDefault::<DefaultHasher>::default().hash_one(bytes))
-}
-
-fn run_test_in_namespaces() {
-    let script = r#"ip link set lo up && exec unshare --map-user=1000 --map-group=1000 "$@""#;
-    let output = Command::new("unshare")
-        .args(["--map-root-user", "--net", "sh", "-c", script, "sh"])
-        .arg(std::env::current_exe().unwrap())
-        .args(["--exact", std::thread::current().name().unwrap()])
-        .env(CHILD_VARIABLE, "1")
-        .output()
-        .unwrap();
-    let report = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && report.contains("1 passed"), "{report}");
 }
 
 /// Gives both kernels a working directory with the same files, which for `machine` are host files.
@@ -134,8 +121,9 @@ fn compare_sequence(seed: u64, operations: &[Operation]) {
 }
 
 fn compare_kernels(operations: &[Operation]) {
-    if std::env::var_os(CHILD_VARIABLE).is_none() {
-        return run_test_in_namespaces();
+    let script = r#"ip link set lo up && exec unshare --map-user=1000 --map-group=1000 "$@""#;
+    if !enter_wrapper(&["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]) {
+        return;
     }
     run_syscall!(Linux, SYS_close_range, DESCRIPTORS.start, u32::MAX, 0);
     let seed_count =

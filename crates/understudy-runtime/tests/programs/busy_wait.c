@@ -15,6 +15,7 @@ static int64_t read_clock(void) {
 }
 
 int main(int argument_count, char **arguments) {
+    if (argument_count < 2) return 2;
     const char *kind = arguments[1];
     int64_t deadline = read_clock(), worst_lateness = 0, now;
     for (int tick = 0; tick < 30; tick++) {

@@ -22,6 +22,7 @@ static void *alternate_turns(void *parity) {
 }
 
 int main(int argument_count, char **arguments) {
+    if (argument_count < 2) return 2;
     const char *operation = arguments[1];
     struct timespec time;
     count = atol(arguments[2]);

@@ -6,12 +6,14 @@ static volatile int is_stopped;
 static unsigned long count;
 
 static void *stop_later(void *unused) {
+    (void)unused;
     usleep(10000);
     is_stopped = 1;
     return NULL;
 }
 
 int main(int argument_count, char **arguments) {
+    (void)arguments;
     pthread_t thread;
     if (argument_count == 1) pthread_create(&thread, NULL, stop_later, NULL);
     // The registers and flags repeat; only memory shows that the loop makes progress.

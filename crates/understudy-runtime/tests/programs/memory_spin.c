@@ -29,6 +29,7 @@ static void *take_turns(void *parity) {
 }
 
 static void *release_lock(void *unused) {
+    (void)unused;
     for (int round = 0; round < 20; round++) usleep(5000);
     __atomic_store_n(&lock, 0, __ATOMIC_RELEASE);
     return NULL;

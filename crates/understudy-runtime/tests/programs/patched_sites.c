@@ -27,6 +27,7 @@ static int pipe_ends[2];
 static volatile uintptr_t interrupted_address;
 
 static void handle_alarm(int signal, siginfo_t *information, void *context) {
+    (void)signal, (void)information;
     interrupted_address = ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP];
     assert(write(pipe_ends[1], "x", 1) == 1);
 }

@@ -1,10 +1,10 @@
 //! The guest program of the snapshot tests.
 
 use std::path::Path;
-use std::process::Command;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use understudy_guests::build::compile_source;
 use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
@@ -15,8 +15,7 @@ static EXECUTABLE_PATH: LazyLock<String> = LazyLock::new(|| {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/snapshots/memory.c");
     let directory = env!("CARGO_TARGET_TMPDIR");
     let temporary_path = tempfile::NamedTempFile::new_in(directory).unwrap().into_temp_path();
-    let status = Command::new("cc").arg("-O2").arg(source).arg("-o").arg(&temporary_path).status();
-    assert!(status.expect("cc is installed").success());
+    compile_source(&source, &[], &temporary_path).unwrap();
     let path = format!("{directory}/snapshot-memory");
     temporary_path.persist(&path).unwrap();
     path

@@ -7,8 +7,9 @@ use arena::profile::Profile;
 use understudy_bench::load::plan::LoadOptions;
 use understudy_bench::load::unprotected::UnprotectedLoad;
 use understudy_bench::wait::wait_until;
+use understudy_testing::assert_success;
 
-use crate::harness::{TestContext, assert_success};
+use crate::harness::TestContext;
 
 #[test]
 fn demo_shows_a_takeover_leaves_a_plot_and_cleans_up() {

@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 
 use understudy_bench::report::Report;
 use understudy_bench::scenario::Environment;
 use understudy_bench::testbed::{Executables, Testbed, TestbedOptions};
 use understudy_operator::LocalClusterOptions;
+use understudy_testing::assert_success;
 
 /// The cores that one test may keep busy.
 const CORES_PER_TEST: usize = 16;
@@ -72,35 +73,6 @@ impl TestContext {
             self.create_command(&format!("bench {arguments} --json --output-dir .")).output();
         serde_json::from_str(&assert_success(output.unwrap())).unwrap()
     }
-}
-
-/// Returns `true` in a network namespace that has only a loopback interface. Elsewhere it runs the
-/// current test again in such a namespace, asserts that it passes, and returns `false`.
-pub fn enter_network_namespace() -> bool {
-    const ISOLATED_VARIABLE: &str = "UNDERSTUDY_TEST_ISOLATED";
-    if std::env::var_os(ISOLATED_VARIABLE).is_none() {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
-        command.arg("--exact").arg(std::thread::current().name().expect("a test names its thread"));
-        let text = assert_success(command.env(ISOLATED_VARIABLE, "1").output().unwrap());
-        assert!(text.contains("1 passed"), "{text}");
-        return false;
-    }
-    let routes = std::fs::read_to_string("/proc/self/net/route").unwrap();
-    assert!(
-        routes.lines().count() <= 1,
-        "third-party programs must run without a route out:\n{routes}"
-    );
-    assert_success(Command::new("ip").args(["link", "set", "lo", "up"]).output().unwrap());
-    true
-}
-
-/// Asserts that a command succeeded, and returns its standard output.
-pub fn assert_success(output: Output) -> String {
-    let [stdout, stderr] =
-        [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
-    assert!(output.status.success(), "{}\n{stderr}\n{stdout}", output.status);
-    stdout
 }
 
 /// Asserts that the promises held.

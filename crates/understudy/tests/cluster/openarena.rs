@@ -10,9 +10,10 @@ use tokio::process::Command;
 use understudy_bench::load::starter::MatchStarter;
 use understudy_bench::testbed::DiskContent;
 use understudy_bench::wait::wait_until;
+use understudy_testing::{assert_success, enter_network_namespace};
 
 use crate::display::Display;
-use crate::harness::{TestContext, assert_success, enter_network_namespace};
+use crate::harness::TestContext;
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 /// Three seconds of play.

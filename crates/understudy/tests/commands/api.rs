@@ -7,8 +7,9 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use understudy_operator::AdminConfig;
+use understudy_testing::{expect_success, wait_until};
 
-use crate::support::{TIMEOUT, TestCluster, expect_success, get_text, wait_until};
+use crate::support::{TIMEOUT, TestCluster, get_text};
 
 fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
     AdminConfig::load(cluster.get_path("cluster/admin.toml")).unwrap()

@@ -9,11 +9,9 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Pid, Signal, getpgid};
 use tempfile::TempDir;
 use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_testing::{expect_failure, expect_success, wait_until};
 
-use crate::support::{
-    TIMEOUT, TestCluster, build_counter, create_command, expect_failure, expect_success,
-    is_process_alive, wait_until,
-};
+use crate::support::{TIMEOUT, TestCluster, build_counter, create_command, is_process_alive};
 
 struct KillOnDrop(Child);
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use understudy_operator::AgentConfig;
+use understudy_testing::{expect_failure, expect_success};
 
-use crate::support::{TestCluster, create_command, expect_failure, expect_success};
+use crate::support::{TestCluster, create_command};
 
 const AGENT_CONFIG: &str = r#"name = "node-1"
 rack = "rack-1"

@@ -4,8 +4,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Signal, kill_process};
+use understudy_testing::wait_until;
 
-use crate::support::{TIMEOUT, TestCluster, is_process_alive, wait_until};
+use crate::support::{TIMEOUT, TestCluster, is_process_alive};
 
 #[test]
 fn drains_and_uncordons_a_host() {

@@ -7,8 +7,9 @@ use std::thread;
 use rustix::process::{Signal, kill_process_group};
 use serde_json::json;
 use understudy_protocol::token::ConnectToken;
+use understudy_testing::{expect_success, wait_until};
 
-use crate::support::{TIMEOUT, TestCluster, expect_success, get_text, wait_until};
+use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// Asserts that `output` is the numbers from 0 on, each once, and then the last line of `counter`.
 #[track_caller]

@@ -2,42 +2,18 @@
 
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
 use tempfile::TempDir;
+use understudy_guests::build::compile_source;
+use understudy_testing::{expect_failure, expect_success, wait_until};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_understudy");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-
-#[track_caller]
-pub fn wait_until(mut condition: impl FnMut() -> bool, timeout: Duration) {
-    let deadline = Instant::now() + timeout;
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition did not hold within {timeout:?}");
-        thread::sleep(Duration::from_millis(20));
-    }
-}
-
-/// Runs `command`, asserts that it succeeds, and returns its standard output.
-#[track_caller]
-pub fn expect_success(command: &mut Command) -> String {
-    let Output { status, stdout, stderr } = command.output().expect("the command starts");
-    assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
-    String::from_utf8(stdout).unwrap()
-}
-
-/// Runs `command`, and asserts that it fails with a message that contains `expected_text`.
-#[track_caller]
-pub fn expect_failure(command: &mut Command, expected_text: &str) {
-    let Output { status, stderr, .. } = command.output().expect("the command starts");
-    let message = String::from_utf8_lossy(&stderr);
-    assert!(matches!(status.code(), Some(1 | 2)), "{command:?} ended with {status}: {message}");
-    assert!(message.contains(expected_text), "expected {expected_text:?} in: {message}");
-}
 
 /// Returns `understudy` with the space-separated `arguments`, to run in `directory`.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
@@ -50,7 +26,7 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
 /// Builds `counter.c` as `directory/counter`.
 pub fn build_counter(directory: &Path) {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/counter.c");
-    expect_success(Command::new("cc").arg("-o").arg(directory.join("counter")).arg(source));
+    compile_source(&source, &[], &directory.join("counter")).unwrap();
 }
 
 /// Returns whether `pid` exists and is not a zombie.

@@ -1,9 +1,10 @@
 //! How a match ends: by exit, by a crash, or as hung.
 
 use understudy_protocol::program::ExitStatus;
+use understudy_testing::assert_success;
 
 use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
-use crate::harness::{TestContext, assert_success};
+use crate::harness::TestContext;
 
 #[tokio::test]
 async fn an_exit_delivers_the_last_updates() {

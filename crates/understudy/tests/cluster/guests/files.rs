@@ -5,10 +5,11 @@ use std::fs;
 use std::process::Command;
 
 use understudy_guests::build::ServerKind;
+use understudy_testing::expect_success;
 
 use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, VICTIMS, build_tcp_server};
 use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
-use crate::harness::{TestContext, assert_success};
+use crate::harness::TestContext;
 
 #[tokio::test]
 async fn a_log_and_a_database_hold_every_acknowledged_write() {
@@ -41,7 +42,7 @@ async fn a_log_and_a_database_hold_every_acknowledged_write() {
     let mut command = Command::new("sqlite3");
     command.arg(directory.join("values.db"));
     command.args(["PRAGMA integrity_check", "SELECT value FROM entries ORDER BY rowid"]);
-    assert_eq!(assert_success(command.output().unwrap()), format!("ok\n{expected}"));
+    assert_eq!(expect_success(&mut command), format!("ok\n{expected}"));
 }
 
 /// All hosts share one file system. But a host that comes back has an empty cache, so it has only

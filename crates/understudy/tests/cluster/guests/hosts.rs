@@ -6,8 +6,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use understudy_guests::build::build_program;
-
-use crate::harness::assert_success;
+use understudy_testing::{assert_success, expect_success};
 
 const UNDERSTUDY_PATH: &str = env!("CARGO_BIN_EXE_understudy");
 
@@ -45,7 +44,7 @@ fn print_properties(
     }
     let arguments = "check --read listed --record recording -- ./host_properties";
     let mut command = create_command(prefix, directory, arguments);
-    assert_success(command.arg(listed_directory).output().unwrap());
+    expect_success(command.arg(listed_directory));
     let output = create_command(replay_prefix, directory, "replay recording").output().unwrap();
     let properties = String::from_utf8(output.stderr.clone()).unwrap();
     assert_success(output);
@@ -79,8 +78,7 @@ fn hosts_without_cpuid_faulting_give_the_same_run_and_a_warning() {
         print_properties(directory.path(), [&host, &other_host], ["first", "second", "third"]),
         print_properties(directory.path(), [&other_host, &host], ["third", "first", "second"]),
     );
-    let report =
-        assert_success(create_command(&host, directory.path(), "doctor").output().unwrap());
+    let report = expect_success(&mut create_command(&host, directory.path(), "doctor"));
     let is_warning = |line: &str| line.starts_with("warning") && line.contains("cpuid");
     assert!(report.lines().any(is_warning), "{report}");
 }

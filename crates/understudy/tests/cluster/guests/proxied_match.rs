@@ -17,8 +17,9 @@ use understudy_guests::build::build_program;
 use understudy_operator::api::{LogsQuery, MatchDetails, MatchState};
 use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
+use understudy_testing::expect_success;
 
-use crate::harness::{TestContext, assert_success};
+use crate::harness::TestContext;
 
 /// The timeout of every wait. No test measures speed.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
@@ -64,8 +65,7 @@ impl ProxiedMatch {
         command.args(program.read_paths.iter().map(|path| format!("--read={path}")));
         command.args(program.environment.iter().map(|(key, value)| format!("--env={key}={value}")));
         command.arg("--").arg(&program.program).args(&program.arguments);
-        let command = command.env(CONFIG_VARIABLE, testbed.get_admin_config_path());
-        assert_success(command.output().unwrap());
+        expect_success(command.env(CONFIG_VARIABLE, testbed.get_admin_config_path()));
 
         let starter = MatchStarter::connect_testbed(&testbed).unwrap();
         let (proxy, addresses) = starter.start_proxy(&[MATCH_NAME]).await.unwrap();
@@ -81,7 +81,7 @@ impl ProxiedMatch {
 
     /// Runs the `understudy` command with `arguments`, and returns its standard output.
     pub fn run_command(&self, arguments: &str) -> String {
-        assert_success(self.create_command(arguments).output().unwrap())
+        expect_success(&mut self.create_command(arguments))
     }
 
     /// Sends SIGUSR1 to the program.

@@ -6,9 +6,10 @@ use std::process::Stdio;
 use tokio::process::Command;
 use tokio::time::timeout;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_testing::{assert_success, enter_network_namespace};
 
 use super::proxied_match::{PORT_NUMBER, ProxiedMatch, TIMEOUT, VICTIMS};
-use crate::harness::{TestContext, assert_success, enter_network_namespace};
+use crate::harness::TestContext;
 
 const BATCH_REQUEST_COUNT: u64 = 4000;
 

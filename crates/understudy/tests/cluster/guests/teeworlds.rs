@@ -10,10 +10,11 @@ use anyhow::ensure;
 use tokio::process::Command;
 use understudy_bench::wait::wait_until;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_testing::{assert_success, enter_network_namespace};
 
 use super::proxied_match::{PORT_NUMBER, ProxiedMatch, TIMEOUT, VICTIMS};
 use crate::display::Display;
-use crate::harness::{TestContext, assert_success, enter_network_namespace};
+use crate::harness::TestContext;
 
 const CHAT_LINE: &str = "probe: ping";
 const JOIN_LINE: &str = "player has entered the game";

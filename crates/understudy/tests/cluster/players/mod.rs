@@ -15,9 +15,11 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use understudy_bench::testbed::child::ChildProcess;
 use understudy_bench::testbed::{DiskContent, Testbed};
 use understudy_bench::wait::wait_until;
+use understudy_guests::build::compile_source;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
+use understudy_testing::expect_success;
 
-use crate::harness::{TestContext, assert_success};
+use crate::harness::TestContext;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -34,18 +36,15 @@ impl EchoCluster {
         let server = cluster.compile_program("tests/cluster/players/echo_server.c", &[]);
         let mut command =
             cluster.create_command("match start --name echo --udp 4000 --tcp 4000 --");
-        assert_success(command.arg(server).output().unwrap());
+        expect_success(command.arg(server));
         cluster
     }
 
     fn compile_program(&self, source: &str, extra_arguments: &[PathBuf]) -> PathBuf {
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(source);
         let program = self.context.output_directory.join(source.file_stem().unwrap());
-        let mut command = Command::new("cc");
-        command
-            .args(["-O2", "-Wall", "-Wextra", "-Werror", "-pthread", "-o"])
-            .args([&program, &source]);
-        assert_success(command.args(extra_arguments).output().unwrap());
+        let options = Vec::from_iter(extra_arguments.iter().map(|path| path.to_str().unwrap()));
+        compile_source(&source, &options, &program).unwrap();
         program
     }
 
@@ -56,7 +55,7 @@ impl EchoCluster {
     }
 
     fn run_command(&self, arguments: &str) -> String {
-        assert_success(self.create_command(arguments).output().unwrap()).trim().to_owned()
+        expect_success(&mut self.create_command(arguments)).trim().to_owned()
     }
 
     /// Starts a proxy with `token` alone, or else with operator credentials.

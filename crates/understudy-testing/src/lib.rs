@@ -1,0 +1,9 @@
+//! What the tests of several crates share. Every function panics on failure.
+
+mod command;
+mod isolation;
+mod wait;
+
+pub use self::command::{assert_success, expect_failure, expect_success};
+pub use self::isolation::{enter_network_namespace, enter_wrapper};
+pub use self::wait::{wait_until, wait_until_async};
