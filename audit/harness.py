@@ -1,0 +1,190 @@
+"""Runs matches and players on a cluster, and completes the record at the end of a scenario."""
+
+import json
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from local_cluster import Cluster, wait_until
+from players import Player, ProxyPlayer, Recorder
+from protocol_player import ProtocolPlayer
+from record import GAME_PORT, KIND_FINAL, Interval, Members, Outcome, Record
+
+# The arena in MiB and the inputs per second of each player, in rotation over the matches.
+MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
+
+
+class Harness:
+    def __init__(self, executable: Path, game: Path, directory: Path, seed: int) -> None:
+        self.game, self.directory = game, directory
+        self.random = random.Random(seed)
+        self.record = Record()
+        self.cluster = Cluster(executable, directory, self.record)
+        self.recorder = Recorder()
+        self.recorder.start()
+        self.players: list[Player] = []
+        self.proxy_ips: dict[str, str] = {}
+        self.log_followers: dict[str, subprocess.Popen[bytes]] = {}
+        self.tokens: dict[str, str] = {}
+        self.pool = ThreadPoolExecutor(16)
+
+    def start_fleet(
+        self, host_count: int, rack_count: int = 0, match_count: int = 6, has_etcd: bool = False
+    ) -> Cluster:
+        if has_etcd:
+            self.cluster.start_etcd()
+        self.cluster.start_hosts(host_count, rack_count)
+        self.host_names = {self.cluster.get_address(h, "player"): h for h in self.cluster.hosts}
+        names = [f"match-{index}" for index in range(match_count)]
+        list(self.pool.map(self.start_match, names, range(match_count)))
+        if names:
+            self.connect_matches(names)
+        return self.cluster
+
+    def build_start_command(
+        self, name: str, profile_index: int, drift_interval: int = 0
+    ) -> list[str]:
+        arena = MATCH_PROFILES[profile_index % len(MATCH_PROFILES)][0]
+        options = f"match start --name {name} --udp {GAME_PORT} --tcp {GAME_PORT} --"
+        return [*options.split(), str(self.game), str(arena), str(drift_interval)]
+
+    def start_match(self, name: str, profile_index: int, drift_interval: int = 0) -> None:
+        self.cluster.run_command(*self.build_start_command(name, profile_index, drift_interval))
+
+    def connect_matches(self, names: list[str]) -> None:
+        """Starts a proxy, and for each match a log follower and four players."""
+        executable = str(self.cluster.executable)
+        for name in names:
+            self.record.outcomes[name] = Outcome()
+            self.proxy_ips[name] = f"127.0.1.{len(self.proxy_ips) + 1}"
+            token = self.cluster.run_command("match", "token", name, "--session-limit", "64")
+            self.tokens[name] = token.strip()
+            with (self.directory / f"{name}.out").open("w") as output:
+                command = [executable, "match", "logs", name, "--follow"]
+                self.log_followers[name] = subprocess.Popen(command, stdout=output, stderr=output)
+        routes = [f"{name}={self.proxy_ips[name]}:{GAME_PORT}" for name in names]
+        with (self.directory / "proxy.log").open("a") as log:
+            command = [executable, "proxy", "--threads", "1", *routes]
+            proxy = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        if proxy.stdout is None or proxy.stdout.readline() != b"ready\n":
+            raise RuntimeError("the proxy did not print `ready`")
+        for index, name in enumerate(names):
+            self.join_players(name, MATCH_PROFILES[index % len(MATCH_PROFILES)][1])
+        has_joined = wait_until(lambda: all(s.updates for s in self.record.sessions), 10)
+        self.expect_true("join", has_joined, "a player received no update within 10 s")
+
+    def join_players(self, name: str, input_rate: int) -> list[Player]:
+        players: list[Player] = []
+        for is_tcp in (False, True):
+            players.append(ProxyPlayer(name, self.proxy_ips[name], is_tcp, input_rate))
+            players.append(ProtocolPlayer(self.tokens[name], self.host_names, is_tcp, input_rate))
+        for player in players:
+            self.players.append(player)
+            self.record.sessions.append(player.session)
+            self.recorder.new_players.put(player)
+        return players
+
+    def expect_true(self, rule: str, condition: object, detail: str) -> None:
+        if not condition:
+            self.record.failed_expectations.append((rule, detail))
+            self.cluster.log_fault(f"FAILED {rule}")
+
+    def list_live_matches(self) -> list[str]:
+        return [
+            name
+            for name, outcome in self.record.outcomes.items()
+            if outcome.loss_time is None and not outcome.has_exited_early
+        ]
+
+    def get_members(self, name: str) -> Members:
+        """Returns the members of the latest epoch that was announced to a player."""
+        return max(s.routes[-1] for s in self.record.sessions if s.match == name and s.routes)
+
+    def pick_members(self) -> Members:
+        return self.get_members(self.random.choice(self.list_live_matches()))
+
+    def list_matches_on(self, *hosts: str, member_count: int = 1) -> list[str]:
+        return [
+            name
+            for name in self.list_live_matches()
+            if sum(host in hosts for host in self.get_members(name)[1:]) >= member_count
+        ]
+
+    @contextmanager
+    def exempt_matches(self, names: list[str], is_held: bool = False) -> Iterator[None]:
+        """Suspends P5 for `names`. With `is_held`, they must also send no new output."""
+        intervals = [Interval(time.time(), match=name) for name in names]
+        self.record.exemptions += intervals
+        if is_held:
+            self.record.holds += intervals
+        yield
+        for interval in intervals:
+            interval.end = time.time()
+
+    def wait_for_progress(self, timeout: float = 10) -> None:
+        """Waits until each player has seen the effect of an input that it sends from now on."""
+        names = self.list_live_matches()
+        counts = [
+            (session, len(session.inputs))
+            for session in self.record.sessions
+            if session.match in names and not session.has_left and session.close_reason is None
+        ]
+        wait_until(
+            lambda: all(s.updates and s.updates[-1].applied_count > n for s, n in counts), timeout
+        )
+
+    def wait_for_protection(self, has_spare: bool = True) -> None:
+        def list_unprotected() -> list[str]:
+            matches = self.cluster.list_matches()
+            return [
+                json.dumps(match)
+                for match in map(matches.__getitem__, self.list_live_matches())
+                if match["state"] != "protected" or (has_spare and match["spare"] is None)
+            ]
+
+        self.wait_for_progress()
+        if not wait_until(lambda: not list_unprotected(), 30, 0.2):
+            raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
+
+    def finish_scenario(self) -> None:
+        """Waits for all inputs, stops the matches and collects what the commands report."""
+        self.wait_for_progress()
+        names = self.list_live_matches()
+        for player in self.players:
+            player.is_sending = False
+        sessions = [s for s in self.record.sessions if s.match in names and not s.has_left]
+        wait_until(
+            lambda: all(
+                s.updates and s.updates[-1].applied_count >= len(s.inputs) for s in sessions
+            ),
+            5,
+        )
+        self.record.end_time = time.time()
+        self.cluster.log_fault("stop all matches")
+        for result in self.pool.map(lambda n: self.cluster.try_command("match", "stop", n), names):
+            self.expect_true("cli.stop", result.returncode == 0, result.stderr)
+        wait_until(lambda: all(s.updates and s.updates[-1].kind == KIND_FINAL for s in sessions), 3)
+        closing = [s for s in self.record.sessions if s.kind != "proxy-udp" and not s.has_left]
+        wait_until(lambda: all(session.close_reason for session in closing), 8)
+        list(self.pool.map(self.collect_outcome, self.record.outcomes))
+        self.expect_true("protocol", self.recorder.is_alive(), "the recorder raised an exception")
+
+    def collect_outcome(self, name: str) -> None:
+        outcome = self.record.outcomes[name]
+        match = self.cluster.query_json("match", "show", name)
+        (self.directory / f"{name}.json").write_text(json.dumps(match, indent=1))
+        outcome.state, outcome.drift_count = match["state"], match["drift_count"]
+        outcome.exit_status = json.dumps(match["exit_status"])
+        if outcome.state != "ended":
+            return
+        has_exited = wait_until(lambda: self.log_followers[name].poll() is not None, 5)
+        self.expect_true("logs.follow", has_exited, f"{name}: `logs --follow` outlives the match")
+        outcome.tick_logs["logs --follow"] = (self.directory / f"{name}.out").read_text()
+        outcome.tick_logs["logs"] = self.cluster.run_command("match", "logs", name)
+        output_directory = self.directory / f"{name}-files"
+        self.cluster.run_command("match", "files", name, "--output-dir", str(output_directory))
+        outcome.tick_logs["files"] = (output_directory / "home/match/ticks.log").read_text()

@@ -1,0 +1,90 @@
+"""Plants one violation at a time in a real record, and checks that the intended rule reports it."""
+
+import copy
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from checker import Violation, check_record
+from record import KIND_CORRUPT_MEMORY, KIND_TICK, Input, Interval, Record, Session
+
+
+def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable[[], object]]]:
+    updates, packets = session.updates, session.packets
+    outcome = record.outcomes[session.match]
+    index = next(i for i in range(len(updates) // 2, len(updates)) if updates[i].kind == KIND_TICK)
+    update, start, first_route = updates[index], session.start_time, session.routes[0]
+    old_packet = next(packet for packet in packets if packet.stream_length > 0)
+    log_lines = outcome.tick_logs["logs"].splitlines(keepends=True)
+
+    def alter_update(**changes: Any) -> None:
+        updates[index] = update._replace(**changes)
+
+    def append_packet(**changes: Any) -> None:
+        packets.append(packets[-1]._replace(**{"number": 2**47, **changes}))
+
+    def delay_updates() -> None:
+        updates[index:] = [later._replace(time=later.time + 3.1) for later in updates[index:]]
+
+    def append_stale_packets() -> None:
+        for offset in (1, 2):
+            packets.append(old_packet._replace(time=packets[-1].time + offset))
+
+    return [
+        ("P1.rollback", lambda: updates.insert(index, updates[index - 5])),
+        ("P1.chain", lambda: alter_update(entropy=update.entropy ^ 1)),
+        ("P1.memory", lambda: alter_update(kind=KIND_CORRUPT_MEMORY)),
+        ("P1.commit", lambda: record.outages.append(Interval(start, hosts=(first_route.backup,)))),
+        ("P1.unprotected", lambda: record.holds.append(Interval(start))),
+        ("P2.once", lambda: session.inputs.insert(5, session.inputs[5])),
+        ("P2.once", lambda: session.inputs.pop(5)),
+        ("P2.acknowledged", lambda: append_packet(acknowledged_count=0)),
+        ("P2.acknowledged", lambda: append_packet(acknowledged_count=len(session.inputs) + 1)),
+        ("P2.retry", lambda: session.inputs.append(Input(record.end_time, 0))),
+        ("P3.order", lambda: updates.pop(index)),
+        ("P3.order", lambda: updates.insert(index, update)),
+        ("P3.content", lambda: alter_update(is_intact=False)),
+        ("P4.fork", lambda: alter_update(chain=update.chain ^ 1)),
+        ("P4.bytes", lambda: append_packet(is_conflicting=True)),
+        ("P4.sender", lambda: append_packet(host="host-99")),
+        ("P4.members", lambda: session.routes.append(first_route._replace(primary="host-99"))),
+        ("P4.overlap", append_stale_packets),
+        ("P5.resume", delay_updates),
+        ("P5.resume", lambda: setattr(record, "end_time", record.end_time + 10)),
+        ("clock.order", lambda: alter_update(monotonic_ns=0)),
+        ("protocol.nonce", lambda: packets.append(packets[-1])),
+        ("lost.restart", lambda: alter_update(instance_id=update.instance_id ^ 1)),
+        ("end.updates", updates.pop),
+        ("end.reason", lambda: setattr(session, "close_reason", "timeout")),
+        ("end.state", lambda: setattr(outcome, "state", "lost")),
+        ("end.status", lambda: setattr(outcome, "exit_status", "null")),
+        ("drift.count", lambda: setattr(outcome, "drift_count", 1)),
+        ("logs.content", lambda: outcome.tick_logs.update(logs="".join(log_lines[1:]))),
+        ("logs.length", lambda: outcome.tick_logs.update(logs="".join(log_lines[:-1]))),
+    ]
+
+
+def copy_match(record: Record, match: str) -> tuple[Record, Session]:
+    """Returns a copy of the record of `match`, and its first direct session."""
+    sessions = [
+        replace(
+            s, inputs=s.inputs[:], updates=s.updates[:], packets=s.packets[:], routes=s.routes[:]
+        )
+        for s in record.sessions
+        if s.match == match
+    ]
+    outcomes = {match: copy.deepcopy(record.outcomes[match])}
+    result = replace(record, sessions=sessions, outcomes=outcomes, holds=[], outages=[])
+    return result, next(session for session in sessions if session.packets)
+
+
+def check_planted_violations(record: Record) -> Iterator[Violation]:
+    match = max(record.sessions, key=lambda session: len(set(session.routes))).match
+    count = len(list_mutations(*copy_match(record, match)))
+    for index in range(count):
+        mutated, session = copy_match(record, match)
+        rule, apply_mutation = list_mutations(mutated, session)[index]
+        apply_mutation()
+        if rule not in {violation.rule for violation in check_record(mutated)}:
+            yield Violation("checker", f"mutation {index} was not reported as {rule}")
+    print(f"  checked {count} planted violations")

@@ -1,0 +1,314 @@
+"""A recording client written from docs/protocol.md alone.
+
+It omits the congestion window and resends from the received offset after a timeout.
+"""
+
+import base64
+import os
+import socket
+import struct
+import time
+from itertools import chain
+from typing import NamedTuple
+
+from players import Player
+from primitives import TAG_LENGTH, Cipher, compute_keyed_hash
+from record import GAME_PORT, INPUT_FORMAT, Members, Packet
+
+Address = tuple[str, int]
+CLIENT_DATA, JOIN, LOCATE = 0x10, 0x11, 0x12
+AGENT_DATA, CHALLENGE, CLOSE, LOCATE_REPLY = 0x18, 0x19, 0x1A, 0x1B
+PING = 1
+AGENT_HEADER_LENGTH = 20
+INPUT_FRAME_LENGTH = 2 + INPUT_FORMAT.size
+SEGMENT_LENGTH = 1000
+SEND_WINDOW = 262_144
+SO_TIMESTAMPNS, IP_PKTINFO = 35, 8
+CLOSE_REASONS = [
+    "left",
+    "end of file",
+    "ended",
+    "lost",
+    "too slow",
+    "timeout",
+    "invalid frame",
+    "unknown",
+    "expired",
+    "session limit",
+    "match full",
+    "no such port",
+]
+
+
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+
+
+class Route(NamedTuple):
+    epoch: int
+    hosts: list[Address]  # The primary, the backup and, if there is one, the spare.
+
+
+class Reader:
+    def __init__(self, data: bytes) -> None:
+        self.remainder = data
+
+    def read_bytes(self, length: int) -> bytes:
+        if length > len(self.remainder):
+            raise ValueError(f"expected {length} bytes, found {len(self.remainder)}")
+        data, self.remainder = self.remainder[:length], self.remainder[length:]
+        return data
+
+    def read_integer(self, length: int) -> int:
+        return int.from_bytes(self.read_bytes(length), "big")
+
+    def read_varint(self) -> int:
+        byte = self.read_integer(1)
+        return byte if byte < 128 else byte & 127 | self.read_varint() << 7
+
+    def read_route(self) -> Route:
+        route = Route(self.read_varint(), [])
+        for _ in range(3):
+            if self.read_integer(1) == 4:
+                route.hosts.append((socket.inet_ntoa(self.read_bytes(4)), self.read_integer(2)))
+        return route
+
+
+class Token:
+    def __init__(self, text: str) -> None:
+        reader = Reader(base64.urlsafe_b64decode(text.removeprefix("ust1.") + "=="))
+        self.match_id = reader.read_varint().to_bytes(8, "big")
+        self.name = reader.read_bytes(reader.read_varint())
+        for _ in range(2 * reader.read_varint()):
+            reader.read_varint()
+        self.agents: list[Address] = []
+        for _ in range(reader.read_varint()):
+            if reader.read_varint() != 0:
+                raise ValueError("the token has an IPv6 agent, expected IPv4")
+            self.agents.append((socket.inet_ntoa(reader.read_bytes(4)), reader.read_varint()))
+        self.claims = struct.pack(">QQI", *(reader.read_varint() for _ in range(3)))
+        self.secret = reader.read_bytes(32)
+
+
+class ProtocolPlayer(Player):
+    def __init__(
+        self, token: str, host_names: dict[Address, str], is_tcp: bool, input_rate: int
+    ) -> None:
+        self.token = Token(token)
+        kind = "direct-tcp" if is_tcp else "direct-udp"
+        super().__init__(self.token.name.decode(), kind, socket.SOCK_DGRAM, input_rate)
+        self.socket.setblocking(False)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.host_names, self.is_tcp, self.port = host_names, is_tcp, GAME_PORT
+        self.salt = os.urandom(16)
+        session_hash = compute_keyed_hash(self.token.secret, b"session" + self.salt)
+        self.cipher, self.session_id = Cipher(session_hash[:16]), session_hash[16:24]
+        self.address_cookie, self.join_cookie = bytes(8), bytes(16)
+        self.route = Route(0, [])
+        self.primary: Address | None = None
+        self.epoch = self.packet_number = self.highest_number = self.announcement_version = 0
+        self.input_stream, self.update_stream = bytearray(), bytearray()
+        self.sent_offset = self.received_offset = self.consumed_offset = self.parsed_offset = 0
+        self.segments: dict[int, bytes] = {}
+        self.data_time = self.progress_time = time.time()
+        self.is_acknowledgement_due = False
+        self.timer_times: dict[str, float] = {}
+        self.attempt_count = 0
+        self.source_ip = "127.0.0.1"
+
+    def send_datagram(self, datagram: bytes, address: Address) -> None:
+        source = struct.pack("i4s4x", 0, socket.inet_aton(self.source_ip))
+        self.socket.sendmsg([datagram], [(socket.IPPROTO_IP, IP_PKTINFO, source)], 0, address)
+
+    def send_packet(self, packet_type: int, body: bytes, address: Address) -> None:
+        self.packet_number += 1
+        counters = self.epoch.to_bytes(5, "big") + self.packet_number.to_bytes(6, "big")
+        header = bytes([packet_type]) + self.token.match_id + self.session_id + counters
+        if packet_type == JOIN:
+            header += self.token.claims + self.salt
+            body = body.ljust(256 - len(header) - TAG_LENGTH, b"\0")
+        self.send_datagram(self.cipher.seal_packet(b"\1" + counters, header, body), address)
+
+    def send_join(self, address: Address) -> None:
+        port = struct.pack(">BH", 2 if self.is_tcp else 1, self.port)
+        self.send_packet(JOIN, port + self.join_cookie, address)
+
+    def compute_locate_tag(self, fields: bytes) -> bytes:
+        return compute_keyed_hash(self.token.secret, b"locate" + fields)[:TAG_LENGTH]
+
+    def send_locate(self) -> Address:
+        self.attempt_count += 1
+        address = self.token.agents[self.attempt_count % len(self.token.agents)]
+        fields = bytes([LOCATE]) + self.token.match_id + self.session_id + self.token.claims
+        fields += bytes([len(self.token.name)]) + self.token.name
+        fields = fields.ljust(320 - TAG_LENGTH, b"\0")
+        self.send_datagram(fields + self.compute_locate_tag(fields), address)
+        return address
+
+    def send_data(self, address: Address, flags: int = 0, stream_range: bytes = b"") -> None:
+        end = len(self.update_stream)
+        ranges: list[list[int]] = []
+        for offset, segment in sorted(self.segments.items()):
+            if offset > end or not ranges:
+                ranges.append([offset - end, 0])
+                end = offset
+            growth = max(0, offset + len(segment) - end)
+            ranges[-1][1] += growth
+            end += growth
+        silence = max(0, int((time.time() - self.data_time) * 1000))
+        fields = [self.announcement_version, silence, len(self.update_stream), 0]
+        fields += [self.highest_number, len(ranges[:32]), *chain(*ranges[:32]), flags]
+        body = self.address_cookie + b"".join(map(encode_varint, fields)) + stream_range
+        self.send_packet(CLIENT_DATA, body, address)
+
+    def send_input(self, payload: bytes) -> None:
+        self.input_stream += struct.pack(">H", len(payload)) + payload
+
+    def is_timer_due(self, name: str, interval: float, now: float) -> bool:
+        if now - self.timer_times.get(name, 0) < interval:
+            return False
+        self.timer_times[name] = now
+        return True
+
+    def flush_inputs(self, primary: Address, now: float) -> None:
+        limit = min(len(self.input_stream), self.consumed_offset + SEND_WINDOW)
+        flags = 0
+        if self.received_offset >= self.sent_offset:
+            self.progress_time = now
+        elif now - self.progress_time > 0.15:
+            self.sent_offset, self.progress_time, flags = self.received_offset, now, PING
+        limit = min(limit, self.received_offset + 32 * SEGMENT_LENGTH)
+        while self.sent_offset < limit:
+            segment = self.input_stream[self.sent_offset : self.sent_offset + SEGMENT_LENGTH]
+            self.send_data(primary, flags, encode_varint(self.sent_offset) + segment)
+            self.sent_offset += len(segment)
+            self.is_acknowledgement_due = False
+        if self.is_acknowledgement_due and self.is_timer_due("acknowledge", 0.03, now):
+            self.send_data(primary)
+            self.is_acknowledgement_due = False
+
+    def run_timers(self, now: float) -> None:
+        super().run_timers(now)
+        if self.primary is None:
+            if self.is_timer_due("join", 0.2, now):
+                agent = self.send_locate()
+                for address in self.route.hosts or [agent]:
+                    self.send_join(address)
+            return
+        self.flush_inputs(self.primary, now)
+        silence = now - self.data_time
+        if self.is_timer_due("probe", 2, now):
+            for address in self.route.hosts[1:]:
+                self.send_data(address)
+        if silence > 0.1 and self.is_timer_due("ping", 0.1 if silence < 1.1 else 0.2, now):
+            for address in {self.primary, *self.route.hosts}:
+                self.send_data(address, PING)
+        if silence > 1 and self.is_timer_due("query", 1, now):
+            for address in self.route.hosts[:2]:
+                self.send_packet(JOIN, b"\0", address)
+        if silence > 1.5 and self.is_timer_due("locate", 0.5, now):
+            self.send_locate()
+            self.send_locate()
+
+    def store_route(self, route: Route) -> None:
+        if route.hosts != self.route.hosts:
+            self.timer_times.pop("probe", None)
+        self.route = route
+        primary, backup = (self.host_names[address] for address in route.hosts[:2])
+        self.session.routes.append(Members(route.epoch, primary, backup))
+
+    def receive_messages(self) -> None:
+        while self.session.close_reason is None:
+            try:
+                packet, ancillary, _, source = self.socket.recvmsg(2048, 64)
+            except BlockingIOError:
+                return
+            if len(packet) > 1400:
+                raise ValueError(f"a packet has {len(packet)} bytes, expected at most 1400")
+            seconds, nanoseconds = struct.unpack("qq", ancillary[0][2])
+            if packet[0] == LOCATE_REPLY:
+                self.handle_locate_reply(packet)
+            else:
+                self.handle_session_packet(packet, source, seconds + nanoseconds / 1e9)
+
+    def handle_locate_reply(self, packet: bytes) -> None:
+        if packet[-TAG_LENGTH:] != self.compute_locate_tag(packet[:-TAG_LENGTH]):
+            raise ValueError("a locate reply is not authentic")
+        reader = Reader(packet[9:-TAG_LENGTH])
+        result = reader.read_integer(1)
+        if result != 0:
+            self.session.close_reason = "ended" if result == 1 else "lost"
+        elif (route := reader.read_route()).epoch > self.route.epoch and route.epoch >= self.epoch:
+            self.store_route(route)
+
+    def handle_session_packet(self, packet: bytes, source: Address, now: float) -> None:
+        header, sealed = packet[:AGENT_HEADER_LENGTH], packet[AGENT_HEADER_LENGTH:]
+        reader = Reader(self.cipher.open_packet(b"\0" + header[9:], header, sealed))
+        epoch, number = int.from_bytes(header[9:14], "big"), int.from_bytes(header[14:], "big")
+        is_stale = epoch < max(self.epoch, self.route.epoch)
+        if packet[0] == AGENT_DATA:
+            self.handle_data(reader, source, now, epoch, number, is_stale)
+        elif is_stale:
+            return
+        elif packet[0] == CLOSE:
+            reader.read_varint()
+            self.session.close_reason = CLOSE_REASONS[reader.read_integer(1)]
+        elif packet[0] == CHALLENGE:
+            self.address_cookie = reader.read_bytes(8)
+            if reader.remainder and self.primary is None:
+                self.join_cookie, self.epoch = reader.read_bytes(16), epoch
+                self.send_join(source)
+            elif self.primary is not None:
+                for address in {source, self.primary, *self.route.hosts[:2]}:
+                    self.send_data(address)
+
+    def handle_data(
+        self, reader: Reader, source: Address, now: float, epoch: int, number: int, is_stale: bool
+    ) -> None:
+        version = reader.read_varint()
+        route = reader.read_route() if version and reader.read_integer(1) else None
+        received_offset = reader.read_varint()
+        consumed_offset = received_offset - reader.read_varint()
+        reader.read_varint()
+        for _ in range(2 * reader.read_integer(1)):
+            reader.read_varint()
+        reader.read_integer(1)
+        offset = reader.read_varint() if reader.remainder else 0
+        segment = reader.remainder
+        overlap = self.update_stream[offset : offset + len(segment)]
+        host, count = self.host_names[source], consumed_offset // INPUT_FRAME_LENGTH
+        is_conflicting = not segment.startswith(overlap)
+        packet = Packet(now, epoch, number, host, count, len(segment), is_conflicting)
+        self.session.packets.append(packet)
+        if is_stale:
+            return
+        if epoch > self.epoch or self.primary is None:
+            self.epoch, self.primary = epoch, source
+            self.announcement_version = self.highest_number = 0
+            self.sent_offset = self.received_offset = received_offset
+        self.data_time = now
+        self.is_acknowledgement_due = True
+        if number > self.highest_number:
+            self.highest_number, self.consumed_offset = number, consumed_offset
+            if received_offset > self.received_offset:
+                self.received_offset, self.progress_time = received_offset, now
+                self.sent_offset = max(self.sent_offset, received_offset)
+            self.announcement_version = version or self.announcement_version
+            if route is not None:
+                self.store_route(route)
+        if len(segment) > len(self.segments.get(offset, b"")):
+            self.segments[offset] = segment
+            self.deliver_frames(now)
+
+    def deliver_frames(self, now: float) -> None:
+        stream = self.update_stream
+        for offset in sorted(self.segments):
+            if offset <= len(stream):
+                stream += self.segments.pop(offset)[len(stream) - offset :]
+        while (start := self.parsed_offset + 2) <= len(stream):
+            length = int.from_bytes(stream[start - 2 : start], "big")
+            if start + length > len(stream):  # Also true for 0xffff, the end of a TCP stream.
+                break
+            record_frame = self.record_stream if self.is_tcp else self.record_update
+            record_frame(bytes(stream[start : start + length]), now, self.epoch)
+            self.parsed_offset = start + length

@@ -1,0 +1,111 @@
+"""The record of one scenario, and the messages of game.c. Times are seconds of CLOCK_REALTIME."""
+
+import math
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+GAME_PORT = 7000
+GAME_EXIT_CODE = 7
+KIND_TICK, KIND_REPLY, KIND_FINAL, KIND_CORRUPT_MEMORY = range(4)
+INPUT_FORMAT = struct.Struct("<4Q")
+UPDATE_FORMAT = struct.Struct("<12Q")
+
+
+def mix_hash(previous: int, value: int) -> int:
+    mixed = ((previous ^ value) * 0x9E3779B97F4A7C15 + 1) % 2**64
+    return mixed ^ (mixed >> 29)
+
+
+class Input(NamedTuple):
+    time: float  # Taken before the first transmission.
+    digest: int  # The expected input_digest after this input.
+
+
+class Update(NamedTuple):
+    time: float
+    epoch: int  # 0 through the proxy, which hides epochs.
+    is_intact: bool
+    kind: int
+    instance_id: int
+    number: int
+    tick: int
+    chain: int
+    entropy: int
+    monotonic_ns: int
+    realtime_ns: int
+    player_id: int
+    applied_count: int
+    input_digest: int
+
+
+class Packet(NamedTuple):
+    """An authentic data packet of an agent, stale ones included."""
+
+    time: float  # The kernel's receive timestamp.
+    epoch: int
+    number: int
+    host: str
+    acknowledged_count: int
+    stream_length: int
+    is_conflicting: bool  # Its bytes differ from earlier bytes at the same stream offset.
+
+
+class Members(NamedTuple):
+    epoch: int
+    primary: str
+    backup: str
+
+
+@dataclass
+class Session:
+    match: str
+    kind: str
+    player_id: int
+    start_time: float
+    inputs: list[Input] = field(default_factory=list)
+    updates: list[Update] = field(default_factory=list)
+    packets: list[Packet] = field(default_factory=list)
+    routes: list[Members] = field(default_factory=list)
+    close_reason: str | None = None
+    has_left: bool = False
+
+
+@dataclass
+class Interval:
+    """A period that applies to all of `hosts` together, and to `match` or else to every match."""
+
+    start: float
+    end: float = math.inf
+    hosts: tuple[str, ...] = ()
+    match: str | None = None
+    epoch: int | None = None  # Limits an outage of one replica to the epoch that it served.
+
+
+@dataclass
+class Outcome:
+    """What the operator commands report about a match at the end."""
+
+    state: str = ""
+    exit_status: str = ""
+    drift_count: int = 0
+    is_drift_expected: bool = False
+    loss_time: float | None = None  # When the scenario killed both members.
+    has_exited_early: bool = False
+    tick_logs: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass
+class Record:
+    sessions: list[Session] = field(default_factory=list)
+    outcomes: dict[str, Outcome] = field(default_factory=dict)
+    faults: list[tuple[float, str]] = field(default_factory=list)
+    # A host, one replica or a link is certainly down.
+    outages: list[Interval] = field(default_factory=list)
+    # A match cannot be protected, so no new output may leave.
+    holds: list[Interval] = field(default_factory=list)
+    # A condition of P5 is not met.
+    exemptions: list[Interval] = field(default_factory=list)
+    # Violations that a scenario observed through the command line or the API.
+    failed_expectations: list[tuple[str, str]] = field(default_factory=list)
+    end_time: float = math.inf

@@ -1,0 +1,672 @@
+"""The fault schedules. A sleep here is the duration of a fault or the offset between two."""
+
+import signal
+import time
+from collections.abc import Callable
+
+from harness import Harness
+from local_cluster import send_signal, wait_until
+from protocol_player import ProtocolPlayer
+from record import Interval
+
+SCENARIOS: dict[str, Callable[[Harness], None]] = {}
+
+
+def register_scenario(function: Callable[[Harness], None]) -> Callable[[Harness], None]:
+    SCENARIOS[function.__name__] = function
+    return function
+
+
+def fail_and_restart(harness: Harness, *hosts: str, disk: str = "empty") -> None:
+    harness.cluster.stop_hosts(*hosts)
+    harness.wait_for_progress()
+    harness.cluster.kill_hosts(*hosts)
+    harness.cluster.restart_hosts(*hosts, disk=disk)
+    harness.wait_for_protection()
+
+
+@register_scenario
+def kill_hosts_silently(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for host in cluster.hosts:
+        cluster.save_disk(host)
+        harness.wait_for_protection()
+    for disk in ("empty", "old", "current") * 3:
+        fail_and_restart(harness, harness.pick_members().primary, disk=disk)
+
+
+@register_scenario
+def restart_hosts_immediately(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for disk in ("empty", "current") * 5:
+        host = harness.pick_members().primary
+        cluster.kill_hosts(host)
+        cluster.restart_hosts(host, disk=disk)
+        harness.wait_for_protection()
+
+
+@register_scenario
+def pause_hosts(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for duration in (0.02, 0.05, 0.08, 0.1, 0.11, 0.12, 0.14, 0.17, 0.2, 0.3, 0.5, 1, 2, 11):
+        host = harness.pick_members().primary
+        cluster.stop_hosts(host)
+        time.sleep(duration)
+        cluster.resume_hosts(host)
+        harness.wait_for_protection()
+
+
+@register_scenario
+def pause_both_members(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for index, duration in enumerate((0.15, 0.3, 1, 2, 12)):
+        hosts = harness.pick_members()[1:]
+        cluster.stop_hosts(*hosts)
+        with harness.exempt_matches(harness.list_matches_on(*hosts, member_count=2), is_held=True):
+            time.sleep(duration)
+        cluster.resume_hosts(hosts[index % 2])
+        harness.wait_for_progress()
+        cluster.resume_hosts(hosts[1 - index % 2])
+        harness.wait_for_protection()
+    cluster.stop_hosts(*cluster.hosts)
+    with harness.exempt_matches(harness.list_live_matches(), is_held=True):
+        time.sleep(2)
+    cluster.resume_hosts(*cluster.hosts)
+    harness.wait_for_protection()
+
+
+@register_scenario
+def halt_match_processes(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for number in (signal.SIGKILL, signal.SIGSTOP):
+        for role in ("primary", "backup") * 2:
+            name = harness.random.choice(harness.list_live_matches())
+            match = cluster.list_matches()[name]
+            host = match[role]
+            replicas = cluster.query_json("host", "replicas", host)
+            pid = next(replica["process_id"] for replica in replicas if replica["name"] == name)
+            cluster.halt_process(pid, number, host, name)
+            cluster.open_outages[pid].epoch = match["epoch"]
+            harness.wait_for_progress(5)
+            cluster.resume_process(pid)
+            harness.wait_for_protection()
+
+
+@register_scenario
+def halt_agents(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for number in (signal.SIGSTOP, signal.SIGKILL) * 3:
+        host = harness.pick_members().primary
+        pid = cluster.get_agent_pid(host)
+        cluster.halt_process(pid, number, host)
+        harness.wait_for_progress()
+        if number == signal.SIGSTOP:
+            cluster.resume_process(pid)
+        else:
+            cluster.restart_hosts(host)
+        harness.wait_for_protection()
+
+
+def fail_two_hosts(harness: Harness, first_role: str, second_role: str) -> None:
+    cluster = harness.start_fleet(5)
+    for offset in (0.05, 0.09, 0.11, 0.13, 0.16, 0.2, 0.3, 0.5):
+        match = cluster.list_matches()[harness.random.choice(harness.list_live_matches())]
+        first, second = match[first_role], match[second_role]
+        cluster.stop_hosts(first)
+        time.sleep(offset)
+        cluster.stop_hosts(second)
+        # A match that has announced an epoch with a running member must continue without them.
+        with harness.exempt_matches(harness.list_matches_on(first, second, member_count=2)):
+            time.sleep(1)
+            is_needed = bool(harness.list_matches_on(first, second, member_count=2))
+        if is_needed:
+            cluster.resume_hosts(second)
+        harness.wait_for_progress()
+        dead_hosts = [first] if is_needed else [first, second]
+        cluster.kill_hosts(*dead_hosts)
+        cluster.restart_hosts(*dead_hosts, disk="empty")
+        harness.wait_for_protection()
+
+
+@register_scenario
+def fail_primary_then_backup(harness: Harness) -> None:
+    fail_two_hosts(harness, "primary", "backup")
+
+
+@register_scenario
+def fail_backup_then_primary(harness: Harness) -> None:
+    fail_two_hosts(harness, "backup", "primary")
+
+
+@register_scenario
+def fail_primary_then_spare(harness: Harness) -> None:
+    fail_two_hosts(harness, "primary", "spare")
+
+
+@register_scenario
+def fail_racks_with_etcd_leader(harness: Harness) -> None:
+    cluster = harness.start_fleet(8, rack_count=4, match_count=8, has_etcd=True)
+    for _ in range(4):
+        racks = {host["name"]: host["rack"] for host in cluster.query_json("host", "list")}
+        for match in cluster.list_matches().values():
+            match_racks = {racks.get(match[role]) for role in ("primary", "backup", "spare")}
+            harness.expect_true("placement", len(match_racks) == 3, f"shares a rack: {match}")
+        rack = racks[harness.pick_members().primary]
+        hosts = [host for host in cluster.hosts if racks[host] == rack]
+        leader = cluster.find_etcd_leader() or cluster.etcd_pids[0]
+        cluster.halt_process(leader, signal.SIGSTOP)
+        cluster.stop_hosts(*hosts)
+        harness.wait_for_progress()
+        cluster.resume_process(leader)
+        fail_and_restart(harness, *hosts)
+
+
+@register_scenario
+def partition_peers(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    faults: list[Callable[[str, str], None]] = [
+        lambda primary, backup: cluster.cut_links([(primary, backup), (backup, primary)]),
+        lambda primary, backup: cluster.cut_links([(primary, backup)]),
+        lambda primary, backup: cluster.cut_links([(backup, primary)]),
+        lambda primary, _: cluster.partition_hosts(primary),
+        lambda _, backup: cluster.partition_hosts(backup),
+        lambda primary, _: cluster.cut_links([(primary, h) for h in cluster.hosts if h != primary]),
+        lambda primary, _: cluster.cut_links([(h, primary) for h in cluster.hosts if h != primary]),
+        lambda primary, backup: cluster.partition_hosts(
+            primary, next(h for h in cluster.hosts if h not in (primary, backup))
+        ),
+    ]
+    for inject_fault in faults:
+        inject_fault(*harness.pick_members()[1:])
+        time.sleep(1)
+        harness.wait_for_progress(5)
+        cluster.heal_network()
+        harness.wait_for_protection()
+
+
+@register_scenario
+def partition_with_etcd(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, has_etcd=True)
+    for is_cut_from_players in (False, True, False, True):
+        host = harness.pick_members().primary
+        cluster.cut_etcd(host)
+        cluster.partition_hosts(host)
+        if is_cut_from_players:
+            cluster.cut_players(host)
+        time.sleep(1.5)
+        harness.wait_for_progress(5)
+        cluster.heal_network()
+        harness.wait_for_protection()
+    _, primary, backup = harness.pick_members()
+    cluster.cut_etcd(backup)
+    cluster.stop_hosts(primary)
+    with harness.exempt_matches(harness.list_matches_on(primary, backup, member_count=2), True):
+        time.sleep(4)
+    cluster.heal_network()
+    harness.wait_for_progress()
+    cluster.resume_hosts(primary)
+
+
+@register_scenario
+def partition_players(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for directions in (["sport", "dport"], ["sport"], ["sport", "dport"]):
+        host = harness.pick_members().primary
+        cluster.cut_players(host, directions)
+        with harness.exempt_matches(harness.list_live_matches()):
+            time.sleep(6)
+            names = [n for n in harness.list_live_matches() if harness.get_members(n)[1] == host]
+        harness.expect_true("takeover.silence", not names, f"{names} stay on {host} after 6 s")
+        cluster.heal_network()
+        harness.wait_for_protection()
+
+
+@register_scenario
+def flap_links(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    with harness.exempt_matches(harness.list_live_matches()):
+        for _ in range(50):
+            links = [(a, b) for a in cluster.hosts for b in cluster.hosts if a != b]
+            cluster.cut_links(harness.random.sample(links, harness.random.randint(1, 8)))
+            time.sleep(harness.random.uniform(0.05, 0.4))
+            cluster.heal_network()
+            time.sleep(harness.random.uniform(0, 0.15))
+    harness.wait_for_protection()
+
+
+@register_scenario
+def kill_hosts_with_packet_loss(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    ip = cluster.get_address(cluster.hosts[0], "peer")[0]
+    loss = "numgen random mod 100 < 5"
+    selectors = [f"ip saddr {ip} {loss}", f"ip saddr != {ip} ip daddr {ip} {loss}"]
+    cluster.drop_packets("5% loss of datagrams", [f"ip protocol udp {s}" for s in selectors])
+    for _ in range(6):
+        fail_and_restart(harness, harness.pick_members().primary)
+    cluster.heal_network()
+
+
+def suspend_arbiter(harness: Harness, pids: list[int]) -> None:
+    """Protected matches play on without the arbiter, and the others send nothing."""
+    cluster = harness.cluster
+    for duration in (4, 1):
+        for pid in pids:
+            cluster.halt_process(pid, signal.SIGSTOP)
+        time.sleep(duration)
+        host = harness.pick_members().primary
+        cluster.stop_hosts(host)
+        with harness.exempt_matches(harness.list_matches_on(host), is_held=True):
+            time.sleep(4)
+        with harness.exempt_matches(harness.list_matches_on(host)):
+            for pid in pids:
+                cluster.resume_process(pid)
+            if cluster.etcd_pids:
+                wait_until(cluster.find_etcd_leader, 10)
+        fail_and_restart(harness, host)
+
+
+@register_scenario
+def suspend_builtin_arbiter(harness: Harness) -> None:
+    cluster = harness.start_fleet(5)
+    suspend_arbiter(harness, [cluster.get_arbiter_pid()])
+    cluster.halt_process(cluster.get_arbiter_pid(), signal.SIGKILL)
+    host = harness.pick_members().primary
+    cluster.stop_hosts(host)
+    names = harness.list_matches_on(host)
+    with harness.exempt_matches(names):
+        with harness.exempt_matches(names, is_held=True):
+            time.sleep(2)
+        cluster.run_cluster_up(host)
+    harness.wait_for_progress()
+    cluster.resume_hosts(host)
+
+
+@register_scenario
+def suspend_etcd_quorum(harness: Harness) -> None:
+    cluster = harness.start_fleet(5, has_etcd=True)
+    suspend_arbiter(harness, cluster.etcd_pids[:2])
+
+
+@register_scenario
+def pause_host_without_arbiter(harness: Harness) -> None:
+    """Both members return while their competing claims wait at the arbiter."""
+    cluster = harness.start_fleet(4)
+    for duration in (0.15, 0.3, 1, 0.5, 2):
+        _, primary, backup = harness.pick_members()
+        with harness.exempt_matches(harness.list_live_matches()):
+            cluster.halt_process(cluster.get_arbiter_pid(), signal.SIGSTOP)
+            cluster.cut_links([(primary, backup), (backup, primary)])
+            time.sleep(duration)
+            cluster.stop_hosts(backup)
+            cluster.heal_network()
+            time.sleep(0.3)
+            cluster.resume_process(cluster.get_arbiter_pid())
+        harness.wait_for_progress(5)
+        cluster.resume_hosts(backup)
+        harness.wait_for_protection()
+
+
+@register_scenario
+def remove_seed_hosts(harness: Harness) -> None:
+    cluster = harness.start_fleet(2, match_count=4)
+    for index, duration in enumerate((4, 1, 2, 0.5)):
+        host = cluster.hosts[index % 2]
+        cluster.stop_hosts(host)
+        with harness.exempt_matches(harness.list_live_matches()):
+            with harness.exempt_matches(harness.list_live_matches(), is_held=True):
+                time.sleep(duration)
+                states = {match["state"] for match in cluster.list_matches().values()}
+                harness.expect_true("list.state", states == {"recovering"}, f"states: {states}")
+            if index < 2:
+                cluster.kill_hosts(host)
+                cluster.restart_hosts(host, disk="empty")
+            else:
+                cluster.resume_hosts(host)
+        harness.wait_for_protection(has_spare=False)
+
+
+@register_scenario
+def hold_beyond_session_timeout(harness: Harness) -> None:
+    """A pause longer than the 15 s and 30 s limits of a session disconnects nobody."""
+    cluster = harness.start_fleet(2, match_count=4)
+    cluster.stop_hosts("host-1")
+    with harness.exempt_matches(harness.list_live_matches(), is_held=True):
+        time.sleep(33)
+    cluster.resume_hosts("host-1")
+    harness.wait_for_protection(has_spare=False)
+
+
+@register_scenario
+def lose_both_members(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for disk in ("old", "empty"):
+        for host in cluster.hosts:
+            cluster.save_disk(host)
+            harness.wait_for_protection()
+        hosts = harness.pick_members()[1:]
+        cluster.stop_hosts(*hosts)
+        names = harness.list_matches_on(*hosts, member_count=2)
+        for name in names:
+            harness.record.outcomes[name].loss_time = time.time()
+        with harness.exempt_matches(names, is_held=True):
+            cluster.kill_hosts(*hosts)
+            if disk == "old":
+                time.sleep(11.5)
+                state = cluster.list_matches()[names[0]]["state"]
+                harness.expect_true("lost.report", state == "lost", f"{state} after 11.5 s")
+            cluster.restart_hosts(*hosts, disk=disk)
+            harness.wait_for_protection()
+            for name in names:
+                command = harness.build_start_command(name, int(name.removeprefix("match-")))
+                result = cluster.try_command(*command)
+                harness.expect_true("lost.restart", result.returncode == 1, f"{name}: {result}")
+        if not harness.list_live_matches():
+            break
+
+
+@register_scenario
+def drain_and_migrate(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for host in cluster.hosts[:3]:
+        cluster.log_fault(f"drain {host}")
+        cluster.run_command("host", "drain", host)
+        replicas = cluster.query_json("host", "replicas", host)
+        harness.expect_true("drain.empty", not replicas, f"{host} holds {replicas}")
+        cluster.kill_hosts(host)
+        cluster.restart_hosts(host, disk="empty")
+        harness.wait_for_protection()
+    for name in harness.list_live_matches():
+        primary = cluster.list_matches()[name]["primary"]
+        cluster.log_fault(f"migrate {name}")
+        match = cluster.query_json("match", "migrate", name)
+        harness.expect_true("migrate", match["primary"] != primary, f"{name} stays on {primary}")
+    for host in cluster.hosts:
+        pid = cluster.get_agent_pid(host)
+        cluster.log_fault(f"SIGTERM {host}")
+        send_signal(pid, signal.SIGTERM)
+        harness.expect_true("drain.sigterm", cluster.wait_for_exit(pid, 20), f"{host} still runs")
+        cluster.restart_hosts(host)
+        harness.wait_for_protection()
+    for name in harness.list_live_matches():
+        causes = {entry["cause"] for entry in cluster.query_json("match", "show", name)["history"]}
+        harness.expect_true("history", "migration" in causes, f"{name} lists only {causes}")
+
+
+@register_scenario
+def kill_hosts_during_drains(harness: Harness) -> None:
+    cluster = harness.start_fleet(5)
+    for index, offset in enumerate((0.02, 0.03, 0.04, 0.05, 0.06, 0.08, 0.1, 0.15, 0.03)):
+        match = cluster.list_matches()[harness.random.choice(harness.list_live_matches())]
+        host, failed_host = match["primary"], match[("primary", "backup", "spare")[index % 3]]
+        cluster.log_fault(f"drain {host}")
+        drain = harness.pool.submit(cluster.try_command, "host", "drain", host, "--timeout", "15s")
+        time.sleep(offset)
+        fail_and_restart(harness, failed_host)
+        result = drain.result()
+        harness.expect_true("drain", result.returncode == 0 or host == failed_host, result.stderr)
+        cluster.run_command("host", "uncordon", host)
+
+
+@register_scenario
+def join_during_failovers(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, match_count=3)
+    for offset in (-0.01, -0.003, 0, 0.05, 0.1, 0.13, 0.2):
+        host = harness.pick_members().primary
+        if offset >= 0:
+            cluster.stop_hosts(host)
+            time.sleep(offset)
+        players = [p for n in harness.list_live_matches() for p in harness.join_players(n, 20)]
+        time.sleep(max(0, -offset))
+        fail_and_restart(harness, host)
+        for player in players:
+            player.session.has_left = player.session.kind == "proxy-tcp"
+            player.input_interval = 0.3
+
+
+@register_scenario
+def start_during_failovers(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, match_count=2)
+    for index, offset in enumerate((0, 0.02, 0.04, 0.08, 0.15)):
+        names = [f"late-{index}-{count}" for count in range(2)]
+        commands = [harness.build_start_command(name, 3) for name in names]
+        starts = [harness.pool.submit(cluster.try_command, *command) for command in commands]
+        time.sleep(offset)
+        host = harness.random.choice(cluster.hosts)
+        cluster.stop_hosts(host)
+        for command, start in zip(commands, starts, strict=True):
+            if (result := start.result()).returncode != 0:
+                cluster.log_fault(f"start failed, retrying: {result.stderr}")
+                cluster.run_command(*command)
+        cluster.resume_hosts(host)
+        harness.connect_matches(names)
+        for player in harness.players:
+            player.input_interval = 0.1
+        harness.wait_for_protection()
+
+
+@register_scenario
+def exit_during_failovers(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, match_count=10)
+    for index, offset in enumerate((-0.02, -0.01, -0.007, -0.004, -0.002, 0, 0.05, 0.1, 0.15)):
+        name = harness.list_live_matches()[-1]
+        host = harness.get_members(name)[1:][index % 3 == 2]
+        if offset >= 0:
+            cluster.stop_hosts(host)
+            time.sleep(offset)
+        harness.record.outcomes[name].has_exited_early = True
+        cluster.log_fault(f"exit {name}")
+        stop = (
+            harness.pool.submit(cluster.run_command, "match", "stop", name) if index % 2 else None
+        )
+        for player in harness.players:
+            if player.session.match == name and stop is None:
+                player.is_exit_requested, player.next_input_time = True, 0
+        time.sleep(max(0, -offset))
+        cluster.stop_hosts(host)
+        time.sleep(2)
+        if stop is not None:
+            stop.result()
+        fail_and_restart(harness, host, disk="current")
+
+
+@register_scenario
+def kill_hosts_with_drift(harness: Harness) -> None:
+    harness.start_fleet(4, match_count=2)
+    harness.start_match("drifting", 1, drift_interval=20)
+    harness.connect_matches(["drifting"])
+    harness.record.outcomes["drifting"].is_drift_expected = True
+    for _ in range(4):
+        time.sleep(harness.random.uniform(1, 2))
+        harness.cluster.stop_hosts(host := harness.get_members("drifting").primary)
+        with harness.exempt_matches(["drifting"]):
+            time.sleep(1)
+        harness.cluster.resume_hosts(host)
+        harness.wait_for_progress()
+
+
+def inject_random_faults(harness: Harness, action_count: int, kill_index: int | None) -> None:
+    """Overlaps pauses, cuts and migrations with at most one death, so no match may be lost."""
+    cluster = harness.cluster
+    stopped_pids: list[int] = []
+    with harness.exempt_matches(harness.list_live_matches()):
+        for index in range(action_count):
+            action, host = harness.random.randrange(8), harness.random.choice(cluster.hosts)
+            if index == kill_index:
+                cluster.kill_hosts(host)
+                stopped_pids = [pid for pid in stopped_pids if pid != -cluster.get_agent_pid(host)]
+                dead_host = host
+            elif action < 2:
+                cluster.stop_hosts(host)
+                stopped_pids.append(-cluster.get_agent_pid(host))
+            elif action == 2:
+                stopped_pids.append(cluster.get_arbiter_pid())
+                cluster.halt_process(stopped_pids[-1], signal.SIGSTOP)
+            elif action == 3:
+                cluster.partition_hosts(host)
+            elif action == 4:
+                name = harness.random.choice(harness.list_live_matches())
+                cluster.log_fault(f"migrate {name}")
+                harness.pool.submit(cluster.try_command, "match", "migrate", name)
+            else:
+                cluster.heal_network()
+            while len(stopped_pids) > (0 if action > 5 else 2):
+                cluster.resume_process(stopped_pids.pop(0))
+            time.sleep(harness.random.uniform(0, 0.25))
+        cluster.heal_network()
+        for pid in stopped_pids:
+            cluster.resume_process(pid)
+    if kill_index is not None:
+        harness.wait_for_progress()
+        cluster.restart_hosts(dead_host, disk="empty")
+    harness.wait_for_protection()
+
+
+@register_scenario
+def mix_random_faults(harness: Harness) -> None:
+    harness.start_fleet(5)
+    for _ in range(4):
+        inject_random_faults(harness, 35, None)
+
+
+@register_scenario
+def mix_random_faults_with_deaths(harness: Harness) -> None:
+    harness.start_fleet(4)
+    for _ in range(10):
+        inject_random_faults(harness, 12, harness.random.randrange(4, 12))
+
+
+@register_scenario
+def kill_hosts_with_reordering(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    cluster.delay_packets("delay 10ms 10ms duplicate 5%")
+    for _ in range(4):
+        fail_and_restart(harness, harness.pick_members().primary)
+    for _ in range(3):
+        inject_random_faults(harness, 12, 8)
+
+
+@register_scenario
+def fail_hosts_while_seeding(harness: Harness) -> None:
+    """Matches of 128 MiB have no spare left, so a second fault hits a full transfer."""
+    cluster = harness.start_fleet(4, match_count=0)
+    names = ["large-0", "large-1"]
+    for name in names:
+        cluster.run_command(*harness.build_start_command(name, 0)[:-2], "128", "0")
+    harness.connect_matches(names)
+    for index, offset in enumerate((0.13, 0.16, 0.2, 0.25, 0.3, 0.18)):
+        match = cluster.list_matches()[names[0]]
+        first = match[("primary", "backup")[index % 2]]
+        survivor = match[("backup", "primary")[index % 2]]
+        (target,) = set(cluster.hosts) - {first, survivor, match["spare"]}
+        second = target if index < 4 else survivor
+        with harness.exempt_matches(names):
+            cluster.stop_hosts(first, match["spare"])
+            time.sleep(offset)
+            cluster.stop_hosts(second)
+            time.sleep(0.5)
+            cluster.resume_hosts(match["spare"], second)
+        fail_and_restart(harness, first)
+
+
+@register_scenario
+def fail_hosts_with_backpressure(harness: Harness) -> None:
+    """The inputs of a 3 s hold exceed the window of 256 KiB."""
+    cluster = harness.start_fleet(2, match_count=1)
+    for player in harness.players:
+        if player.session.kind != "proxy-udp":  # The proxy drops datagrams beyond the window.
+            player.input_interval = 1 / 4000
+    for duration in (3, 0.3, 3):
+        host = harness.pick_members().primary
+        cluster.stop_hosts(host)
+        with harness.exempt_matches(harness.list_live_matches()):
+            time.sleep(duration)
+            cluster.kill_hosts(host)
+            cluster.restart_hosts(host, disk="empty")
+        harness.wait_for_protection(has_spare=False)
+
+
+@register_scenario
+def change_addresses_during_failovers(harness: Harness) -> None:
+    cluster = harness.start_fleet(4)
+    for index, offset in enumerate((0, 0.05, 0.1, 0.13, 0.2, 0.4)):
+        host = harness.pick_members().primary
+        cluster.stop_hosts(host)
+        time.sleep(offset)
+        for player in harness.players:
+            if isinstance(player, ProtocolPlayer):
+                player.source_ip = f"127.0.2.{index + 1}"
+        fail_and_restart(harness, host)
+
+
+@register_scenario
+def resume_removed_hosts(harness: Harness) -> None:
+    """A loss that `host remove` made final stays final when both members return."""
+    cluster = harness.start_fleet(4)
+    hosts = harness.pick_members()[1:]
+    cluster.stop_hosts(*hosts)
+    names = harness.list_matches_on(*hosts, member_count=2)
+    for name in names:
+        harness.record.outcomes[name].loss_time = time.time()
+    with harness.exempt_matches(names):
+        time.sleep(11.5)
+        for host in hosts:
+            cluster.run_command("host", "remove", host)
+    matches = cluster.list_matches()
+    for name in names:
+        harness.expect_true("lost.report", matches[name]["ended_at"], str(matches[name]))
+        harness.record.holds.append(Interval(time.time(), match=name))
+    cluster.resume_hosts(*hosts)
+    time.sleep(5)
+
+
+@register_scenario
+def restart_whole_cluster(harness: Harness) -> None:
+    cluster = harness.start_fleet(3)
+    for outcome in harness.record.outcomes.values():
+        outcome.loss_time = time.time()
+    cluster.run_command("cluster", "down", "--state-dir", str(cluster.state_directory))
+    harness.record.holds.append(Interval(time.time()))
+    cluster.restart_hosts(*cluster.hosts)
+
+
+@register_scenario
+def check_commands(harness: Harness) -> None:
+    """The command-line contract and the token rules, with one agent stopped."""
+    cluster = harness.start_fleet(4, match_count=2)
+    cluster.stop_hosts(harness.get_members("match-0").primary)
+    harness.wait_for_protection()
+    match_id = cluster.list_matches()["match-0"]["id"]
+    harness.start_match("match-0", 0)
+    harness.expect_true("cli.retry", cluster.list_matches()["match-0"]["id"] == match_id, "new id")
+    for command, expected_code in (
+        (harness.build_start_command("match-0", 1), 1),
+        (["match", "remove", "match-0"], 1),
+        (["match", "show", "absent"], 1),
+        (["match", "start", "--name", "failing", "--udp", "1", "--", "/bin/false"], 1),
+        (["match", "list", "--absent"], 2),
+    ):
+        result = cluster.try_command(*command)
+        harness.expect_true("cli.exit", result.returncode == expected_code, str(result))
+    names = set(cluster.list_matches())
+    harness.expect_true("cli.start", names == {"match-0", "match-1"}, f"listed: {names}")
+
+    def expect_refusal(token: str, port: int, reason: str) -> None:
+        player = ProtocolPlayer(token.strip(), harness.host_names, False, 1)
+        player.port = port
+        harness.recorder.new_players.put(player)
+        wait_until(lambda: player.session.close_reason, 5)
+        actual = player.session.close_reason
+        harness.expect_true("token", actual == reason, f"closed with {actual}, expected {reason}")
+
+    expiring_token = cluster.run_command("match", "token", "match-0", "--lifetime", "1s")
+    limited_token = cluster.run_command("match", "token", "match-0", "--session-limit", "2").strip()
+    harness.tokens["match-0"] = limited_token
+    port = harness.players[0].socket.getpeername()[1]
+    harness.join_players("match-0", 20)
+    harness.wait_for_progress()
+    cluster.stop_hosts(harness.get_members("match-0").primary)
+    harness.wait_for_progress()
+    time.sleep(1.5)
+    expect_refusal(limited_token, port, "session limit")
+    expect_refusal(expiring_token, port, "expired")
+    expect_refusal(harness.tokens["match-1"], port + 1, "no such port")
