@@ -157,13 +157,11 @@ impl Replica {
             return turn.is_due(started_at.max(self.observing_since) + REPLICA_TIMEOUT);
         }
         self.backup.as_ref().is_some_and(|backup| {
-            // Time in which the backup was not heard says nothing about the length of the step.
-            let backup_duration = backup.seen_running_at - self.execution.started_at;
             backup.get_executed_step() > Some(self.execution.get_executed_step())
                 && turn.is_due(
                     backup.progressed_at.max(self.observing_since)
                         + REPLICA_TIMEOUT
-                        + backup_duration,
+                        + backup.get_running_duration(),
                 )
         })
     }

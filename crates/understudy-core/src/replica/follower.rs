@@ -75,8 +75,8 @@ pub(super) struct Follower {
     pub lease_expiry: HostTime,
     /// When the follower last ran a step, fetched content or received part of a backlog.
     pub progressed_at: HostTime,
-    /// When the follower last answered that it had not run all flushed steps.
-    pub seen_running_at: HostTime,
+    /// The first and the latest answer that showed the follower running the latest records that it got.
+    seen_running: (HostTime, HostTime),
     latest_request_at: HostTime,
     /// Since when an answer is overdue if none arrives within the probe timeout.
     probe_timer_started_at: HostTime,
@@ -101,7 +101,7 @@ impl Follower {
             memory_drift_step: None,
             lease_expiry: HostTime(0),
             progressed_at: now,
-            seen_running_at: now,
+            seen_running: (now, now),
             latest_request_at: HostTime(0),
             probe_timer_started_at: HostTime(0),
             unanswered_probe_count: 0,
@@ -126,6 +126,12 @@ impl Follower {
 
     pub fn get_executed_step(&self) -> Option<Step> {
         self.acknowledgement.as_ref().map(|acknowledgement| acknowledgement.executed_step)
+    }
+
+    /// Returns a lower bound on the time that the latest records have taken on the follower. Time in
+    /// which it was not heard, or lacked the records or their content, does not count.
+    pub fn get_running_duration(&self) -> Duration {
+        self.seen_running.1 - self.seen_running.0
     }
 
     pub fn is_fetching_content(&self) -> bool {
@@ -179,9 +185,10 @@ impl Follower {
         } else if acknowledgement.executed_step >= self.flushed_step {
             self.unanswered_probe_count = 0;
         }
-        if acknowledgement.executed_step < self.flushed_step && !self.log.has_unacknowledged_bytes()
-        {
-            self.seen_running_at = now;
+        if has_received_bytes || self.is_fetching_content() || self.log.has_unacknowledged_bytes() {
+            self.seen_running = (now, now);
+        } else if acknowledgement.executed_step < self.flushed_step {
+            self.seen_running.1 = now;
         }
         if acknowledgement.has_gap {
             self.log.rewind_stream(now, self.round_trip_time.mean + self.round_trip_time.deviation);

@@ -209,3 +209,10 @@ fn players_find_the_match_after_three_crashes_in_a_row() {
         run_variants(6, &faults, |scenario| scenario.cluster.player_latency = 75 * MILLISECOND);
     assert_freeze(&outcomes, 2_700);
 }
+
+#[test]
+fn backup_that_gets_its_records_late_does_not_delay_the_detection_of_a_stopped_primary() {
+    let stop = plan_fault(START + 50, Primary, Fault::StopProcess, 20_000);
+    let faults = [plan_fault(START, Backup, ISOLATION, 4_000), stop];
+    run_variants(2, &faults, |scenario| scenario.matches[0].step_duration = 10 * MILLISECOND);
+}
