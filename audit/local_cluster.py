@@ -251,21 +251,6 @@ class Cluster:
         selectors = [f"udp {direction} {port}" for direction in directions]
         self.drop_packets(f"cut {host} from players: {selectors}", selectors)
 
-    def delay_packets(self, netem_options: str) -> None:
-        """Applies `netem_options` to the agents' datagrams, but not between proxy and players."""
-        ip = self.get_address(self.hosts[0], "peer")[0]
-        commands = [
-            "qdisc add dev lo root handle 1: prio bands 4",
-            f"qdisc add dev lo parent 1:4 netem limit 100000 {netem_options}",
-            *(
-                f"filter add dev lo parent 1: protocol ip u32 match ip {side} {ip}"
-                " match ip protocol 17 0xff flowid 1:4"
-                for side in ("src", "dst")
-            ),
-        ]
-        self.log_fault(f"netem {netem_options}")
-        subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
-
     def heal_network(self) -> None:
         while self.link_outages:
             self.link_outages.pop().end = time.time()

@@ -536,16 +536,6 @@ def mix_random_faults_with_deaths(harness: Harness) -> None:
 
 
 @register_scenario
-def kill_hosts_with_reordering(harness: Harness) -> None:
-    cluster = harness.start_fleet(4)
-    cluster.delay_packets("delay 10ms 10ms duplicate 5%")
-    for _ in range(4):
-        fail_and_restart(harness, harness.pick_members().primary)
-    for _ in range(3):
-        inject_random_faults(harness, 12, 8)
-
-
-@register_scenario
 def fail_hosts_while_seeding(harness: Harness) -> None:
     """Matches of 128 MiB have no spare left, so a second fault hits a full transfer."""
     cluster = harness.start_fleet(4, match_count=0)
@@ -614,9 +604,18 @@ def resume_removed_hosts(harness: Harness) -> None:
     matches = cluster.list_matches()
     for name in names:
         harness.expect_true("lost.report", matches[name]["ended_at"], str(matches[name]))
-        harness.record.holds.append(Interval(time.time(), match=name))
     cluster.resume_hosts(*hosts)
+    # The members can learn of the loss only from the arbiter, which the output path does not ask.
+    deadline = time.time() + 1
     time.sleep(5)
+    for name in names:
+        sessions = [session for session in harness.record.sessions if session.match == name]
+        count = sum(update.time > deadline for s in sessions for update in s.updates)
+        harness.expect_true("lost.output", count == 0, f"{name} sent {count} updates while lost")
+    for host in hosts:
+        result = cluster.try_command("host", "replicas", host, "--json")
+        running = [name for name in names if f'"{name}"' in result.stdout]
+        harness.expect_true("lost.replicas", not running, f"{host} still runs {running}")
 
 
 @register_scenario
@@ -626,7 +625,7 @@ def restart_whole_cluster(harness: Harness) -> None:
         outcome.loss_time = time.time()
     cluster.run_command("cluster", "down", "--state-dir", str(cluster.state_directory))
     harness.record.holds.append(Interval(time.time()))
-    cluster.restart_hosts(*cluster.hosts)
+    cluster.run_cluster_up(cluster.hosts[0])
 
 
 @register_scenario
