@@ -54,7 +54,7 @@ fn generate_load(mean_work: Duration) {
 }
 
 async fn measure_timeout(timeout: Duration, host_count: usize, duration: Duration) -> String {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let mut hosts = cluster.start_hosts(host_count, timeout).await;
     tokio::time::sleep(duration).await;
     let (mut suspected_count, mut failed_count) = (0, 0);

@@ -62,7 +62,7 @@ fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>) {
 }
 
 impl MatchStore {
-    pub fn open(root: PathBuf) -> io::Result<Self> {
+    pub fn open_store(root: PathBuf) -> io::Result<Self> {
         create_private_directory(&root)?;
         let (jobs, receiver) = mpsc::unbounded_channel();
         std::thread::Builder::new().name("match-store".into()).spawn(|| run_writer(receiver))?;

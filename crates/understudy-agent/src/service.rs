@@ -40,7 +40,7 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
 }
 
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
-    let credentials = HostCredentials::load(&config.credentials_directory)?;
+    let credentials = HostCredentials::load_files(&config.credentials_directory)?;
     let tls = TlsIdentity::from_pem(
         &credentials.ca_certificate,
         &credentials.certificate,
@@ -49,7 +49,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     .with_context(|| {
         format!("invalid credentials in {}", config.credentials_directory.display())
     })?;
-    let arbiter = Arbiter::connect(&config.arbiter).await?;
+    let arbiter = Arbiter::connect_client(&config.arbiter).await?;
     let listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
@@ -74,8 +74,8 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
         tls,
     };
     let metrics = Arc::new(Metrics::default());
-    let node = Node::start(node_config, arbiter.clone(), metrics.clone()).await?;
-    let mut signals = TerminationSignals::install()?;
+    let node = Node::start_node(node_config, arbiter.clone(), metrics.clone()).await?;
+    let mut signals = TerminationSignals::install_handlers()?;
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
     tokio::spawn(crate::api::serve_api(listener, credentials.api_tls, api.clone()));
     let version = env!("CARGO_PKG_VERSION");
@@ -86,7 +86,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     tracing::info!(?drain_timeout, "draining before exit; a second signal exits at once");
     api.begin_shutdown();
     tokio::select! {
-        () = node.drain() => {}
+        () = node.drain_host() => {}
         () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
         () = tokio::time::sleep(drain_timeout) => {
             let replica_count = node.list_replicas().await.len();
@@ -128,7 +128,7 @@ struct TerminationSignals {
 }
 
 impl TerminationSignals {
-    fn install() -> std::io::Result<Self> {
+    fn install_handlers() -> std::io::Result<Self> {
         let terminate = signal(SignalKind::terminate())?;
         Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
     }

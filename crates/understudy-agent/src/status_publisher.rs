@@ -24,7 +24,7 @@ pub(crate) struct StatusPublisher {
 }
 
 impl StatusPublisher {
-    pub fn start(host: &Arc<Host>, name: String, status: MatchStatus) -> Self {
+    pub fn start_publisher(host: &Arc<Host>, name: String, status: MatchStatus) -> Self {
         let (latest, mut receiver) = watch::channel(status);
         let arbiter = host.arbiter.clone();
         host.runtime.spawn(async move {

@@ -20,7 +20,7 @@ const LISTED_RECORD_COUNT: usize = 60_000;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut etcd = LocalEtcd::start(LocalEtcdOptions::default()).await?;
+    let mut etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?;
     let directory = tempfile::tempdir()?;
     let socket_path = directory.path().join("socket");
     let database_path = directory.path().join("database");
@@ -123,7 +123,7 @@ async fn connect_clients(
 ) -> Result<Vec<Arbiter>, ArbiterError> {
     let mut clients = Vec::new();
     for _ in 0..count {
-        clients.push(Arbiter::connect(config).await?);
+        clients.push(Arbiter::connect_client(config).await?);
     }
     Ok(clients)
 }
@@ -184,7 +184,7 @@ async fn measure_member_loss(etcd: &mut LocalEtcd) -> Result<(), Box<dyn std::er
             // A read through the restarted member shows that it has caught up.
             let endpoints = vec![etcd.get_endpoints().swap_remove(index)];
             let config = ArbiterConfig::Etcd { endpoints, key_prefix: String::new(), tls: None };
-            let member = Arbiter::connect(&config).await?;
+            let member = Arbiter::connect_client(&config).await?;
             retry_call(|| member.count_records::<MatchRecord>()).await;
         }
         let label =

@@ -14,10 +14,10 @@ pub(crate) enum Backend {
 }
 
 impl Backend {
-    pub(crate) async fn connect(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
+    pub(crate) async fn connect_backend(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
         Ok(match config {
             ArbiterConfig::Etcd { endpoints, key_prefix, tls } => {
-                Self::Etcd(EtcdClient::connect(endpoints, key_prefix, tls.as_ref()).await?)
+                Self::Etcd(EtcdClient::connect_client(endpoints, key_prefix, tls.as_ref()).await?)
             }
             ArbiterConfig::Builtin { socket_path } => {
                 Self::Builtin(BuiltinClient::new(socket_path.clone()))

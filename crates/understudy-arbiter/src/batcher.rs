@@ -44,7 +44,7 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
-    pub(crate) fn start(backend: Arc<Backend>) -> Self {
+    pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         tokio::spawn(dispatch_batches(backend.clone(), receiver));
         Self { queue, backend }

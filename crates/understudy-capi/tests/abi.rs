@@ -38,7 +38,7 @@ fn create_token(agent: &UdpSocket) -> CString {
         ports: vec![Port { transport: Transport::Udp, number: 1 }],
         agents: vec![agent.local_addr().unwrap()],
         claims,
-        secret: ClusterKey::generate()
+        secret: ClusterKey::generate_key()
             .derive_match_keys(MatchId(1))
             .derive_token_secret("duel", &claims),
     };

@@ -142,7 +142,7 @@ impl Match {
         profile.time_call("primary: write_pending_events", || {
             self.primary.write_pending_events(&mut writer)
         });
-        let record = Record::decode(&record).unwrap();
+        let record = Record::decode_bytes(&record).unwrap();
         let mut output = encode_value(&StepStatus::default());
         for event in record.iterate_events() {
             match event.unwrap() {
@@ -158,7 +158,7 @@ impl Match {
         for player in (0..self.input_counts.len() as u32).map(PlayerIndex) {
             encode_into(&Output::Update { player, payload: &[7; 400] }, &mut output);
         }
-        let output = StepOutput::decode(&output).unwrap();
+        let output = StepOutput::decode_bytes(&output).unwrap();
         profile
             .time_call("primary: apply_step", || self.primary.apply_step(&record, &output))
             .unwrap();

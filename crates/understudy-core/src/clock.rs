@@ -29,14 +29,14 @@ pub struct MatchClock {
 impl MatchClock {
     /// Creates the clocks of a match that has no record yet.
     pub fn new(now: HostTime, wall_time: WallTime) -> Self {
-        Self::resume(
+        Self::resume_from_header(
             now,
             RecordHeader { step: Step(0), time: INITIAL_TIME, wall_time, is_late: false },
         )
     }
 
     /// Creates clocks that continue from the record `latest`, which another replica appended.
-    pub fn resume(now: HostTime, latest: RecordHeader) -> Self {
+    pub fn resume_from_header(now: HostTime, latest: RecordHeader) -> Self {
         Self { latest, anchor: now }
     }
 

@@ -66,7 +66,7 @@ fn main() {
         });
     }
 
-    let key = ClusterKey::generate();
+    let key = ClusterKey::generate_key();
     let (mut sealer, mut opener) =
         (DatagramSealer::new(&key, AgentId(1), 0), DatagramOpener::new(&key));
     let mut datagrams = vec![Vec::new(); BATCH_PACKET_COUNT];

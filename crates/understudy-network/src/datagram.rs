@@ -210,7 +210,7 @@ mod tests {
     const AGENT: AgentId = AgentId(7);
 
     fn create_pair() -> (ClusterKey, DatagramSealer, DatagramOpener) {
-        let key = ClusterKey::generate();
+        let key = ClusterKey::generate_key();
         (key.clone(), DatagramSealer::new(&key, AGENT, 0), DatagramOpener::new(&key))
     }
 

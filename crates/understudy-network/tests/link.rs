@@ -52,7 +52,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn start(client_tls: &TlsIdentity, server_tls: &TlsIdentity) -> Self {
+    fn start_listener(client_tls: &TlsIdentity, server_tls: &TlsIdentity) -> Self {
         let (listener, host) = bind_host();
         let mut listener = LinkListener::new(listener, server_tls, SERVER_AGENT).unwrap();
         let (sender, accepted_links) = unbounded_channel();
@@ -62,7 +62,7 @@ impl Fixture {
 
     fn start_trusted() -> Self {
         let tls = create_identity();
-        Self::start(&tls, &tls)
+        Self::start_listener(&tls, &tls)
     }
 
     /// Opens a new connection, and returns its client and server ends.
@@ -202,7 +202,9 @@ async fn each_end_rejects_a_certificate_of_another_authority() {
     let foreign =
         TlsIdentity::from_pem(foreign_authority + &authority, foreign_certificate, foreign_key)
             .unwrap();
-    for mut fixture in [Fixture::start(&foreign, &member), Fixture::start(&member, &foreign)] {
+    for mut fixture in
+        [Fixture::start_listener(&foreign, &member), Fixture::start_listener(&member, &foreign)]
+    {
         assert!(fixture.pool.open_link(&fixture.host, Priority::Seeding).await.is_err());
         assert!(fixture.accepted_links.try_recv().is_err());
     }

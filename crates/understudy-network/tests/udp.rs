@@ -57,7 +57,7 @@ fn delivers_mixed_sizes_in_order_to_the_shard_of_each_match() {
                 batch.send_packet(destination, &packet);
                 expected[match_id as u32 as usize % 3].push((source, packet));
             }
-            batch.flush();
+            batch.flush_packets();
             for (socket, expected) in shards.iter().zip(expected) {
                 assert!(receive_packets(socket, expected.len()) == expected);
             }
@@ -81,13 +81,13 @@ fn steers_heartbeats_to_their_own_socket() {
     let sockets = bind_peer_sockets("127.0.0.1:0".parse().unwrap(), 2).unwrap();
     assert_eq!(sockets.link_listener.local_addr().unwrap(), sockets.local_address);
     let mut batch = SendBatch::new(&sockets.shard_sockets[0]).unwrap();
-    let mut sealer = DatagramSealer::new(&ClusterKey::generate(), AgentId(1), 0);
+    let mut sealer = DatagramSealer::new(&ClusterKey::generate_key(), AgentId(1), 0);
     let mut datagram = Vec::new();
     for match_id in [Some(0), None, None, None, Some(1), Some(3)] {
         sealer.seal_datagram(match_id.map(MatchId), b"payload", &mut datagram);
         batch.send_packet(sockets.local_address, &datagram);
     }
-    batch.flush();
+    batch.flush_packets();
     assert_eq!(receive_packets(&sockets.shard_sockets[0], 1).len(), 1);
     assert_eq!(receive_packets(&sockets.shard_sockets[1], 2).len(), 2);
     assert_eq!(receive_packets(&sockets.heartbeat_socket, 3).len(), 3);
@@ -120,7 +120,7 @@ fn drops_only_the_packets_that_cannot_be_sent() {
     batch.send_packet(destination, &[0; MAX_PACKET_BYTES + 1]);
     batch.send_packet(destination, b"");
     batch.send_packet(destination, b"last");
-    batch.flush();
+    batch.flush_packets();
     let expected = [&b"first"[..], b"", b"last"].map(|packet| (source, packet.to_vec()));
     assert_eq!(receive_packets(&receiver, 3), expected);
     let expected = SendCounters { sent_packet_count: 3, sent_bytes: 9, dropped_packet_count: 4 };
@@ -142,7 +142,7 @@ fn ipv6_socket_exchanges_packets_with_an_ipv4_peer() {
     let (ipv4_socket, ipv4_address) = bind_socket("127.0.0.1:0");
     let mut batch = SendBatch::new(&ipv6_socket).unwrap();
     batch.send_packet(ipv4_address, b"request");
-    batch.flush();
+    batch.flush_packets();
     let source = receive_packets(&ipv4_socket, 1)[0].0;
     assert_eq!(source.port(), mapped_address.port());
     ipv4_socket.send_to(b"reply", source).unwrap();

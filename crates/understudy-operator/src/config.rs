@@ -47,7 +47,7 @@ impl fmt::Debug for AdminConfig {
 
 impl AdminConfig {
     /// Reads and validates the file at `path`.
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, SetupError> {
+    pub fn load_file(path: impl AsRef<Path>) -> Result<Self, SetupError> {
         let path = path.as_ref();
         let config: Self = read_toml(path)?;
         crate::ApiClient::new(&config).map_err(|error| SetupError::reject_file(path, error))?;
@@ -55,7 +55,7 @@ impl AdminConfig {
     }
 
     /// Writes the file at `path` with mode 0600.
-    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+    pub fn save_file(&self, path: &Path) -> Result<(), SetupError> {
         write_toml(path, self, SECRET_MODE)
     }
 }
@@ -206,7 +206,7 @@ fn get_wildcard_address<const PORT: u16>() -> SocketAddr {
 
 impl AgentConfig {
     /// Reads and validates the file at `path`, and makes the paths in it absolute.
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, SetupError> {
+    pub fn load_file(path: impl AsRef<Path>) -> Result<Self, SetupError> {
         let path = path.as_ref();
         let mut config: Self = read_toml(path)?;
         config.validate_values().map_err(|reason| SetupError::reject_file(path, reason))?;
@@ -219,7 +219,7 @@ impl AgentConfig {
     }
 
     /// Writes the file at `path`.
-    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+    pub fn save_file(&self, path: &Path) -> Result<(), SetupError> {
         write_toml(path, self, PUBLIC_MODE)
     }
 

@@ -29,7 +29,7 @@ pub(crate) struct CertifiedKey {
 }
 
 impl CertifiedKey {
-    fn load(directory: &Path, stem: &str) -> Result<Self, SetupError> {
+    fn load_files(directory: &Path, stem: &str) -> Result<Self, SetupError> {
         Ok(Self {
             certificate: read_text(&directory.join(format!("{stem}.pem")))?,
             key: read_text(&directory.join(format!("{stem}.key")))?,
@@ -37,7 +37,7 @@ impl CertifiedKey {
     }
 
     /// Writes `stem`.key, then `stem`.pem.
-    pub(crate) fn save(&self, directory: &Path, stem: &str) -> Result<(), SetupError> {
+    pub(crate) fn save_files(&self, directory: &Path, stem: &str) -> Result<(), SetupError> {
         write_file(&directory.join(format!("{stem}.key")), &self.key, SECRET_MODE)?;
         write_file(&directory.join(format!("{stem}.pem")), &self.certificate, PUBLIC_MODE)
     }
@@ -56,7 +56,7 @@ pub(crate) struct Authority {
 
 impl Authority {
     /// Loads the authority `stem` from `directory`, after generating it if it does not exist.
-    pub(crate) fn open(directory: &Path, stem: &str) -> Result<Self, SetupError> {
+    pub(crate) fn open_files(directory: &Path, stem: &str) -> Result<Self, SetupError> {
         let certificate_path = directory.join(format!("{stem}.pem"));
         if !certificate_path.exists() {
             let mut parameters = CertificateParams::default();
@@ -65,9 +65,9 @@ impl Authority {
             parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
             let key = generate_key()?;
             let certificate = parameters.self_signed(&key)?.pem();
-            CertifiedKey { certificate, key: key.serialize_pem() }.save(directory, stem)?;
+            CertifiedKey { certificate, key: key.serialize_pem() }.save_files(directory, stem)?;
         }
-        let CertifiedKey { certificate, key } = CertifiedKey::load(directory, stem)?;
+        let CertifiedKey { certificate, key } = CertifiedKey::load_files(directory, stem)?;
         let issuer = KeyPair::from_pem(&key)
             .and_then(|key| Issuer::from_ca_cert_pem(&certificate, key))
             .map_err(|error| SetupError::reject_file(&certificate_path, error))?;
@@ -113,15 +113,15 @@ pub(crate) struct ClusterCredentials {
 
 impl ClusterCredentials {
     /// Loads the secrets from `directory`, after generating those that do not exist.
-    pub(crate) fn open(directory: &Path) -> Result<Self, SetupError> {
+    pub(crate) fn open_files(directory: &Path) -> Result<Self, SetupError> {
         Ok(Self {
-            authority: Authority::open(directory, "ca")?,
+            authority: Authority::open_files(directory, "ca")?,
             operator_token: open_secret(&directory.join(OPERATOR_TOKEN_FILE))?,
             cluster_key: open_secret(&directory.join(CLUSTER_KEY_FILE))?,
         })
     }
 
-    /// Writes the files that [`HostCredentials::load`] reads, with a new host certificate.
+    /// Writes the files that [`HostCredentials::load_files`] reads, with a new host certificate.
     pub(crate) fn issue_host_credentials(
         &self,
         directory: &Path,
@@ -129,7 +129,7 @@ impl ClusterCredentials {
         ip: std::net::IpAddr,
     ) -> Result<(), SetupError> {
         let names = vec![SERVER_NAME.to_owned(), ip.to_string()];
-        self.authority.issue_certificate(host_name, names)?.save(directory, "host")?;
+        self.authority.issue_certificate(host_name, names)?.save_files(directory, "host")?;
         write_file(&directory.join(CA_CERTIFICATE_FILE), &self.authority.certificate, PUBLIC_MODE)?;
         for (file_name, secret) in
             [(CLUSTER_KEY_FILE, &self.cluster_key), (OPERATOR_TOKEN_FILE, &self.operator_token)]
@@ -158,9 +158,9 @@ pub struct HostCredentials {
 
 impl HostCredentials {
     /// Reads and validates the files in `directory`.
-    pub fn load(directory: &Path) -> Result<Self, SetupError> {
+    pub fn load_files(directory: &Path) -> Result<Self, SetupError> {
         let ca_certificate = read_text(&directory.join(CA_CERTIFICATE_FILE))?;
-        let host = CertifiedKey::load(directory, "host")?;
+        let host = CertifiedKey::load_files(directory, "host")?;
         let api_tls = create_server_config(&host).map_err(|error| {
             let reason =
                 format!("host.pem and host.key are not a certificate and its key: {error}");

@@ -65,9 +65,9 @@ pub struct FleetOptions {
 pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result<(), SetupError> {
     let configs = create_agent_configs(options).map_err(SetupError::InvalidOption)?;
     let authority_directory = output_directory.join("authority");
-    let credentials = ClusterCredentials::open(&authority_directory)?;
+    let credentials = ClusterCredentials::open_files(&authority_directory)?;
     let etcd_authority = is_etcd_secure(options)
-        .then(|| Authority::open(&authority_directory, "etcd-ca"))
+        .then(|| Authority::open_files(&authority_directory, "etcd-ca"))
         .transpose()?;
 
     let hosts_directory = output_directory.join("hosts");
@@ -78,9 +78,11 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         if let Some(authority) = &etcd_authority {
             write_file(&directory.join("etcd-ca.pem"), &authority.certificate, PUBLIC_MODE)?;
             let names = vec![host.ip.to_string()];
-            authority.issue_certificate(&host.name, names)?.save(&directory, "etcd-client")?;
+            authority
+                .issue_certificate(&host.name, names)?
+                .save_files(&directory, "etcd-client")?;
         }
-        config.save(&host_directory.join("agent.toml"))?;
+        config.save_file(&host_directory.join("agent.toml"))?;
     }
     if let Some(authority) = &etcd_authority {
         write_etcd_members(&output_directory.join("etcd"), authority, &options.etcd_endpoints)?;
@@ -90,7 +92,7 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         token: credentials.operator_token,
         ca_certificate: credentials.authority.certificate,
     };
-    admin_config.save(&output_directory.join("admin.toml"))
+    admin_config.save_file(&output_directory.join("admin.toml"))
 }
 
 fn is_etcd_secure(options: &FleetOptions) -> bool {
@@ -144,7 +146,7 @@ fn list_api_addresses(hosts_directory: &Path) -> Result<Vec<SocketAddr>, SetupEr
     let mut addresses = BTreeSet::new();
     for path in entries.iter().map(|entry| entry.path().join("agent.toml")) {
         if path.exists() {
-            let config = AgentConfig::load(path)?;
+            let config = AgentConfig::load_file(path)?;
             addresses.insert(config.get_advertised_address(config.api_address));
         }
     }
@@ -170,7 +172,7 @@ fn write_etcd_members(
         let subject = host.trim_matches(['[', ']']);
         let directory = etcd_directory.join(subject);
         let certified_key = authority.issue_certificate(subject, vec![subject.to_owned()])?;
-        certified_key.save(&directory, "member")?;
+        certified_key.save_files(&directory, "member")?;
         write_file(&directory.join("ca.pem"), &authority.certificate, PUBLIC_MODE)?;
 
         // etcd listens on IP addresses only.

@@ -95,7 +95,7 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Decodes the header of the record in `bytes`.
-    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+    pub fn decode_bytes(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let (header, events) = decode_prefix(bytes)?;
         Ok(Self { header, events })
     }

@@ -97,7 +97,7 @@ pub struct StepOutput<'a> {
 
 impl<'a> StepOutput<'a> {
     /// Decodes the status of the step output in `bytes`.
-    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+    pub fn decode_bytes(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let (status, encoded_outputs) = decode_prefix(bytes)?;
         Ok(Self { status, encoded_outputs })
     }

@@ -37,7 +37,7 @@ pub struct ClusterKey([u8; 32]);
 
 impl ClusterKey {
     /// Creates a random key.
-    pub fn generate() -> Self {
+    pub fn generate_key() -> Self {
         Self(generate_random_bytes())
     }
 
@@ -88,7 +88,9 @@ impl MatchKeys {
     /// Returns the secret of the token that has `claims` for the match `match_name`.
     pub fn derive_token_secret(&self, match_name: &str, claims: &TokenClaims) -> TokenSecret {
         let mut hasher = blake3::Hasher::new_keyed(&self.token_key);
-        TokenSecret(hasher.update(&claims.encode()).update(match_name.as_bytes()).finalize().into())
+        TokenSecret(
+            hasher.update(&claims.encode_bytes()).update(match_name.as_bytes()).finalize().into(),
+        )
     }
 
     /// Returns a tag over `fields` that only a replica of the match can compute.
@@ -125,7 +127,7 @@ impl TokenClaims {
     pub const ENCODED_BYTES: usize = 20;
 
     /// Returns the fields in order, big-endian.
-    pub fn encode(&self) -> [u8; Self::ENCODED_BYTES] {
+    pub fn encode_bytes(&self) -> [u8; Self::ENCODED_BYTES] {
         let mut bytes = [0; Self::ENCODED_BYTES];
         bytes[..8].copy_from_slice(&self.player_id.to_be_bytes());
         bytes[8..16].copy_from_slice(&self.expires_at.0.to_be_bytes());

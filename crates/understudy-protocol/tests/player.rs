@@ -38,7 +38,7 @@ fn create_token(match_name: &str) -> ConnectToken {
 }
 
 fn create_key() -> SessionKey {
-    SessionKey::derive(&create_token("duel").secret, &[2; 16])
+    SessionKey::derive_key(&create_token("duel").secret, &[2; 16])
 }
 
 fn build_packet(
@@ -62,7 +62,7 @@ fn build_packet(
 }
 
 fn open_packet(mut packet: Vec<u8>) -> Option<Vec<u8>> {
-    let (header, header_length) = PacketHeader::decode(&packet)?;
+    let (header, header_length) = PacketHeader::decode_bytes(&packet)?;
     create_key().open_packet(&header, header_length, &mut packet).map(<[u8]>::to_vec)
 }
 
@@ -145,7 +145,7 @@ fn the_longest_replies_are_shorter_than_their_requests() {
     let packet = build_packet(PacketType::Close, |builder| builder.write_close(&close));
     assert!(packet.len() < JOIN_PACKET_BYTES);
     let expected = Close { reason: CloseReason::MatchEnded(truncated_status), ..close };
-    assert_eq!(Close::decode(&open_packet(packet).unwrap()), Some(expected));
+    assert_eq!(Close::decode_body(&open_packet(packet).unwrap()), Some(expected));
 }
 
 #[test]
@@ -193,9 +193,13 @@ fn arbitrary_bytes_never_panic_a_parser_or_a_stream() {
         black_box((
             classify_packet(&bytes),
             get_recipient_session(&bytes),
-            PacketHeader::decode(&bytes),
+            PacketHeader::decode_bytes(&bytes),
         ));
-        black_box((JoinRequest::decode(&bytes), Challenge::decode(&bytes), Close::decode(&bytes)));
+        black_box((
+            JoinRequest::decode_body(&bytes),
+            Challenge::decode_body(&bytes),
+            Close::decode_body(&bytes),
+        ));
         assert!(decode_locate_request(&cluster_key, &bytes).is_none());
         assert!(decode_locate_reply(&token.secret, SessionId(0), &bytes).is_none());
 

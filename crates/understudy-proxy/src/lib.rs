@@ -89,13 +89,16 @@ pub struct Proxy {
 impl Proxy {
     /// Binds every address of `forwardings`, and starts the threads. The agents of all tokens must
     /// have addresses of one family.
-    pub fn start(forwardings: Vec<Forwarding>, options: &ProxyOptions) -> Result<Self, ProxyError> {
+    pub fn start_workers(
+        forwardings: Vec<Forwarding>,
+        options: &ProxyOptions,
+    ) -> Result<Self, ProxyError> {
         let thread_count = options.max_thread_count.get().min(forwardings.len());
         let mut groups: Vec<Vec<Listener>> = (0..thread_count).map(|_| Vec::new()).collect();
         let mut proxy = Self { local_addresses: Vec::new(), workers: Vec::new() };
         for (index, forwarding) in forwardings.into_iter().enumerate() {
             let (address, port) = (forwarding.listen_address, forwarding.port);
-            let (listener, local_address) = Listener::bind(forwarding)
+            let (listener, local_address) = Listener::bind_socket(forwarding)
                 .map_err(|source| ProxyError::Listen { address, port, source })?;
             proxy.local_addresses.push(local_address);
             groups[index % thread_count].push(listener);

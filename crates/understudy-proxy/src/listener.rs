@@ -54,7 +54,7 @@ impl UdpListener {
         if payload.len() <= MAX_PACKET_BYTES {
             return self.batch.send_packet(destination, payload);
         }
-        self.batch.flush();
+        self.batch.flush_packets();
         if let Err(error) = self.socket.send_to(payload, destination) {
             tracing::debug!(%destination, %error, "dropped a datagram for a local client");
         }
@@ -76,7 +76,7 @@ pub(crate) struct Listener {
 
 impl Listener {
     /// Returns the listener and its local address.
-    pub(crate) fn bind(forwarding: Forwarding) -> io::Result<(Self, SocketAddr)> {
+    pub(crate) fn bind_socket(forwarding: Forwarding) -> io::Result<(Self, SocketAddr)> {
         let (local_address, socket) = match forwarding.port.transport {
             Transport::Udp => {
                 let socket = bind_udp_socket(forwarding.listen_address)?;

@@ -151,10 +151,10 @@ impl Worker {
             while let Some(key) = self.table.queued_keys.pop() {
                 self.drive_session(now, key);
             }
-            self.agent_batch.flush();
+            self.agent_batch.flush_packets();
             for index in self.unflushed_listeners.drain(..) {
                 if let Some(listener) = self.listeners[index].get_udp_listener() {
-                    listener.batch.flush();
+                    listener.batch.flush_packets();
                 }
             }
             if self

@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             replica.serve_request(channel.get_control_stream(), &mut content)?;
         } else if let Some(process) = replica.get_running_process() {
             let mut result =
-                process.run_step(&Record::decode(&record)?, &mut content, &mut outputs)?;
+                process.run_step(&Record::decode_bytes(&record)?, &mut content, &mut outputs)?;
             if result.wants_memory_digest {
                 result.status.memory_digest = Some(replica.digest_memory()?);
             }

@@ -46,7 +46,7 @@ impl World {
             .map(|index| get_host_address((first_host + index) % self.hosts.len(), PLAYER_PORT));
         let token = issue_token(&self.cluster_key, &record.descriptor, claims, agents.collect());
         let salt = (player as u128).to_le_bytes();
-        let key = SessionKey::derive(&token.secret, &salt);
+        let key = SessionKey::derive_key(&token.secret, &salt);
         let connection =
             Connection::new(HostTime(self.now), token, &ConnectOptions::default(), salt)
                 .expect("the token has a port and agents");

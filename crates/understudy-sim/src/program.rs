@@ -111,7 +111,7 @@ impl Program {
     /// Returns the CPU time of `encoded_record`, if it is the slow tick.
     pub fn get_slow_duration(&self, encoded_record: &[u8], plan: &MatchPlan) -> Option<Time> {
         let (_, duration) = plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1)?;
-        (Some(Record::decode(encoded_record).ok()?.header.time) == self.next_tick_at)
+        (Some(Record::decode_bytes(encoded_record).ok()?.header.time) == self.next_tick_at)
             .then_some(duration)
     }
 
@@ -126,7 +126,7 @@ impl Program {
         context: &StepContext<'_>,
         output: &mut Vec<u8>,
     ) -> Result<(), Violation> {
-        let record = Record::decode(encoded_record).expect("the core submits valid records");
+        let record = Record::decode_bytes(encoded_record).expect("the core submits valid records");
         let (plan, header) = (context.plan, record.header);
         if header.step != self.step.get_next()
             || self.next_tick_at.is_some_and(|tick_at| header.time > tick_at)
@@ -181,7 +181,8 @@ impl Program {
                 status.file_request = context.plan.ticks_per_file.map(|_| self.request_file());
             }
             Event::Join { player: index, identity, .. } => {
-                let identity = SessionIdentity::decode(identity).expect("joins carry an identity");
+                let identity =
+                    SessionIdentity::decode_bytes(identity).expect("joins carry an identity");
                 let player = identity.claims.player_id as usize;
                 if self.find_session(player).is_some() {
                     return Err(Property::P2.describe(format!("player {player} joined twice")));

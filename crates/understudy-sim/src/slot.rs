@@ -210,7 +210,7 @@ impl World {
         let mut output = std::mem::take(&mut self.output_buffer);
         let result = process.program.run_step(&record, &context, &mut output);
         if context.defect.is_some()
-            && let Ok(output) = StepOutput::decode(&output)
+            && let Ok(output) = StepOutput::decode_bytes(&output)
         {
             process.digest = extend_digest(process.digest, &output);
         }

@@ -55,7 +55,7 @@ pub struct ContentCache {
 impl ContentCache {
     /// Creates an empty cache in `directory`. Entries are never synced to disk, so those of an
     /// earlier run are removed.
-    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+    pub fn open_directory(directory: impl AsRef<Path>) -> io::Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
         let directory = fs::canonicalize(directory)?;
         for entry in fs::read_dir(&directory)? {
@@ -75,7 +75,7 @@ impl ContentCache {
     }
 
     /// Returns whether the cache holds `hash`, and counts that as a use. It does no I/O.
-    pub fn contains(&self, hash: &ContentHash) -> bool {
+    pub fn contains_hash(&self, hash: &ContentHash) -> bool {
         self.lock_entries().get_mut(hash).map(|last_used| *last_used = Instant::now()).is_some()
     }
 
@@ -96,7 +96,7 @@ impl ContentCache {
             let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
             io::Result::Ok(self.import_file(&file)?.0 == reference.hash)
         };
-        self.contains(&reference.hash) || import_path().unwrap_or(false)
+        self.contains_hash(&reference.hash) || import_path().unwrap_or(false)
     }
 
     /// Starts to insert content that arrives from elsewhere.
@@ -104,7 +104,7 @@ impl ContentCache {
         self: &Arc<Self>,
         reference: &ContentReference,
     ) -> io::Result<ContentWriter> {
-        let partial = PartialEntry::create(&self.directory)?;
+        let partial = PartialEntry::create_file(&self.directory)?;
         Ok(ContentWriter { cache: self.clone(), partial, expected: reference.clone() })
     }
 
@@ -138,10 +138,10 @@ impl ContentCache {
         let slot =
             self.imports.lock().expect("lock is not poisoned").entry(version).or_default().clone();
         let mut slot = slot.lock().expect("lock is not poisoned");
-        if let Some(content) = slot.filter(|(hash, _)| self.contains(hash)) {
+        if let Some(content) = slot.filter(|(hash, _)| self.contains_hash(hash)) {
             return Ok(content);
         }
-        let mut partial = PartialEntry::create(&self.directory)?;
+        let mut partial = PartialEntry::create_file(&self.directory)?;
         let mut source = BufReader::with_capacity(COPY_BUFFER_BYTES, file.take(version.size));
         io::copy(&mut source, &mut partial)?;
         let content = partial.get_identity();
@@ -178,7 +178,7 @@ struct PartialEntry {
 }
 
 impl PartialEntry {
-    fn create(directory: &Path) -> io::Result<Self> {
+    fn create_file(directory: &Path) -> io::Result<Self> {
         let file = NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory)?;
         Ok(Self { file, hasher: blake3::Hasher::new() })
     }

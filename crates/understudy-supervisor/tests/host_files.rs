@@ -28,7 +28,10 @@ impl Host {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, name).unwrap();
         }
-        Self { cache: Arc::new(ContentCache::open(root.path().join("cache")).unwrap()), root }
+        Self {
+            cache: Arc::new(ContentCache::open_directory(root.path().join("cache")).unwrap()),
+            root,
+        }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -156,6 +159,6 @@ fn inserts_only_the_announced_content_and_removes_only_unused_content() {
     host.cache.remove_unused(&HashSet::new(), Duration::from_secs(3600)).unwrap();
     assert_eq!(host.read_cached_text(&reference), "server");
     host.cache.remove_unused(&HashSet::new(), Duration::ZERO).unwrap();
-    assert!(!host.cache.contains(&reference.hash));
+    assert!(!host.cache.contains_hash(&reference.hash));
     assert!(host.cache.open_content(&reference.hash).is_err());
 }

@@ -49,7 +49,7 @@ struct Arguments {
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let etcd = match arguments.etcd {
-        true => Some(LocalEtcd::start(LocalEtcdOptions::default()).await?),
+        true => Some(LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?),
         false => None,
     };
     let directory = tempfile::tempdir()?;
@@ -124,8 +124,8 @@ async fn measure_starts(
 }
 
 async fn copy_records(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
-    let config = AgentConfig::load(cluster.get_host_directory("host-1").join("agent.toml"))?;
-    let arbiter = Arbiter::connect(&config.arbiter).await?;
+    let config = AgentConfig::load_file(cluster.get_host_directory("host-1").join("agent.toml"))?;
+    let arbiter = Arbiter::connect_client(&config.arbiter).await?;
     let record = arbiter.get_record::<MatchRecord>("real-0").await?.context("no record")?.value;
     let status = arbiter.get_record::<MatchStatus>("real-0").await?.context("no status")?.value;
     let write_copy = async |index: usize| {

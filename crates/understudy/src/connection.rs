@@ -20,6 +20,6 @@ impl ConnectionArguments {
         let path = self.config.as_ref().with_context(|| {
             format!("set {CONFIG_VARIABLE} or --config to the admin.toml of the cluster")
         })?;
-        Ok(ApiClient::new(&AdminConfig::load(path)?)?)
+        Ok(ApiClient::new(&AdminConfig::load_file(path)?)?)
     }
 }

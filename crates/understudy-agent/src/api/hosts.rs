@@ -170,7 +170,7 @@ pub(super) async fn drain_host(
         return Err(RequestError::new(ErrorCode::NoCapacity, message));
     }
     let node = state.node.clone();
-    tokio::spawn(async move { node.drain().await }).await?;
+    tokio::spawn(async move { node.drain_host().await }).await?;
     if !state.node.get_membership().get_local_record().is_cordoned {
         let message = format!("host {name} was uncordoned during its drain");
         return Err(RequestError::new(ErrorCode::Conflict, message));

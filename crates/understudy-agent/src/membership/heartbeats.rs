@@ -114,6 +114,6 @@ impl HeartbeatThread {
             self.sealer.seal_datagram(None, &self.payload, &mut self.datagram);
             self.send_batch.send_packet(destination, &self.datagram);
         }
-        self.send_batch.flush();
+        self.send_batch.flush_packets();
     }
 }

@@ -35,7 +35,7 @@ const PARTNER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// Links are maintained at every tenth pass, which limits retries to an unreachable port.
 const PASSES_PER_LINK_MAINTENANCE: u32 = 10;
 
-/// The inputs of [`Membership::start`].
+/// The inputs of [`Membership::join_cluster`].
 pub struct MembershipConfig {
     /// The registration of this host, with the addresses that others can reach.
     pub record: HostRecord,
@@ -106,7 +106,7 @@ impl Drop for BackgroundWork {
 
 /// The membership of this host in the cluster. It ends when the last clone is dropped.
 ///
-/// All methods but [`Self::start`] return without I/O and may be called on any thread.
+/// All methods but [`Self::join_cluster`] return without I/O and may be called on any thread.
 #[derive(Clone)]
 pub struct Membership {
     work: Arc<BackgroundWork>,
@@ -131,7 +131,7 @@ impl Membership {
     ///
     /// `handle_health_change` runs on the heartbeat thread, with no lock held, whenever the verdict
     /// on a watched agent or a partner changes. It must not block.
-    pub async fn start(
+    pub async fn join_cluster(
         config: MembershipConfig,
         arbiter: Arbiter,
         handle_health_change: impl FnMut(AgentId, PeerHealth) + Send + 'static,

@@ -99,7 +99,7 @@ impl Node {
 
     /// Cordons the host, moves every replica away, and returns when it is empty. It waits for as long
     /// as no other host has room, unless the host is uncordoned.
-    pub async fn drain(&self) {
+    pub async fn drain_host(&self) {
         let host = &self.host;
         host.membership.set_cordoned(true);
         let is_cordoned = || host.is_cordoned();

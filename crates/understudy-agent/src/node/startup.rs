@@ -78,7 +78,7 @@ fn advertise_address(
 
 impl Node {
     /// Registers the host and starts its data plane, which runs as long as the process.
-    pub async fn start(
+    pub async fn start_node(
         config: NodeConfig,
         arbiter: Arbiter,
         metrics: Arc<Metrics>,
@@ -86,10 +86,11 @@ impl Node {
         let state_directory = &config.state_directory;
         let describe_directory =
             || format!("cannot use state_directory {}", state_directory.display());
-        let store =
-            MatchStore::open(state_directory.join("matches")).with_context(describe_directory)?;
+        let store = MatchStore::open_store(state_directory.join("matches"))
+            .with_context(describe_directory)?;
         let content_cache = Arc::new(
-            ContentCache::open(state_directory.join("content")).with_context(describe_directory)?,
+            ContentCache::open_directory(state_directory.join("content"))
+                .with_context(describe_directory)?,
         );
         let launcher =
             Launcher::new(content_cache.clone()).context("cannot prepare the match runtime")?;
@@ -142,10 +143,11 @@ impl Node {
             failure_timeout: config.failure_timeout,
         };
         let notified_mailboxes = mailboxes.clone();
-        let membership = Membership::start(membership_config, arbiter.clone(), move |_, _| {
-            notified_mailboxes.iter().for_each(Mailbox::notify_health_change);
-        })
-        .await?;
+        let membership =
+            Membership::join_cluster(membership_config, arbiter.clone(), move |_, _| {
+                notified_mailboxes.iter().for_each(Mailbox::notify_health_change);
+            })
+            .await?;
 
         let load = LoadTracker::new(
             config.replica_capacity,

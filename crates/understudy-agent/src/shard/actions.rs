@@ -235,7 +235,11 @@ impl Slot {
     fn publish_status(&mut self, host: &Arc<Host>, report: Option<ReconfigurationReport>) {
         let status = self.replica.get_status();
         let publisher = self.status_publisher.get_or_insert_with(|| {
-            StatusPublisher::start(host, self.replica.get_descriptor().name.clone(), status.clone())
+            StatusPublisher::start_publisher(
+                host,
+                self.replica.get_descriptor().name.clone(),
+                status.clone(),
+            )
         });
         if status.memory_drift_step.is_some()
             && status.memory_drift_step != publisher.get_status().memory_drift_step

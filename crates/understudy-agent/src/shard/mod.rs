@@ -184,7 +184,7 @@ impl Shard {
             self.receive_player_packets(now)?;
         }
         self.advance_replicas();
-        self.outbox.peers.flush();
+        self.outbox.peers.flush_packets();
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();

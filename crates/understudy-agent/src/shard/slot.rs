@@ -119,14 +119,14 @@ impl Slot {
         );
 
         // The longest path goes first: the backup must wake and run the step too.
-        outbox.peers.flush();
+        outbox.peers.flush_packets();
         if let Some(Err(error)) =
             self.hosted.as_mut().map(|hosted| hosted.process.steps.flush_records())
         {
             self.replica.handle_event(now, ReplicaEvent::ProcessFailed(error.to_string()));
             deadline = Some(now);
         }
-        outbox.players.flush();
+        outbox.players.flush_packets();
 
         if self.replica.has_process_failed() {
             self.hosted = None;

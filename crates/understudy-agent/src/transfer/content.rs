@@ -20,7 +20,7 @@ pub(super) async fn find_missing_contents(
     let cache = host.content_cache.clone();
     run_blocking(move || {
         let is_missing = |content: &&ContentReference| {
-            !cache.contains(&content.hash) && !cache.import_from_path(content)
+            !cache.contains_hash(&content.hash) && !cache.import_from_path(content)
         };
         anyhow::Ok(contents.iter().filter(is_missing).cloned().collect())
     })

@@ -42,7 +42,7 @@ impl Drop for Host {
 }
 
 impl Cluster {
-    pub async fn start() -> Self {
+    pub async fn start_arbiter() -> Self {
         let state_directory = TempDir::new().unwrap();
         let socket_path = state_directory.path().join("arbiter.sock");
         let database_path = state_directory.path().join("arbiter.db");
@@ -52,9 +52,9 @@ impl Cluster {
         let credentials = rcgen::generate_simple_self_signed([HOST_DNS_NAME.to_owned()]).unwrap();
         let (certificate, key) = (credentials.cert.pem(), credentials.signing_key.serialize_pem());
         Self {
-            arbiter: Arbiter::connect(&config).await.unwrap(),
+            arbiter: Arbiter::connect_client(&config).await.unwrap(),
             arbiter_server,
-            cluster_key: ClusterKey::generate(),
+            cluster_key: ClusterKey::generate_key(),
             tls: TlsIdentity::from_pem(&certificate, &certificate, key).unwrap(),
             _state_directory: state_directory,
         }
@@ -93,10 +93,11 @@ impl Cluster {
             failure_timeout,
         };
         let (sender, health_changes) = unbounded_channel();
-        let membership = Membership::start(config, self.arbiter.clone(), move |agent, health| {
-            let _ = sender.send((Instant::now(), agent, health));
-        })
-        .await?;
+        let membership =
+            Membership::join_cluster(config, self.arbiter.clone(), move |agent, health| {
+                let _ = sender.send((Instant::now(), agent, health));
+            })
+            .await?;
         let link_server = tokio::spawn(async move {
             loop {
                 let mut link = listener.accept_link().await;

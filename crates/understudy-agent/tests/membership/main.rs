@@ -36,7 +36,7 @@ async fn wait_for_host_record(cluster: &Cluster, name: &str, condition: fn(&Host
 
 #[tokio::test]
 async fn registers_hosts_and_opens_links_to_partners() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let hosts = cluster.start_hosts(3, LONG_TIMEOUT).await;
     for host in &hosts {
         let liveness = cluster.arbiter.get_record::<HostLiveness>(&host.identity.name).await;
@@ -48,7 +48,7 @@ async fn registers_hosts_and_opens_links_to_partners() {
 
 #[tokio::test]
 async fn detects_a_silent_host_and_places_elsewhere_while_the_arbiter_is_down() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let mut hosts = cluster.start_hosts(3, DEFAULT_FAILURE_TIMEOUT).await;
     cluster.arbiter_server.abort();
     let failed_agent = hosts.pop().unwrap().identity.agent;
@@ -67,7 +67,7 @@ async fn detects_a_silent_host_and_places_elsewhere_while_the_arbiter_is_down() 
 
 #[tokio::test]
 async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let mut hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
     let previous = hosts.pop().unwrap().identity.clone();
     let _guard = hosts[0].membership.watch_host(&previous);
@@ -93,7 +93,7 @@ async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
 
 #[tokio::test]
 async fn publishes_load_and_cordon_state() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
     let load = HostLoad { primary_count: 3, backup_count: 4, spare_count: 5, memory_bytes: 6 };
     hosts[1].membership.set_load(load);
@@ -108,7 +108,7 @@ async fn publishes_load_and_cordon_state() {
 
 #[tokio::test]
 async fn restores_a_deleted_host_record() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     let _hosts = cluster.start_hosts(1, LONG_TIMEOUT).await;
     assert!(cluster.arbiter.delete_record::<HostRecord>("host-0", None).await.unwrap());
     wait_for_host_record(&cluster, "host-0", |record| !record.is_cordoned).await;
@@ -116,13 +116,14 @@ async fn restores_a_deleted_host_record() {
 
 #[tokio::test]
 async fn rejects_an_invalid_failure_timeout() {
-    let error = Cluster::start().await.start_host(0, 0, Duration::ZERO).await.err().unwrap();
+    let error =
+        Cluster::start_arbiter().await.start_host(0, 0, Duration::ZERO).await.err().unwrap();
     assert_eq!(error.to_string(), "failure_timeout is 0ns; expected a value in 50ms..=60s");
 }
 
 #[tokio::test]
 async fn reports_a_dead_arbiter_at_start() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_arbiter().await;
     cluster.arbiter_server.abort();
     let result = cluster.start_host(0, 0, LONG_TIMEOUT).await;
     assert!(matches!(result, Err(MembershipError::Registration(_))));

@@ -75,7 +75,7 @@ impl BuiltinClient {
         let mut connection = match idle_connection {
             Some(connection) => connection,
             None => {
-                let alias = SocketAlias::open(&self.socket_path)?;
+                let alias = SocketAlias::open_directory(&self.socket_path)?;
                 Connection::new(UnixStream::connect(&alias.path).await?)
             }
         };

@@ -43,7 +43,7 @@ pub(super) struct Database {
 
 impl Database {
     /// Opens or creates the database, and locks it against other servers until it is dropped.
-    pub(super) fn open(path: &Path) -> Result<Self, OpenError> {
+    pub(super) fn open_file(path: &Path) -> Result<Self, OpenError> {
         let mut connection = Connection::open(path)?;
         // A server that was just killed may hold the lock until its exit completes.
         connection.busy_timeout(Duration::from_secs(1))?;

@@ -48,7 +48,7 @@ pub enum ServeError {
 ///
 /// Run it in a process that does nothing else, so that stopping an agent does not stop it.
 pub async fn serve_builtin(socket_path: &Path, database_path: &Path) -> Result<(), ServeError> {
-    let database = Database::open(database_path).map_err(|error| ServeError::Database {
+    let database = Database::open_file(database_path).map_err(|error| ServeError::Database {
         path: database_path.to_owned(),
         cause: error.to_string(),
     })?;
@@ -78,7 +78,7 @@ pub async fn serve_builtin(socket_path: &Path, database_path: &Path) -> Result<(
 }
 
 async fn bind_listener(socket_path: &Path) -> io::Result<UnixListener> {
-    let alias = SocketAlias::open(socket_path)?;
+    let alias = SocketAlias::open_directory(socket_path)?;
     let is_socket = alias.path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket());
     if is_socket
         && let Err(error) = UnixStream::connect(&alias.path).await

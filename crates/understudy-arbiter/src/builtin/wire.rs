@@ -75,7 +75,7 @@ pub(super) struct SocketAlias {
 }
 
 impl SocketAlias {
-    pub(super) fn open(socket_path: &Path) -> io::Result<Self> {
+    pub(super) fn open_directory(socket_path: &Path) -> io::Result<Self> {
         let socket_path = std::path::absolute(socket_path)?;
         let (Some(parent), Some(file_name)) = (socket_path.parent(), socket_path.file_name())
         else {

@@ -13,7 +13,7 @@ impl StoredRecord for Counter {
 }
 
 async fn check_duplicates_change_nothing(config: &ArbiterConfig) {
-    let arbiter = Arbiter::connect(config).await.unwrap();
+    let arbiter = Arbiter::connect_client(config).await.unwrap();
     let read_counter = async || arbiter.get_record::<Counter>("c").await.unwrap();
     let execute_write = async |transaction: Transaction| {
         arbiter.execute_transaction(&arbiter.shared.urgent, transaction, None).await.unwrap()
@@ -64,6 +64,6 @@ async fn duplicates_change_nothing_on_builtin() {
 
 #[tokio::test]
 async fn duplicates_change_nothing_on_etcd() {
-    let etcd = LocalEtcd::start(LocalEtcdOptions::default()).await.unwrap();
+    let etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await.unwrap();
     check_duplicates_change_nothing(&etcd.get_config()).await;
 }

@@ -69,11 +69,11 @@ struct Shared {
 impl Arbiter {
     /// Validates `config` and returns a client, whose tasks run on the current tokio runtime.
     /// It succeeds while the arbiter is down; the first call reports that.
-    pub async fn connect(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
-        let backend = Arc::new(Backend::connect(config).await?);
+    pub async fn connect_client(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
+        let backend = Arc::new(Backend::connect_backend(config).await?);
         let shared = Shared {
-            urgent: Batcher::start(backend.clone()),
-            background: Batcher::start(backend.clone()),
+            urgent: Batcher::start_batcher(backend.clone()),
+            background: Batcher::start_batcher(backend.clone()),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             observed_revision: AtomicU64::new(0),

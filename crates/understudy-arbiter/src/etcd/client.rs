@@ -45,7 +45,7 @@ struct Lease {
 }
 
 impl EtcdClient {
-    pub(crate) async fn connect(
+    pub(crate) async fn connect_client(
         endpoints: &[String],
         key_prefix: &str,
         tls: Option<&TlsFiles>,
@@ -56,7 +56,7 @@ impl EtcdClient {
                 key_prefix.len()
             )));
         }
-        let cluster = Cluster::start(create_members(endpoints, tls).await?);
+        let cluster = Cluster::start_probes(create_members(endpoints, tls).await?);
         Ok(Self {
             cluster,
             hedge_delay: HedgeDelay::new(HEDGE_DELAY),

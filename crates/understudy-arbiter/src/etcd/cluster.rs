@@ -35,7 +35,7 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    pub(super) fn start(members: Vec<Member>) -> Self {
+    pub(super) fn start_probes(members: Vec<Member>) -> Self {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
         let preferred_index = Arc::new(AtomicUsize::new(fastrand::usize(..members.len())));
         let mut probe_tasks = JoinSet::new();

@@ -68,7 +68,7 @@ struct LocalMember {
 
 impl LocalEtcd {
     /// Starts the members, and returns once all of them serve and one is the leader.
-    pub async fn start(options: LocalEtcdOptions) -> io::Result<Self> {
+    pub async fn start_cluster(options: LocalEtcdOptions) -> io::Result<Self> {
         let directory = tempfile::Builder::new()
             .prefix("understudy-etcd-")
             .permissions(Permissions::from_mode(0o700))

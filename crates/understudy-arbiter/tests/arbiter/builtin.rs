@@ -12,8 +12,8 @@ use crate::support::*;
 
 #[tokio::test]
 async fn keeps_claims_across_restarts() {
-    let mut server = BuiltinServer::start().await;
-    let race = Race::start(&server.get_config()).await;
+    let mut server = BuiltinServer::start_server().await;
+    let race = Race::start_race(&server.get_config()).await;
     for _ in 0..3 {
         race.wait_for_progress().await;
         server.restart_task().await;
@@ -24,7 +24,7 @@ async fn keeps_claims_across_restarts() {
 
 #[tokio::test]
 async fn reports_outage_and_bounds_queue() {
-    let mut server = BuiltinServer::start().await;
+    let mut server = BuiltinServer::start_server().await;
     server.stop_task().await;
     let arbiter = connect_client(&server.get_config()).await;
     let mut calls = JoinSet::new();
@@ -43,13 +43,13 @@ async fn reports_outage_and_bounds_queue() {
 
 #[tokio::test]
 async fn restricts_socket_to_owner() {
-    let server = BuiltinServer::start().await;
+    let server = BuiltinServer::start_server().await;
     assert_eq!(server.socket_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]
 async fn serves_despite_stalled_and_malformed_clients() {
-    let server = BuiltinServer::start().await;
+    let server = BuiltinServer::start_server().await;
     let directory = tempfile::tempdir().unwrap();
     let short_path = directory.path().join("socket");
     symlink(&server.socket_path, &short_path).unwrap();
@@ -65,7 +65,7 @@ async fn serves_despite_stalled_and_malformed_clients() {
 
 #[tokio::test]
 async fn refuses_database_or_socket_in_use() {
-    let server = BuiltinServer::start().await;
+    let server = BuiltinServer::start_server().await;
     let other_path = |name| server.socket_path.with_file_name(name);
     std::fs::write(other_path("regular"), "content").unwrap();
     for (socket_path, database_path, expected) in [

@@ -19,7 +19,7 @@ macro_rules! run_on_both_backends {
         mod $case {
             #[tokio::test]
             async fn on_builtin() {
-                let server = crate::support::BuiltinServer::start().await;
+                let server = crate::support::BuiltinServer::start_server().await;
                 super::$case(&server.get_config()).await;
             }
 
@@ -98,7 +98,7 @@ async fn deletes_and_recreates_record(config: &ArbiterConfig) {
 }
 
 async fn elects_one_winner_per_epoch(config: &ArbiterConfig) {
-    let race = Race::start(config).await;
+    let race = Race::start_race(config).await;
     race.wait_for_progress().await;
     race.finish_claimants().await;
 }

@@ -21,7 +21,7 @@ fn get_tls_files(etcd: &LocalEtcd) -> TlsFiles {
 #[tokio::test]
 async fn keeps_claims_while_leaders_stop() {
     let etcd = start_etcd().await;
-    let race = Race::start(&etcd.get_config()).await;
+    let race = Race::start_race(&etcd.get_config()).await;
     for _ in 0..3 {
         race.wait_for_progress().await;
         let leader_index = etcd.find_leader().await.unwrap();
@@ -36,7 +36,7 @@ async fn keeps_claims_while_leaders_stop() {
 #[tokio::test]
 async fn keeps_claims_while_leaders_crash() {
     let mut etcd = start_etcd().await;
-    let race = Race::start(&etcd.get_config()).await;
+    let race = Race::start_race(&etcd.get_config()).await;
     for _ in 0..3 {
         race.wait_for_progress().await;
         let leader_index = etcd.find_leader().await.unwrap();
@@ -52,7 +52,7 @@ async fn keeps_claims_while_leaders_crash() {
 async fn reports_full_outage_and_recovers() {
     let mut etcd = start_etcd().await;
     let arbiter = connect_client(&etcd.get_config()).await;
-    let race = Race::start(&etcd.get_config()).await;
+    let race = Race::start_race(&etcd.get_config()).await;
     let stored = swap_claim(&arbiter, "m", ABSENT, &create_claim(1, "a")).await;
     race.wait_for_progress().await;
     etcd.stop_member(0).unwrap();
@@ -90,10 +90,11 @@ async fn serves_no_read_without_quorum() {
 #[tokio::test]
 async fn authenticates_both_sides_with_tls() {
     let options = LocalEtcdOptions { use_tls: true, ..Default::default() };
-    let etcd = LocalEtcd::start(options.clone()).await.unwrap();
+    let etcd = LocalEtcd::start_cluster(options.clone()).await.unwrap();
     crate::conformance::swaps_only_expected_revision(&etcd.get_config()).await;
 
-    let other = LocalEtcd::start(LocalEtcdOptions { member_count: 1, ..options }).await.unwrap();
+    let other =
+        LocalEtcd::start_cluster(LocalEtcdOptions { member_count: 1, ..options }).await.unwrap();
     let (trusted, untrusted) = (get_tls_files(&etcd), get_tls_files(&other));
     let read_with_files = async |files| {
         let config = create_config(etcd.get_endpoints(), "tls/", Some(files));
@@ -121,7 +122,7 @@ async fn separates_key_prefixes() {
 #[tokio::test]
 async fn refuses_invalid_configuration() {
     let options = LocalEtcdOptions { member_count: 1, use_tls: true, ..Default::default() };
-    let etcd = LocalEtcd::start(options).await.unwrap();
+    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
     let (urls, files) = (etcd.get_endpoints(), get_tls_files(&etcd));
     let replace_key = |key_path| Some(TlsFiles { key_path, ..files.clone() });
     let missing_key = replace_key(files.key_path.with_file_name("missing.pem"));
@@ -134,7 +135,7 @@ async fn refuses_invalid_configuration() {
         (create_config(urls.clone(), "", missing_key), "missing.pem"),
         (create_config(urls, "", replace_key(files.ca_path.clone())), "invalid TLS files"),
     ] {
-        let error = Arbiter::connect(&config).await.unwrap_err();
+        let error = Arbiter::connect_client(&config).await.unwrap_err();
         assert!(matches!(error, ArbiterError::InvalidConfig(_)), "{error}");
         assert!(error.to_string().contains(expected), "{error}");
     }

@@ -39,7 +39,7 @@ pub struct Race {
 }
 
 impl Race {
-    pub async fn start(config: &ArbiterConfig) -> Self {
+    pub async fn start_race(config: &ArbiterConfig) -> Self {
         let mut race = Self { history: Arc::default(), claimants: JoinSet::new() };
         for owner in 0..CLAIMANT_COUNT {
             let arbiter = connect_client(config).await;

@@ -39,7 +39,7 @@ pub struct BuiltinServer {
 
 impl BuiltinServer {
     /// Starts a server whose socket path is longer than `sun_path`.
-    pub async fn start() -> Self {
+    pub async fn start_server() -> Self {
         let directory = tempfile::Builder::new().prefix(&"d".repeat(150)).tempdir().unwrap();
         let mut server = Self {
             socket_path: directory.path().join("arbiter.socket"),
@@ -72,11 +72,11 @@ impl BuiltinServer {
 }
 
 pub async fn start_etcd() -> LocalEtcd {
-    LocalEtcd::start(LocalEtcdOptions::default()).await.unwrap()
+    LocalEtcd::start_cluster(LocalEtcdOptions::default()).await.unwrap()
 }
 
 pub async fn connect_client(config: &ArbiterConfig) -> Arbiter {
-    Arbiter::connect(config).await.unwrap()
+    Arbiter::connect_client(config).await.unwrap()
 }
 
 /// Repeats `call` while it fails as unavailable, as every caller of the arbiter does.

@@ -145,7 +145,8 @@ impl Player {
             }
             Protocol::Session(connection) => {
                 // The epoch comes from the packet, so that the check does not rely on the library.
-                let packet_epoch = PacketHeader::decode(packet).map(|(header, _)| header.epoch);
+                let packet_epoch =
+                    PacketHeader::decode_bytes(packet).map(|(header, _)| header.epoch);
                 connection.handle_packet(context.now, source, packet);
                 // A slow reader has updates waiting that this packet did not carry.
                 let epoch =

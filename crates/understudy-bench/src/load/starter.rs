@@ -45,7 +45,7 @@ impl MatchStarter {
     /// Refers to the cluster of `admin_config_path`. `executables.arena` is a path on its hosts.
     pub fn connect_cluster(admin_config_path: PathBuf, executables: Executables) -> Result<Self> {
         Ok(Self {
-            client: ApiClient::new(&AdminConfig::load(&admin_config_path)?)?,
+            client: ApiClient::new(&AdminConfig::load_file(&admin_config_path)?)?,
             admin_config_path,
             executables,
         })

@@ -119,8 +119,11 @@ impl Testbed {
             ArbiterKind::Etcd => {
                 let client_ip = network.as_ref().map(|_| ROUTER_IP.into());
                 Some(
-                    LocalEtcd::start(LocalEtcdOptions { client_ip, ..LocalEtcdOptions::default() })
-                        .await?,
+                    LocalEtcd::start_cluster(LocalEtcdOptions {
+                        client_ip,
+                        ..LocalEtcdOptions::default()
+                    })
+                    .await?,
                 )
             }
         };

@@ -17,7 +17,7 @@ impl TrafficMeter {
         testbed: &Testbed,
         host_indexes: impl IntoIterator<Item = usize>,
     ) -> Result<Self> {
-        let config = AdminConfig::load(&testbed.get_admin_config_path())?;
+        let config = AdminConfig::load_file(testbed.get_admin_config_path())?;
         let create_client = |index: usize| {
             let endpoints = vec![testbed.list_hosts()[index].api_address];
             ApiClient::new(&AdminConfig { endpoints, ..config.clone() })

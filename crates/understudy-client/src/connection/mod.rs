@@ -97,7 +97,7 @@ impl Connection {
         }
         Ok(Self {
             identity: SessionIdentity { claims: token.claims, salt },
-            key: SessionKey::derive(&token.secret, &salt),
+            key: SessionKey::derive_key(&token.secret, &salt),
             port,
             join_deadline: now + options.join_timeout,
             silence_timeout: options.silence_timeout,

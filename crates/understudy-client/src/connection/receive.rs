@@ -17,7 +17,7 @@ impl Connection {
         if self.disconnect_reason.is_some() {
             return;
         }
-        if let Some((header, header_length)) = PacketHeader::decode(packet) {
+        if let Some((header, header_length)) = PacketHeader::decode_bytes(packet) {
             if !header.packet_type.is_from_client()
                 && let Some(body) = self.key.open_packet(&header, header_length, packet)
             {
@@ -101,7 +101,7 @@ impl Connection {
     }
 
     fn handle_challenge(&mut self, body: &[u8]) {
-        let Some(challenge) = Challenge::decode(body) else { return };
+        let Some(challenge) = Challenge::decode_body(body) else { return };
         self.address_cookie = challenge.address_cookie;
         if let Some(join_cookie) = challenge.join_cookie {
             // Each repeated join draws a challenge; answering all of them would multiply the joins.
@@ -115,7 +115,7 @@ impl Connection {
     }
 
     fn handle_close(&mut self, body: &[u8]) {
-        let Some(close) = Close::decode(body) else { return };
+        let Some(close) = Close::decode_body(body) else { return };
         self.acknowledge_inputs(close.consumed_offset.min(self.input_buffer.get_end_offset()));
         self.disconnect(DisconnectReason::Closed(close.reason));
     }

@@ -32,7 +32,7 @@ impl ActiveClock {
     }
 
     /// Advances to `now`, and returns the part of the step that was a stall.
-    pub(super) fn advance(&mut self, now: HostTime, deadline: HostTime) -> Duration {
+    pub(super) fn advance_time(&mut self, now: HostTime, deadline: HostTime) -> Duration {
         let stall = now - self.observed_at.max(deadline + PROBE_INTERVAL);
         self.active_time = self.active_time + (now - self.observed_at - stall);
         self.observed_at = self.observed_at.max(now);

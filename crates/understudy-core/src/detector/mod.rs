@@ -265,7 +265,7 @@ impl Detector {
     }
 
     fn advance_clock(&mut self, now: HostTime) -> HostTime {
-        let stall = self.clock.advance(now, self.next_deadline);
+        let stall = self.clock.advance_time(now, self.next_deadline);
         let active_now = self.clock.get_time();
         if stall >= self.base_timeout {
             self.doubt.record_pause(active_now);

@@ -196,8 +196,8 @@ impl Execution {
     ) -> Result<StepSummary, ExecutionError> {
         let encoded_record =
             self.running_records.peek_record().ok_or(ExecutionError::UnsolicitedOutput)?;
-        let record = Record::decode(encoded_record)?;
-        let output = StepOutput::decode(encoded_output)?;
+        let record = Record::decode_bytes(encoded_record)?;
+        let output = StepOutput::decode_bytes(encoded_output)?;
         let step = record.header.step;
         if output.status.step != step {
             return Err(ExecutionError::UnexpectedStep {

@@ -202,7 +202,7 @@ impl Replica {
             epoch: Epoch(0),
             epoch_started_at: now,
             random: fastrand::Rng::with_seed(context.random_seed),
-            clock: MatchClock::resume(now, facts.header),
+            clock: MatchClock::resume_from_header(now, facts.header),
             execution: Execution::new(now, facts, descriptor.is_recorded),
             sessions: PlayerSessions::new(
                 &context.cluster_key.derive_match_keys(descriptor.id),

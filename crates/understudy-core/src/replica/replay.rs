@@ -98,7 +98,7 @@ impl Replica {
         while self.execution.get_running_byte_count() < MAX_RUNNING_BYTES
             && let Some(encoded_record) = upstream.log.queue.peek_record()
         {
-            let record = Record::decode(encoded_record)?;
+            let record = Record::decode_bytes(encoded_record)?;
             let expected = self.execution.submitted_step.get_next();
             if record.header.step != expected {
                 return Err(ExecutionError::UnexpectedStep {
@@ -123,7 +123,7 @@ impl Replica {
                 }
                 break;
             }
-            self.clock = MatchClock::resume(turn.now, record.header);
+            self.clock = MatchClock::resume_from_header(turn.now, record.header);
             self.execution.submit_record(turn.now, encoded_record, turn.environment);
             if let Some(follower) = self.reconfiguration.get_follower_mut() {
                 follower.push_record(turn.now, encoded_record);

@@ -83,7 +83,7 @@ impl Admission {
 
     pub(super) fn derive_key(&self, identity: &SessionIdentity) -> SessionKey {
         let secret = self.keys.derive_token_secret(&self.match_name, &identity.claims);
-        SessionKey::derive(&secret, &identity.salt)
+        SessionKey::derive_key(&secret, &identity.salt)
     }
 
     /// Returns the proof that the player receives at `ip`. It omits the port and the epoch, so a

@@ -111,7 +111,7 @@ impl PlayerSessions {
     /// Appends at most 1 MiB of waiting events to a record. That record must then be executed.
     pub fn write_pending_events(&mut self, writer: &mut RecordWriter<'_>) {
         for (player, port, identity) in self.events.joins.drain(..) {
-            writer.write_event(&Event::Join { player, port, identity: &identity.encode() });
+            writer.write_event(&Event::Join { player, port, identity: &identity.encode_bytes() });
         }
         self.write_inputs(writer);
         if self.events.acknowledgement_urgency.take().is_some() {

@@ -31,7 +31,7 @@ impl PlayerSessions {
         packet: &mut [u8],
     ) {
         self.now = now;
-        let Some((header, header_length)) = PacketHeader::decode(packet) else { return };
+        let Some((header, header_length)) = PacketHeader::decode_bytes(packet) else { return };
         let is_stale = self.primary.as_ref().is_some_and(|primary| primary.epoch < header.epoch);
         if is_stale || header.match_id != Some(self.admission.match_id) {
             return;
@@ -44,7 +44,7 @@ impl PlayerSessions {
         {
             let key = self.admission.derive_key(&identity);
             let body = key.open_packet(&header, header_length, packet);
-            if let Some(request) = body.and_then(JoinRequest::decode)
+            if let Some(request) = body.and_then(JoinRequest::decode_body)
                 && let Some(body) = self.handle_join(wall_time, source, &header, identity, request)
             {
                 self.admission.queue_reply(Reply { destination: source, identity, body });

@@ -294,7 +294,7 @@ impl ReplicatedState {
         match *event {
             Event::Join { player, port, identity } => {
                 let is_next = player == self.next_player && player.0 < u32::MAX;
-                let identity = SessionIdentity::decode(identity).filter(|_| is_next).ok_or(
+                let identity = SessionIdentity::decode_bytes(identity).filter(|_| is_next).ok_or(
                     SessionError::Inconsistent {
                         player,
                         problem: "the join is out of order or has a malformed identity",

@@ -45,36 +45,36 @@ fn check_server(kind: ServerKind) {
 }
 
 #[test]
-fn threaded_cpp() {
+fn threaded_cpp_server() {
     check_server(ServerKind::ThreadedCpp);
 }
 
 #[test]
-fn static_c() {
+fn static_c_server() {
     check_server(ServerKind::StaticC);
 }
 
 #[test]
-fn go() {
+fn go_server() {
     check_server(ServerKind::Go);
 }
 
 #[test]
-fn python() {
+fn python_server() {
     check_server(ServerKind::Python);
 }
 
 #[test]
-fn node() {
+fn node_server() {
     check_server(ServerKind::Node);
 }
 
 #[test]
-fn tokio() {
+fn tokio_server() {
     check_server(ServerKind::Tokio);
 }
 
 #[test]
-fn java() {
+fn java_server() {
     check_server(ServerKind::Java);
 }

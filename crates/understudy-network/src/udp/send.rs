@@ -75,7 +75,7 @@ impl SendBatch {
     }
 
     /// Sends all queued packets, in order.
-    pub fn flush(&mut self) {
+    pub fn flush_packets(&mut self) {
         if self.messages.is_empty() {
             return;
         }
@@ -193,7 +193,7 @@ impl PacketSink for SendBatch {
         self.payloads.extend_from_slice(packet);
         self.packet_count += 1;
         if self.packet_count == BATCH_PACKET_COUNT {
-            self.flush();
+            self.flush_packets();
         }
     }
 }

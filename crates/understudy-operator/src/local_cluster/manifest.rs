@@ -54,7 +54,7 @@ impl Manifest {
         }
     }
 
-    pub(super) fn load(path: &Path) -> Result<Self, SetupError> {
+    pub(super) fn load_file(path: &Path) -> Result<Self, SetupError> {
         let table: toml::Table = read_toml(path)?;
         let version = table.get("version").and_then(toml::Value::as_integer);
         if version != Some(FORMAT_VERSION.into()) {
@@ -64,7 +64,7 @@ impl Manifest {
         table.try_into().map_err(|error| SetupError::reject_file(path, error))
     }
 
-    pub(super) fn save(&self, path: &Path) -> Result<(), SetupError> {
+    pub(super) fn save_file(&self, path: &Path) -> Result<(), SetupError> {
         write_toml(path, self, PUBLIC_MODE)
     }
 

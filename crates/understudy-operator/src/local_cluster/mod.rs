@@ -114,7 +114,7 @@ impl LocalCluster {
         validate_options(options).map_err(SetupError::InvalidOption)?;
         create_directory(&self.state_directory)?;
         let _lock = self.lock_directory().await?;
-        Startup::prepare(self, options)?.run_to_completion().await
+        Startup::prepare_startup(self, options)?.run_to_completion().await
     }
 
     /// Kills the process groups of all agents and of the arbiter, and waits for their exit.
@@ -163,7 +163,7 @@ impl LocalCluster {
     /// Returns a client of the cluster.
     pub fn create_client(&self) -> Result<ApiClient, SetupError> {
         let path = self.get_admin_config_path();
-        ApiClient::new(&AdminConfig::load(&path)?)
+        ApiClient::new(&AdminConfig::load_file(&path)?)
             .map_err(|error| SetupError::reject_file(&path, error))
     }
 
@@ -184,7 +184,7 @@ impl LocalCluster {
             let directory = self.state_directory.display();
             return Err(SetupError::InvalidOption(format!("{directory} holds no local cluster")));
         }
-        Manifest::load(&path)
+        Manifest::load_file(&path)
     }
 
     /// Excludes concurrent starts of this cluster until the returned file is closed.

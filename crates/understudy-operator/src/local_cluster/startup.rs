@@ -34,7 +34,7 @@ pub(super) struct Startup<'a> {
 }
 
 impl<'a> Startup<'a> {
-    pub(super) fn prepare(
+    pub(super) fn prepare_startup(
         cluster: &'a LocalCluster,
         options: &'a LocalClusterOptions,
     ) -> Result<Self, SetupError> {
@@ -52,7 +52,7 @@ impl<'a> Startup<'a> {
             cluster.load_manifest()?
         };
         manifest.apply_options(options).map_err(SetupError::InvalidOption)?;
-        manifest.save(&cluster.get_manifest_path())?;
+        manifest.save_file(&cluster.get_manifest_path())?;
         Ok(Self { cluster, manifest, options, is_new_cluster, started_names: Vec::new() })
     }
 
@@ -66,14 +66,14 @@ impl<'a> Startup<'a> {
     }
 
     async fn start_until_ready(&mut self) -> Result<(), SetupError> {
-        let credentials = ClusterCredentials::open(&self.get_path("authority"))?;
+        let credentials = ClusterCredentials::open_files(&self.get_path("authority"))?;
         let admin_config = AdminConfig {
             endpoints: self.manifest.hosts.iter().map(|host| host.api_address).collect(),
             token: credentials.operator_token.clone(),
             ca_certificate: credentials.authority.certificate.clone(),
         };
         let admin_config_path = self.cluster.get_admin_config_path();
-        admin_config.save(&admin_config_path)?;
+        admin_config.save_file(&admin_config_path)?;
         let transport = Transport::new(&admin_config.ca_certificate, &admin_config.token)
             .map_err(|error| SetupError::reject_file(&admin_config_path, error))?;
 
@@ -196,7 +196,7 @@ impl<'a> Startup<'a> {
         let ip = host.api_address.ip();
         credentials.issue_host_credentials(&credentials_directory, &host.name, ip)?;
         let config_path = directory.join("agent.toml");
-        config.save(&config_path)?;
+        config.save_file(&config_path)?;
 
         let mut command = Command::new(&self.cluster.executable);
         command.arg("agent").arg("--config").arg(config_path);
@@ -218,7 +218,7 @@ impl<'a> Startup<'a> {
         let pid = process.pid;
         self.manifest.processes.insert(name.to_owned(), process);
         self.started_names.push(name.to_owned());
-        self.manifest.save(&self.cluster.get_manifest_path())?;
+        self.manifest.save_file(&self.cluster.get_manifest_path())?;
         write_file(&directory.join("pid"), &format!("{pid}\n"), PUBLIC_MODE)
     }
 

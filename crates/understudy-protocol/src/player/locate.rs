@@ -80,7 +80,7 @@ pub fn encode_locate_request(
     writer.write_byte(PacketType::LocateRequest as u8);
     writer.write_integer(token.match_id.0, 8);
     writer.write_integer(session_id.0, 8);
-    writer.write_bytes(&token.claims.encode());
+    writer.write_bytes(&token.claims.encode_bytes());
     writer.write_text(&token.match_name, MAX_MATCH_NAME_BYTES);
     writer.pad_to(LOCATE_REQUEST_BYTES - TAG_BYTES);
     append_tag(&token.secret, writer)

@@ -168,7 +168,7 @@ pub enum JoinRequest {
 
 impl JoinRequest {
     /// Parses the body of a join packet.
-    pub fn decode(body: &[u8]) -> Option<Self> {
+    pub fn decode_body(body: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(body);
         let transport = match reader.read_byte()? {
             0 => return Some(Self::Query),
@@ -192,7 +192,7 @@ pub struct Challenge {
 
 impl Challenge {
     /// Parses the body of a challenge packet.
-    pub fn decode(body: &[u8]) -> Option<Self> {
+    pub fn decode_body(body: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(body);
         let address_cookie = reader.read_integer(8)?;
         Some(Self { address_cookie, join_cookie: JoinCookie::read_fields(&mut reader) })
@@ -210,7 +210,7 @@ pub struct Close {
 
 impl Close {
     /// Parses the body of a close packet.
-    pub fn decode(body: &[u8]) -> Option<Self> {
+    pub fn decode_body(body: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(body);
         Some(Self { consumed_offset: reader.read_varint()?, reason: reader.read_close_reason()? })
     }

@@ -70,16 +70,16 @@ impl SessionIdentity {
     pub const ENCODED_BYTES: usize = TokenClaims::ENCODED_BYTES + 16;
 
     /// Returns the claims followed by the salt.
-    pub fn encode(&self) -> [u8; Self::ENCODED_BYTES] {
+    pub fn encode_bytes(&self) -> [u8; Self::ENCODED_BYTES] {
         let mut bytes = [0; Self::ENCODED_BYTES];
         let mut writer = Writer::new(&mut bytes);
-        writer.write_bytes(&self.claims.encode());
+        writer.write_bytes(&self.claims.encode_bytes());
         writer.write_bytes(&self.salt);
         bytes
     }
 
-    /// Parses the result of [`Self::encode`].
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    /// Parses the result of [`Self::encode_bytes`].
+    pub fn decode_bytes(bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(bytes);
         Some(Self { claims: reader.read_claims()?, salt: reader.get_remainder().try_into().ok()? })
     }
@@ -104,7 +104,7 @@ pub struct PacketHeader {
 
 impl PacketHeader {
     /// Parses the header of `packet`, and returns it with its length.
-    pub fn decode(packet: &[u8]) -> Option<(Self, usize)> {
+    pub fn decode_bytes(packet: &[u8]) -> Option<(Self, usize)> {
         let mut reader = Reader::new(packet);
         let packet_type = PacketType::from_byte(reader.read_byte()?)?;
         if matches!(packet_type, PacketType::LocateRequest | PacketType::LocateReply) {
@@ -120,7 +120,7 @@ impl PacketHeader {
             epoch: Epoch(reader.read_integer(EPOCH_BYTES)?),
             packet_number: reader.read_integer(PACKET_NUMBER_BYTES)?,
             identity: match packet_type {
-                PacketType::Join => Some(SessionIdentity::decode(
+                PacketType::Join => Some(SessionIdentity::decode_bytes(
                     reader.read_bytes(SessionIdentity::ENCODED_BYTES)?,
                 )?),
                 _ => None,
@@ -138,7 +138,7 @@ impl PacketHeader {
         writer.write_integer(self.epoch.0, EPOCH_BYTES);
         writer.write_integer(self.packet_number, PACKET_NUMBER_BYTES);
         if let Some(identity) = &self.identity {
-            writer.write_bytes(&identity.encode());
+            writer.write_bytes(&identity.encode_bytes());
         }
     }
 
@@ -161,7 +161,7 @@ pub struct SessionKey {
 
 impl SessionKey {
     /// Derives the key of the session with `salt` from the secret of its token.
-    pub fn derive(secret: &TokenSecret, salt: &[u8; 16]) -> Self {
+    pub fn derive_key(secret: &TokenSecret, salt: &[u8; 16]) -> Self {
         let hash = blake3::Hasher::new_keyed(&secret.0).update(b"session").update(salt).finalize();
         let (key, remainder) = hash.as_bytes().split_at(16);
         let key = UnboundKey::new(&AES_128_GCM, key).expect("an AES-128 key has 16 bytes");
@@ -175,7 +175,7 @@ impl SessionKey {
     }
 
     /// Authenticates `packet` and decrypts its body in place. `header` and `header_length` are the
-    /// result of [`PacketHeader::decode`].
+    /// result of [`PacketHeader::decode_bytes`].
     pub fn open_packet<'a>(
         &self,
         header: &PacketHeader,

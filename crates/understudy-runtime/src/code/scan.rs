@@ -43,7 +43,7 @@ pub(super) fn scan_file(descriptor: BorrowedFd<'_>, size: u64, range: Range<u64>
 }
 
 fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
-    let layout = Layout::parse(file);
+    let layout = Layout::parse_file(file);
     let mut scan = Scan::default();
     for instruction in TrappedInstruction::ALL {
         for index in memchr::memmem::find_iter(&file[range.clone()], instruction.get_encoding()) {
@@ -96,7 +96,7 @@ struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    fn parse(file: &'a [u8]) -> Option<Self> {
+    fn parse_file(file: &'a [u8]) -> Option<Self> {
         let header = FileHeader64::<LE>::parse(file).ok()?;
         let sections = header.sections(LE, file).unwrap_or_default();
         let code_sections = sections

@@ -44,7 +44,7 @@ pub struct ElfFile {
 
 impl ElfFile {
     /// Reads the headers of `file`, or returns `ENOEXEC`.
-    pub fn parse(executor: &mut Executor<'_>, file: MappableFile) -> Result<Self, Errno> {
+    pub fn parse_file(executor: &mut Executor<'_>, file: MappableFile) -> Result<Self, Errno> {
         let bytes = executor.read_file_range(&file, 0, size_of::<FileHeader64<LE>>());
         let header = FileHeader64::<LE>::parse(&*bytes).map_err(|_| NOT_EXECUTABLE)?;
         if !header.is_little_endian()

@@ -141,11 +141,11 @@ impl Executor<'_> {
             path = interpreter.to_vec();
             file = open_executable(self, libc::AT_FDCWD, &path, 0)?;
         }
-        let program = ElfFile::parse(self, file)?;
+        let program = ElfFile::parse_file(self, file)?;
         let interpreter = match &program.interpreter {
             Some(path) => {
                 let file = open_executable(self, libc::AT_FDCWD, path, 0)?;
-                Some(ElfFile::parse(self, file).map_err(|_| Errno(libc::ELIBBAD))?)
+                Some(ElfFile::parse_file(self, file).map_err(|_| Errno(libc::ELIBBAD))?)
             }
             None => None,
         };

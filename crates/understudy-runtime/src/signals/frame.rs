@@ -38,12 +38,12 @@ pub struct AlternateStack {
 }
 
 impl AlternateStack {
-    fn contains(&self, stack_pointer: u64) -> bool {
+    fn contains_address(&self, stack_pointer: u64) -> bool {
         stack_pointer > self.start && stack_pointer - self.start <= self.size
     }
 
     fn is_active(&self, stack_pointer: u64) -> bool {
-        self.flags & SS_AUTODISARM == 0 && self.contains(stack_pointer)
+        self.flags & SS_AUTODISARM == 0 && self.contains_address(stack_pointer)
     }
 
     /// Returns the stack as `sigaltstack` reports it to a thread at `stack_pointer`.
@@ -140,7 +140,7 @@ pub(super) fn push_frame(
     let vector_frame_address = stack_top.wrapping_sub(size_of::<VectorFrame>() as u64) & !63;
     let frame_address =
         (vector_frame_address.wrapping_sub(size_of::<Frame>() as u64) & !15).wrapping_sub(8);
-    if (is_nested || switches_stack) && !stack.contains(frame_address) {
+    if (is_nested || switches_stack) && !stack.contains_address(frame_address) {
         return Err(Errno(libc::EFAULT));
     }
 

@@ -94,7 +94,8 @@ impl World {
         player: usize,
         packet: &[u8],
     ) -> Result<(), Violation> {
-        let (header, header_length) = PacketHeader::decode(packet).expect("packets have a header");
+        let (header, header_length) =
+            PacketHeader::decode_bytes(packet).expect("packets have a header");
         self.check_sender(slot, header.epoch)?;
 
         let mut packet = packet.to_vec();
@@ -107,7 +108,7 @@ impl World {
                 (data.acknowledgement.consumed_offset, data.offset as usize, data.bytes)
             }
             PacketType::Close => {
-                let close = Close::decode(body).expect("close packets are well-formed");
+                let close = Close::decode_body(body).expect("close packets are well-formed");
                 (close.consumed_offset, 0, &[][..])
             }
             _ => return Ok(()),

@@ -75,7 +75,7 @@ impl LocalHost {
     /// Creates a host with an empty cache.
     pub fn new() -> io::Result<Arc<Self>> {
         let directory = TempDir::with_prefix("understudy-content-")?;
-        let launcher = Launcher::new(Arc::new(ContentCache::open(directory.path())?))?;
+        let launcher = Launcher::new(Arc::new(ContentCache::open_directory(directory.path())?))?;
         Ok(Arc::new(Self { launcher, _cache_directory: directory }))
     }
 
@@ -230,7 +230,7 @@ impl LocalRunner {
 
         self.process.steps.run_record(&self.record, &mut self.output)?;
         eprint!("{}", self.process.steps.take_diagnostics());
-        self.transcript.apply_output(StepOutput::decode(&self.output)?)?;
+        self.transcript.apply_output(StepOutput::decode_bytes(&self.output)?)?;
         recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
         self.queue_responses();
         if is_due(self.options.restore_interval) {

@@ -92,7 +92,7 @@ impl<R: Read> Replayer<R> {
     pub fn replay_step(&mut self) -> Result<Option<StepOutput<'_>>, ReplayError> {
         let Some(expected_digest) = self.read_record()? else { return Ok(None) };
         self.process.steps.run_record(&self.record, &mut self.output).map_err(RunnerError::from)?;
-        let output = StepOutput::decode(&self.output).map_err(RunnerError::from)?;
+        let output = StepOutput::decode_bytes(&self.output).map_err(RunnerError::from)?;
         self.digest = extend_digest(self.digest, &output);
         self.was_preempted |= output.status.was_preempted;
         if self.digest != expected_digest {
@@ -120,7 +120,7 @@ impl<R: Read> Replayer<R> {
     /// Reads the next record, imports the content that it names, and returns its recorded digest.
     fn read_record(&mut self) -> Result<Option<OutputDigest>, ReplayError> {
         let Some(entry) = self.reader.read_entry()? else { return Ok(None) };
-        let record = Record::decode(entry.record)?;
+        let record = Record::decode_bytes(entry.record)?;
         self.step = self.step.get_next();
         if record.header.step != self.step {
             return Err(ReplayError::UnexpectedStep {

@@ -18,7 +18,7 @@ pub struct AgentArguments {
 }
 
 pub fn run_command(arguments: &AgentArguments) -> Result<()> {
-    let config = AgentConfig::load(&arguments.config)?;
+    let config = AgentConfig::load_file(&arguments.config)?;
     initialize_logging(arguments.log_format);
     understudy_agent::service::run_agent(&config)
 }

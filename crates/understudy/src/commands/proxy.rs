@@ -142,7 +142,7 @@ pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
     };
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
-    let proxy = Proxy::start(forwardings.clone(), &options)?;
+    let proxy = Proxy::start_workers(forwardings.clone(), &options)?;
     for (Forwarding { token, port, .. }, address) in
         forwardings.iter().zip(proxy.get_local_addresses())
     {

@@ -12,7 +12,7 @@ use understudy_testing::{expect_success, wait_until};
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
-    AdminConfig::load(cluster.get_path("cluster/admin.toml")).unwrap()
+    AdminConfig::load_file(cluster.get_path("cluster/admin.toml")).unwrap()
 }
 
 /// Sends `METHOD PATH` to the first host, and returns the status and the body.
@@ -38,7 +38,7 @@ fn fetch_json(cluster: &TestCluster, request: &str, body: &str) -> (u16, Value) 
 
 #[test]
 fn every_documented_operation_exists_and_requires_its_token() {
-    let cluster = TestCluster::start("--hosts 1");
+    let cluster = TestCluster::start_cluster("--hosts 1");
     let (_, document) = fetch_json(&cluster, "GET /openapi.json", "");
     let mut operation_count = 0;
     for (path, operations) in document["paths"].as_object().unwrap() {
@@ -63,7 +63,7 @@ fn every_documented_operation_exists_and_requires_its_token() {
 
 #[test]
 fn starts_and_pages_matches_and_rejects_bad_requests() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     for name in ["a", "b", "c"] {
         let request = json!({
             "name": name, "udp_ports": [7000], "program": cluster.get_path("counter"),
@@ -114,7 +114,7 @@ fn starts_and_pages_matches_and_rejects_bad_requests() {
 
 #[test]
 fn metrics_and_alert_rules_pass_promtool() {
-    let cluster = TestCluster::start("--hosts 2 --failure-timeout 10s");
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 10s");
     cluster.start_match("secret-name", "--primary-host host-1");
     let (_, metrics) = send_request(&cluster, "GET /metrics", "", "");
     for line in [
@@ -178,7 +178,7 @@ fn render_status_page(cluster: &TestCluster, fragment: &str) -> String {
 
 #[test]
 fn status_page_shows_racks_hosts_and_failovers() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     cluster.start_match("final", "--primary-host host-3");
     cluster.signal_host("host-3", Signal::STOP);
     cluster.wait_until_moved("final", "host-3");

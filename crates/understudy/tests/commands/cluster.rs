@@ -24,7 +24,7 @@ impl Drop for KillOnDrop {
 
 #[test]
 fn starts_group_leaders_in_racks_and_protects_secrets() {
-    let cluster = TestCluster::start("--hosts 3 --racks 2");
+    let cluster = TestCluster::start_cluster("--hosts 3 --racks 2");
     let hosts: Vec<_> = (cluster.list_items("host list").iter())
         .map(|host| format!("{} {} {}", host["name"], host["rack"], host["state"]).replace('"', ""))
         .collect();
@@ -50,7 +50,7 @@ fn starts_group_leaders_in_racks_and_protects_secrets() {
 
 #[test]
 fn restarts_only_dead_agents_at_the_same_addresses() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     let hosts_before = cluster.list_items("host list");
     let stopped_pid = cluster.read_agent_pid("host-1");
     cluster.signal_host("host-1", Signal::STOP);
@@ -70,7 +70,7 @@ fn restarts_only_dead_agents_at_the_same_addresses() {
 
 #[test]
 fn down_ends_stopped_agents_and_spares_a_reused_pid() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", "");
     let replica = &cluster.list_items("host replicas host-1")[0];
     let mut pids =
@@ -121,9 +121,9 @@ fn failed_up_names_the_cause_and_leaves_nothing() {
 
 #[tokio::test]
 async fn clusters_share_one_etcd() {
-    let etcd = LocalEtcd::start(LocalEtcdOptions::default()).await.unwrap();
+    let etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await.unwrap();
     let options = format!("--hosts 2 --etcd {}", etcd.get_endpoints().join(","));
-    let clusters = [TestCluster::start(&options), TestCluster::start(&options)];
+    let clusters = [TestCluster::start_cluster(&options), TestCluster::start_cluster(&options)];
     let ids = clusters.each_ref().map(|cluster| cluster.start_match("shared", "")["id"].clone());
     assert_ne!(ids[0], ids[1]);
     assert!(clusters.iter().all(|cluster| cluster.list_items("match list").len() == 1));

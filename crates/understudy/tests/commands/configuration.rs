@@ -32,7 +32,7 @@ fn reads_windows_line_endings_and_byte_order_marks() {
     let utf16_bytes: Vec<u8> = windows_text.encode_utf16().flat_map(u16::to_le_bytes).collect();
     for bytes in [AGENT_CONFIG.as_bytes(), windows_text.as_bytes(), &utf16_bytes] {
         fs::write(&path, bytes).unwrap();
-        let config = AgentConfig::load(&path).unwrap();
+        let config = AgentConfig::load_file(&path).unwrap();
         assert_eq!(config.name, "node-1");
         assert_eq!(config.state_directory, directory.path().join("state"));
         assert_eq!(config.api_address.port(), 7400);
@@ -68,7 +68,7 @@ fn names_the_cause_of_a_bad_agent_config() {
 
 #[test]
 fn names_the_cause_of_a_bad_admin_config() {
-    let cluster = TestCluster::start("--hosts 1");
+    let cluster = TestCluster::start_cluster("--hosts 1");
     expect_failure(
         cluster.create_command("host list").env_remove("UNDERSTUDY_CONFIG"),
         "set UNDERSTUDY_CONFIG",

@@ -10,7 +10,7 @@ use crate::support::{TIMEOUT, TestCluster, is_process_alive};
 
 #[test]
 fn drains_and_uncordons_a_host() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     cluster.start_match("primary", "--primary-host host-1");
     cluster.start_match("backup", "--backup-host host-1");
     cluster.start_match("spare", "--primary-host host-2 --backup-host host-3");
@@ -32,7 +32,7 @@ fn drains_and_uncordons_a_host() {
 #[test]
 fn rolling_restart_with_sigterm_needs_no_takeover() {
     // A long timeout keeps a busy test machine from causing a takeover of its own.
-    let cluster = TestCluster::start("--hosts 3 --failure-timeout 10s");
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 10s");
     let id = cluster.start_match("one", "")["id"].clone();
     for host in ["host-1", "host-2", "host-3"] {
         let pid = cluster.read_agent_pid(host);
@@ -49,7 +49,7 @@ fn rolling_restart_with_sigterm_needs_no_takeover() {
 
 #[test]
 fn commands_work_while_any_one_agent_is_stopped() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     for host in ["host-1", "host-2", "host-3"] {
         cluster.signal_host(host, Signal::STOP);
         let summary = cluster.start_match(host, "");
@@ -64,7 +64,7 @@ fn commands_work_while_any_one_agent_is_stopped() {
 
 #[test]
 fn start_waits_for_a_paused_host_that_it_needs() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     for (name, options) in [("placed", ""), ("pinned", "--primary-host host-2")] {
         cluster.signal_host("host-2", Signal::STOP);
         wait_until(|| cluster.get_host_state("host-2") == "down", TIMEOUT);
@@ -80,7 +80,7 @@ fn start_waits_for_a_paused_host_that_it_needs() {
 
 #[test]
 fn removes_only_a_host_that_is_down() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.expect_failure("host remove host-2", "host host-2 is running");
     cluster.signal_host("host-2", Signal::KILL);
     cluster.expect_failure("host drain host-2", "host host-2 is");

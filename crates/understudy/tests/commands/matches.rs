@@ -24,7 +24,7 @@ fn assert_complete_output(output: &str) {
 
 #[test]
 fn starts_a_protected_and_staged_match_on_the_given_hosts() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     let summary = cluster.start_match("first", "--primary-host host-3 --backup-host host-1");
     let expected = json!({
         "name": "first", "state": "protected", "epoch": 1, "primary": "host-3", "backup": "host-1",
@@ -41,7 +41,7 @@ fn starts_a_protected_and_staged_match_on_the_given_hosts() {
 
 #[test]
 fn concurrent_equal_starts_create_one_match() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     let ids: BTreeSet<_> = thread::scope(|scope| {
         let starts: Vec<_> =
             (0..6).map(|_| scope.spawn(|| cluster.start_match("one", ""))).collect();
@@ -57,7 +57,7 @@ fn concurrent_equal_starts_create_one_match() {
 
 #[test]
 fn failed_starts_name_the_cause_and_leave_nothing() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     fs::write(cluster.get_path("notes.txt"), "text").unwrap();
     cluster.run_command("host cordon host-3");
     for (arguments, expected_text) in [
@@ -92,7 +92,7 @@ fn failed_starts_name_the_cause_and_leave_nothing() {
 
 #[test]
 fn refuses_a_match_beyond_the_capacity() {
-    let cluster = TestCluster::start("--hosts 2 --replica-capacity 1");
+    let cluster = TestCluster::start_cluster("--hosts 2 --replica-capacity 1");
     cluster.start_match("first", "");
     cluster.expect_failure(
         "match start --name second --udp 7000 -- ./counter handling",
@@ -103,7 +103,7 @@ fn refuses_a_match_beyond_the_capacity() {
 
 #[test]
 fn reports_a_dead_arbiter_and_recovers() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     let id = cluster.start_match("first", "")["id"].clone();
     kill_process_group(cluster.read_pid("arbiter"), Signal::KILL).unwrap();
     cluster.expect_failure(
@@ -117,7 +117,7 @@ fn reports_a_dead_arbiter_and_recovers() {
 
 #[test]
 fn filters_the_listing() {
-    let cluster = TestCluster::start("--hosts 2");
+    let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("a", "--label mode=duel --label map=x&y=z");
     cluster.start_match("b", "--label mode=duel");
     cluster.start_match("c", "");
@@ -136,7 +136,7 @@ fn filters_the_listing() {
 
 #[test]
 fn issues_tokens_for_distinct_players() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     let summary = cluster.start_match("one", "");
     let output = cluster.run_command("match token one --count 3 --player-id 10");
     let tokens: Vec<ConnectToken> = output.lines().map(|line| line.parse().unwrap()).collect();
@@ -150,7 +150,7 @@ fn issues_tokens_for_distinct_players() {
 
 #[test]
 fn keeps_the_output_files_and_recording_of_a_stopped_match() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     let summary = cluster.start_match("one", "--record --env GREETING=a=b");
     let read_file = |name: &str| fs::read_to_string(cluster.get_path(name)).unwrap();
     cluster.run_command("match files one --output-dir live");
@@ -183,7 +183,7 @@ fn keeps_the_output_files_and_recording_of_a_stopped_match() {
 
 #[test]
 fn kills_a_program_that_ignores_sigterm() {
-    let cluster = TestCluster::start("--hosts 2 --retention 3s");
+    let cluster = TestCluster::start_cluster("--hosts 2 --retention 3s");
     let mut start = cluster.create_command("match start --name one --udp 7000 -- counter ignoring");
     expect_success(start.env("PATH", cluster.get_path("")));
     let summary = cluster.read_json("match stop one --timeout 1s");
@@ -193,7 +193,7 @@ fn kills_a_program_that_ignores_sigterm() {
 
 #[test]
 fn follows_the_output_exactly_once_across_failovers() {
-    let cluster = TestCluster::start("--hosts 4");
+    let cluster = TestCluster::start_cluster("--hosts 4");
     cluster.start_match("one", "");
     let path = cluster.get_path("output");
     let mut command = cluster.create_command("match logs one --follow");
@@ -223,7 +223,7 @@ fn follows_the_output_exactly_once_across_failovers() {
 
 #[test]
 fn reports_a_match_as_recovering_and_then_as_lost() {
-    let cluster = TestCluster::start("--hosts 3");
+    let cluster = TestCluster::start_cluster("--hosts 3");
     cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
     cluster.signal_host("host-3", Signal::STOP);
     wait_until(|| cluster.get_match("one")["spare"].is_null(), TIMEOUT);
@@ -245,7 +245,7 @@ fn reports_a_match_as_recovering_and_then_as_lost() {
 
 #[test]
 fn migrates_either_member() {
-    let cluster = TestCluster::start("--hosts 4");
+    let cluster = TestCluster::start_cluster("--hosts 4");
     cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
     let migrate_member = |options: &str| {
         let summary = cluster.read_json(&format!("match migrate one {options}"));

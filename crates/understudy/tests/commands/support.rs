@@ -45,7 +45,7 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    pub fn start(options: &str) -> Self {
+    pub fn start_cluster(options: &str) -> Self {
         let cluster = Self {
             directory: TempDir::new().unwrap(),
             up_arguments: format!("cluster up --state-dir cluster --shard-count 1 {options}"),

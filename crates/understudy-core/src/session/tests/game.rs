@@ -79,7 +79,7 @@ impl Game {
 
     /// Returns the encoded step output and its facts.
     pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, StepFacts) {
-        let record = Record::decode(record_bytes).unwrap();
+        let record = Record::decode_bytes(record_bytes).unwrap();
         self.state_hash = twox_hash::XxHash3_64::oneshot_with_seed(self.state_hash, record_bytes);
         let mut output =
             encode_value(&StepStatus { step: record.header.step, ..Default::default() });
@@ -134,7 +134,7 @@ impl Game {
     fn apply_event(&mut self, event: Event<'_>) -> Option<[u8; 16]> {
         match event {
             Event::Join { player, port, identity } => {
-                let salt = SessionIdentity::decode(identity).unwrap().salt;
+                let salt = SessionIdentity::decode_bytes(identity).unwrap().salt;
                 let state = Player {
                     salt,
                     transport: port.transport,

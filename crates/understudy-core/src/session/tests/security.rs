@@ -36,7 +36,7 @@ struct ManualClient {
 impl ManualClient {
     fn new(world: &mut World) -> Self {
         let token = world.issue_token(TokenClaims { expires_at: WallTime(u64::MAX), ..CLAIMS });
-        let key = SessionKey::derive(&token.secret, &[0; 16]);
+        let key = SessionKey::derive_key(&token.secret, &[0; 16]);
         world.add_player_with_token(UDP_PORT, token);
         world.run_for(Duration::from_secs(1));
         let primary = world.players[0].connection.get_route().unwrap().primary;

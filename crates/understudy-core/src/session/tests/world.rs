@@ -48,8 +48,8 @@ pub struct Replica {
 impl Replica {
     fn run_record(&mut self, bytes: &[u8]) -> StepFacts {
         let (output, facts) = self.game.run_step(bytes);
-        let record = Record::decode(bytes).unwrap();
-        self.sessions.apply_step(&record, &StepOutput::decode(&output).unwrap()).unwrap();
+        let record = Record::decode_bytes(bytes).unwrap();
+        self.sessions.apply_step(&record, &StepOutput::decode_bytes(&output).unwrap()).unwrap();
         self.step = record.header.step;
         facts
     }
@@ -360,7 +360,7 @@ impl World {
     }
 
     fn send_packet(&mut self, source: SocketAddr, destination: SocketAddr, bytes: Vec<u8>) {
-        if let Some((header, _)) = PacketHeader::decode(&bytes) {
+        if let Some((header, _)) = PacketHeader::decode_bytes(&bytes) {
             let is_from_client = header.packet_type.is_from_client();
             let nonce = (is_from_client, header.session_id, header.epoch, header.packet_number);
             assert!(self.used_nonces.insert(nonce), "the nonce {nonce:?} repeats");
