@@ -4,30 +4,50 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use understudy_core::replica::MAX_REFRESH_INTERVAL;
+use procfs::process::Process;
+use understudy_core::replica::{MAX_REFRESH_INTERVAL, Role};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{MatchProcess, SnapshotPort};
 
-use crate::host::{Host, run_blocking};
+use crate::host::Host;
 use crate::load::{Reservation, Usage};
 use crate::transfer::TransferKind;
 
 /// A spare that no member has refreshed for this long is dropped. Its primary has chosen another.
 const SPARE_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
 
-/// The time in which the new primary may adopt a retired replica as its spare.
-const RETIRED_LIFETIME: Duration = Duration::from_secs(5);
+/// The time in which a primary may adopt a retired replica, or the target of an abandoned transfer.
+const UNSTAGED_LIFETIME: Duration = Duration::from_secs(5);
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The interval at which a process that has not answered a call is examined. Timeouts count these
+/// examinations, so a pause of the whole host counts as one.
+const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The number of consecutive examinations that must find a process stopped before it is dropped.
+const MAX_STOPPED_POLL_COUNT: u32 = 2;
 
 /// A match process with its share of the load.
 pub(crate) struct HostedProcess {
     pub process: MatchProcess,
     pub reservation: Reservation,
+    /// Whether a staging pass has completed, so that the members may rely on the process as a spare.
+    is_staged: bool,
+}
+
+impl HostedProcess {
+    pub fn new(process: MatchProcess, reservation: Reservation) -> Self {
+        Self { process, reservation, is_staged: false }
+    }
+
+    fn compute_expiry(&self) -> Instant {
+        Instant::now() + if self.is_staged { SPARE_LIFETIME } else { UNSTAGED_LIFETIME }
+    }
 }
 
 /// One transfer into a spare.
@@ -65,25 +85,28 @@ pub(crate) struct SparePool {
 
 impl SparePool {
     /// Keeps the process of a retired replica for a short time, unless the match has a spare here.
+    /// A dismissed candidate becomes again what it was before the seeding.
     pub fn insert_retired(
         &self,
         descriptor: &MatchDescriptor,
         epoch: Epoch,
+        role: Role,
         mut hosted: HostedProcess,
     ) {
+        hosted.is_staged &= role == Role::Candidate;
         hosted.reservation.set_usage(Usage::Spare);
         self.insert_spare(descriptor, epoch, hosted);
     }
 
     fn insert_spare(&self, descriptor: &MatchDescriptor, epoch: Epoch, hosted: HostedProcess) {
         self.spares.lock().entry(descriptor.id).or_insert_with(|| Spare {
+            expires_at: hosted.compute_expiry(),
             hosted,
             name: descriptor.name.clone(),
             epoch,
             contents: Arc::default(),
             writer: None,
             call_lock: Arc::default(),
-            expires_at: Instant::now() + RETIRED_LIFETIME,
         });
     }
 
@@ -144,6 +167,7 @@ pub(crate) struct SpareWriter {
     host: Arc<Host>,
     match_id: MatchId,
     writer: Writer,
+    process_id: u32,
 }
 
 impl SpareWriter {
@@ -163,7 +187,7 @@ impl SpareWriter {
                 .reserve_process(Usage::Spare, descriptor.memory_request_bytes)
                 .context("the host has no memory left")?;
             let process = host.spawn_process().await?;
-            host.spares.insert_spare(descriptor, epoch, HostedProcess { process, reservation });
+            host.spares.insert_spare(descriptor, epoch, HostedProcess::new(process, reservation));
         }
         let mut spares = host.spares.spares.lock();
         let spare = spares.get_mut(&descriptor.id).context("the spare was removed")?;
@@ -183,7 +207,8 @@ impl SpareWriter {
         let writer = Writer { id: fastrand::u64(..), kind };
         spare.writer = Some(writer);
         spare.epoch = epoch;
-        Ok(Some(Self { host: host.clone(), match_id: descriptor.id, writer }))
+        let process_id = spare.hosted.process.steps.get_process_id();
+        Ok(Some(Self { host: host.clone(), match_id: descriptor.id, writer, process_id }))
     }
 
     /// Protects `contents` from removal for as long as the spare exists.
@@ -193,14 +218,22 @@ impl SpareWriter {
         }
     }
 
-    /// Runs a blocking call on the process. If it fails, the spare is dropped, so that the next
-    /// attempt starts with a sound one.
-    pub async fn call_process<T: Send + 'static, E: Into<anyhow::Error>>(
+    /// Records that a staging pass has completed.
+    pub fn mark_staged(&self) {
+        if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id) {
+            spare.hosted.is_staged = true;
+        }
+    }
+
+    /// Starts a blocking call on the process at once, and returns the wait for its result. If the
+    /// call fails, the spare is dropped, so that the next attempt starts with a sound one.
+    pub fn start_call<T: Send + 'static, E: Into<anyhow::Error>>(
         &self,
+        timeout: Duration,
         call: impl FnOnce(&SnapshotPort) -> Result<T, E> + Send + 'static,
-    ) -> anyhow::Result<T> {
+    ) -> impl Future<Output = anyhow::Result<T>> {
         let (host, match_id, writer) = (self.host.clone(), self.match_id, self.writer);
-        run_blocking(move || {
+        let task = tokio::task::spawn_blocking(move || {
             let find_process = || {
                 let spares = host.spares.spares.lock();
                 let spare = spares.get(&match_id).filter(|spare| spare.writer == Some(writer));
@@ -214,18 +247,37 @@ impl SpareWriter {
                 drop(take_spare(&host, match_id, writer));
                 error.into()
             })
-        })
-        .await
+        });
+        async move {
+            tokio::select! {
+                biased;
+                result = task => result?,
+                error = self.watch_process(timeout) => {
+                    drop(self.take_process());
+                    Err(error)
+                }
+            }
+        }
+    }
+
+    /// Returns once the process is stopped, or has had `timeout` to answer.
+    async fn watch_process(&self, timeout: Duration) -> anyhow::Error {
+        let mut stopped_count = 0;
+        for _ in 0..timeout.as_millis() / PROCESS_POLL_INTERVAL.as_millis() {
+            tokio::time::sleep(PROCESS_POLL_INTERVAL).await;
+            let stat = Process::new(self.process_id.cast_signed()).and_then(|it| it.stat());
+            let is_stopped = stat.is_ok_and(|stat| matches!(stat.state, 'T' | 't'));
+            stopped_count = if is_stopped { stopped_count + 1 } else { 0 };
+            if stopped_count == MAX_STOPPED_POLL_COUNT {
+                return anyhow!("the spare process is stopped");
+            }
+        }
+        anyhow!("the spare process did not answer within {timeout:?}")
     }
 
     /// Removes the process from the pool, so that it can run.
     pub fn take_process(&self) -> anyhow::Result<HostedProcess> {
         take_spare(&self.host, self.match_id, self.writer)
-    }
-
-    /// Ends the process, which does not answer.
-    pub fn discard_process(&self) {
-        drop(self.take_process());
     }
 }
 
@@ -247,7 +299,7 @@ impl Drop for SpareWriter {
         {
             spare.writer = None;
             spare.hosted.reservation.set_usage(Usage::Spare);
-            spare.expires_at = Instant::now() + SPARE_LIFETIME;
+            spare.expires_at = spare.hosted.compute_expiry();
         }
     }
 }

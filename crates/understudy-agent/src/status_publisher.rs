@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use understudy_arbiter::{Arbiter, ArbiterError};
-use understudy_protocol::ids::Revision;
+use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::{MatchStatus, ReconfigurationReport};
 
 use crate::host::Host;
@@ -29,7 +29,10 @@ impl StatusPublisher {
         let arbiter = host.arbiter.clone();
         host.runtime.spawn(async move {
             while receiver.changed().await.is_ok() {
-                tokio::time::sleep(WRITE_DELAY).await;
+                // The request that starts a match waits for its first spare.
+                let is_awaited =
+                    |status: &MatchStatus| status.epoch == Epoch(1) && status.spare_host.is_some();
+                let _ = tokio::time::timeout(WRITE_DELAY, receiver.wait_for(is_awaited)).await;
                 let status = receiver.borrow_and_update().clone();
                 if write_status(&arbiter, &name, &status).await.is_err()
                     && receiver.has_changed().is_ok()
@@ -42,11 +45,11 @@ impl StatusPublisher {
         Self { latest }
     }
 
-    /// Replaces all but the history with `status`, and appends `report`.
+    /// Replaces all but the history with `status`, and merges its history and `report`.
     pub fn update_status(&self, status: MatchStatus, report: Option<ReconfigurationReport>) {
         self.latest.send_modify(|latest| {
-            *latest = MatchStatus { history: std::mem::take(&mut latest.history), ..status };
-            merge_history(&mut latest.history, report);
+            let previous = std::mem::replace(latest, status);
+            merge_history(&mut latest.history, previous.history.into_iter().chain(report));
         });
     }
 

@@ -58,6 +58,8 @@ pub enum PeerBody<'a> {
     Dismissed,
     /// The sender does not exist, or has lost its process.
     Gone,
+    /// Primary to backup, once: how the epoch began.
+    Report(Box<crate::records::ReconfigurationReport>),
 }
 
 /// A part of the log, which is a byte stream of records that each follow a 32-bit little-endian length.

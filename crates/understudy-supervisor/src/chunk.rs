@@ -11,7 +11,7 @@ use understudy_channel::control::{
 use understudy_channel::manifest::SNAPSHOT_FORMAT_VERSION;
 use understudy_protocol::codec::{decode_prefix, encode_into};
 
-use crate::SnapshotError;
+use crate::{ChunkBuffer, SnapshotError};
 
 /// The largest chunk.
 pub const MAX_CHUNK_BYTES: usize = 2 + MAX_HEADER_BYTES + MAX_CHUNK_PAYLOAD_BYTES;
@@ -22,14 +22,18 @@ const LZ4_BLOCK: u8 = 1;
 const SAMPLE_STRIDE_PAGES: usize = 16;
 
 /// An encoded chunk whose payload is not compressed yet.
-pub(crate) struct RawChunk {
-    bytes: Vec<u8>,
+pub struct RawChunk {
+    bytes: ChunkBuffer,
     payload_offset: usize,
 }
 
 impl RawChunk {
-    pub fn read_chunk(header: &ChunkHeader, payload: &mut Take<&UnixStream>) -> io::Result<Self> {
-        let mut bytes = vec![SNAPSHOT_FORMAT_VERSION];
+    pub(crate) fn read_chunk(
+        header: &ChunkHeader,
+        payload: &mut Take<&UnixStream>,
+    ) -> io::Result<Self> {
+        let mut bytes = ChunkBuffer::default();
+        bytes.push(SNAPSHOT_FORMAT_VERSION);
         encode_into(header, &mut bytes);
         bytes.push(UNCOMPRESSED);
         let payload_offset = bytes.len();
@@ -37,13 +41,13 @@ impl RawChunk {
         Ok(Self { bytes, payload_offset })
     }
 
-    pub fn get_length(&self) -> usize {
+    pub(crate) fn get_length(&self) -> usize {
         self.bytes.len()
     }
 
     /// Returns the chunk to send, compressed if that saves a fifth of the payload.
-    pub fn compress_chunk(self) -> Vec<u8> {
-        let (prefix, payload) = self.bytes.split_at(self.payload_offset);
+    pub fn compress_chunk(mut self) -> ChunkBuffer {
+        let payload = &self.bytes[self.payload_offset..];
         let (mut sampled_bytes, mut compressed_bytes) = (0, 0);
         for page in payload.chunks(PAGE_BYTES).step_by(SAMPLE_STRIDE_PAGES) {
             sampled_bytes += page.len();
@@ -56,7 +60,10 @@ impl RawChunk {
         if !is_worth_compressing(payload.len(), compressed.len()) {
             return self.bytes;
         }
-        [&prefix[..prefix.len() - 1], &[LZ4_BLOCK], &compressed].concat()
+        self.bytes.truncate(self.payload_offset - 1);
+        self.bytes.push(LZ4_BLOCK);
+        self.bytes.extend_from_slice(&compressed);
+        self.bytes
     }
 }
 

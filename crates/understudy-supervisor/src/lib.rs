@@ -2,6 +2,7 @@
 //! serving their files.
 
 mod chunk;
+mod chunk_buffer;
 mod compatibility;
 mod content_cache;
 mod error;
@@ -14,7 +15,8 @@ mod snapshot_port;
 mod step_channel;
 mod visibility;
 
-pub use chunk::MAX_CHUNK_BYTES;
+pub use chunk::{MAX_CHUNK_BYTES, RawChunk};
+pub use chunk_buffer::ChunkBuffer;
 pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
 pub use content_cache::{ContentCache, ContentWriter};
 pub use error::{ProcessError, SnapshotError};

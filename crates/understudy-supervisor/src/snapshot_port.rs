@@ -14,9 +14,9 @@ use understudy_channel::control::{
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
 
-use crate::SnapshotError;
 use crate::chunk::{RawChunk, decode_chunk};
 use crate::export::FileExporter;
+use crate::{ChunkBuffer, SnapshotError};
 
 /// The number of manifest pages that accompany one staging request.
 const STAGING_MANIFEST_PAGES: usize = 2048;
@@ -97,8 +97,19 @@ impl SnapshotPort {
     /// `manifest` gives a whole snapshot. Steps resume on return.
     pub fn take_snapshot(&self, manifest: &[u8]) -> Result<Snapshot, SnapshotError> {
         let mut chunks = VecDeque::new();
-        match self.collect_chunks(&ControlRequest::TakeSnapshot, manifest, &mut chunks)? {
-            Reply::Step(step) => Ok(Snapshot { step, chunks }),
+        let step = self.stream_snapshot(manifest, |chunk| chunks.push_back(chunk))?;
+        Ok(Snapshot { step, chunks })
+    }
+
+    /// Passes the chunks of [`Self::take_snapshot`] to `handle_chunk` as they arrive, and returns
+    /// the step. The process waits while `handle_chunk` blocks.
+    pub fn stream_snapshot(
+        &self,
+        manifest: &[u8],
+        handle_chunk: impl FnMut(RawChunk),
+    ) -> Result<Step, SnapshotError> {
+        match self.request_chunks(&ControlRequest::TakeSnapshot, manifest, handle_chunk)? {
+            Reply::Step(step) => Ok(step),
             _ => Err(create_unexpected_reply_error().into()),
         }
     }
@@ -128,12 +139,12 @@ impl SnapshotPort {
         self.control.lock().expect("lock is not poisoned")
     }
 
-    /// Sends `request`, appends the chunks of the answer to `chunks`, and returns the final reply.
-    fn collect_chunks(
+    /// Sends `request`, passes each chunk of the answer to `handle_chunk`, and returns the final reply.
+    fn request_chunks(
         &self,
         request: &ControlRequest,
         manifest: &[u8],
-        chunks: &mut VecDeque<RawChunk>,
+        mut handle_chunk: impl FnMut(RawChunk),
     ) -> Result<Reply, SnapshotError> {
         let (mut byte_count, mut limit) = (0, UNCHECKED_REPLY_BYTES);
         exchange_messages(&mut self.lock_control(), request, manifest, |reply, payload| {
@@ -146,7 +157,7 @@ impl SnapshotPort {
             if byte_count > limit {
                 return Err(io::Error::other("the snapshot is larger than the process"));
             }
-            chunks.push_back(chunk);
+            handle_chunk(chunk);
             Ok(None)
         })
     }
@@ -208,16 +219,18 @@ pub struct StagingPass {
 
 impl StagingPass {
     /// Returns the next chunk, or `None` at the end of the pass.
-    pub fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, SnapshotError> {
+    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
         while self.chunks.is_empty() && self.cursor.next_page != u64::MAX {
             let (slice, end_page) =
                 self.manifest.extract_slice(self.cursor.next_page, STAGING_MANIFEST_PAGES);
             let request = ControlRequest::StagePages { cursor: self.cursor, end_page };
-            self.cursor =
-                match self.port.collect_chunks(&request, &slice.encode(), &mut self.chunks)? {
-                    Reply::Staged(cursor) if cursor.next_page > self.cursor.next_page => cursor,
-                    _ => return Err(create_unexpected_reply_error().into()),
-                };
+            self.cursor = match self
+                .port
+                .request_chunks(&request, &slice.encode(), |chunk| self.chunks.push_back(chunk))?
+            {
+                Reply::Staged(cursor) if cursor.next_page > self.cursor.next_page => cursor,
+                _ => return Err(create_unexpected_reply_error().into()),
+            };
         }
         Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))
     }
@@ -236,7 +249,7 @@ impl Snapshot {
     }
 
     /// Returns the next chunk, or `None` after the last one.
-    pub fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, SnapshotError> {
+    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
         Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))
     }
 }

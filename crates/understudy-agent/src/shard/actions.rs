@@ -21,7 +21,7 @@ use super::slot::{SeedingTask, Slot};
 use crate::host::Host;
 use crate::metrics::DriftKind;
 use crate::status_publisher::StatusPublisher;
-use crate::transfer::{self, SnapshotOrder, Source};
+use crate::transfer::{self, SeedingOrders, SnapshotOrder, Source};
 
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -130,7 +130,12 @@ impl Slot {
                     self.seeding.as_mut().filter(|seeding| seeding.candidate == candidate);
                 if let Some(order) = seeding.and_then(|seeding| seeding.order.take()) {
                     // A task that has ended has reported its failure.
-                    let _ = order.send(SnapshotOrder { step, state, prerequisites });
+                    let _ = order.send(SnapshotOrder {
+                        step,
+                        state,
+                        prerequisites,
+                        verdict: self.replica.get_verdict(),
+                    });
                 }
             }
             Action::CancelSeeding => self.seeding = None,
@@ -203,6 +208,7 @@ impl Slot {
     ) -> Option<SeedingTask> {
         let source = self.create_source(&return_path.host)?;
         let (order, order_receiver) = oneshot::channel();
+        let (decision, decision_receiver) = oneshot::channel();
         let progress_path = return_path.clone();
         let task = return_path.spawn_operation(async move {
             let report_progress = async move |progress| {
@@ -213,7 +219,7 @@ impl Slot {
                 &target,
                 &prerequisites,
                 should_precopy,
-                order_receiver,
+                SeedingOrders { snapshot: order_receiver, decision: decision_receiver },
                 report_progress,
             )
             .await;
@@ -229,7 +235,12 @@ impl Slot {
             });
             ReplicaEvent::Seeding(candidate, progress)
         });
-        Some(SeedingTask { candidate, order: Some(order), _task: AbortOnDropHandle::new(task) })
+        Some(SeedingTask {
+            candidate,
+            order: Some(order),
+            decision: Some(decision),
+            _task: AbortOnDropHandle::new(task),
+        })
     }
 
     fn publish_status(&mut self, host: &Arc<Host>, report: Option<ReconfigurationReport>) {

@@ -26,6 +26,7 @@ pub(crate) type StartReply = oneshot::Sender<Result<(MatchRecord, MatchStatus), 
 pub(super) struct SeedingTask {
     pub candidate: ReplicaId,
     pub order: Option<oneshot::Sender<SnapshotOrder>>,
+    pub decision: Option<oneshot::Sender<()>>,
     pub _task: AbortOnDropHandle<()>,
 }
 
@@ -140,6 +141,13 @@ impl Slot {
         for action in actions.drain(..) {
             self.perform_action(host, action);
         }
+        if let Some(seeding) = &mut self.seeding
+            && self.replica.get_verdict().is_some_and(|verdict| verdict.is_decided)
+            && let Some(decision) = seeding.decision.take()
+        {
+            // A task that has ended has reported its failure.
+            let _ = decision.send(());
+        }
         if self.start_reply.is_some() && self.replica.is_staging_settled() {
             self.answer_start();
         }
@@ -183,7 +191,7 @@ impl Slot {
             Completion::Retired => {
                 let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_cordoned();
                 if let Some(hosted) = self.hosted.take().filter(|_| is_reusable) {
-                    host.spares.insert_retired(&descriptor, epoch, hosted);
+                    host.spares.insert_retired(&descriptor, epoch, self.replica.get_role(), hosted);
                 }
             }
             Completion::MatchOver => {

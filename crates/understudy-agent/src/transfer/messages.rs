@@ -45,7 +45,9 @@ pub(super) enum Item {
     Chunk,
     /// Ends a staging pass.
     EndPass,
-    /// Ends a seeding. One frame with the state of the new replica follows.
+    /// Ends a snapshot, which the target then verifies. One frame with the state of the new replica follows.
+    EndSnapshot,
+    /// Ends a seeding: the process leaves the pool of spares.
     StartReplica,
 }
 

@@ -11,4 +11,6 @@ pub(crate) use self::content::fetch_content;
 pub(crate) use self::messages::TransferKind;
 pub(crate) use self::receiver::accept_links;
 pub(crate) use self::scheduler::TransferScheduler;
-pub(crate) use self::sender::{SnapshotOrder, Source, drop_spare, seed_candidate, stage_spare};
+pub(crate) use self::sender::{
+    SeedingOrders, SnapshotOrder, Source, drop_spare, seed_candidate, stage_spare,
+};

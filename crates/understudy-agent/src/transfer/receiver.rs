@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use understudy_core::replica::{ArtifactKind, Replica};
 use understudy_network::link::{Link, LinkListener};
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
-use understudy_supervisor::SnapshotPort;
+use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::content::{find_missing_contents, receive_content, send_content};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
@@ -25,7 +25,7 @@ const SPARE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SPARE_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The time after which a spare that does not answer is dropped. It is the limit for a call that
-/// handles one chunk; a stopped process would otherwise block the repair forever.
+/// handles one chunk; a hung process would otherwise block the repair forever.
 const PROCESS_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// The limit for a call whose work is proportional to the size of the match.
@@ -80,17 +80,6 @@ async fn acquire_spare(
     }
 }
 
-async fn call_with_timeout<T: Send + 'static, E: Into<anyhow::Error>>(
-    spare: &SpareWriter,
-    timeout: Duration,
-    call: impl FnOnce(&SnapshotPort) -> Result<T, E> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::time::timeout(timeout, spare.call_process(call)).await.unwrap_or_else(|_| {
-        spare.discard_process();
-        bail!("the spare process did not answer within {timeout:?}")
-    })
-}
-
 async fn receive_transfer(
     host: &Arc<Host>,
     link: &mut Link,
@@ -101,7 +90,8 @@ async fn receive_transfer(
     let spare = acquire_spare(host, descriptor, epoch, kind).await?;
     let _seeding = (kind == TransferKind::Seeding).then(|| host.scheduler.begin_seeding());
     let receive_frame = async |link: &mut Link| {
-        let frame = link.receive_frame().await?;
+        let mut frame = ChunkBuffer::default();
+        link.receive_frame_into(&mut frame).await?;
         let traffic = Traffic {
             received_packets: 1,
             received_bytes: frame.len() as u64,
@@ -110,8 +100,21 @@ async fn receive_transfer(
         host.metrics.add_traffic(kind.get_traffic_class(), &traffic);
         anyhow::Ok(frame)
     };
+    // The process loads one chunk while the next is received.
+    let mut pending_load = None;
+    let mut replica_state = None;
     loop {
-        match link.receive_message().await? {
+        let item = link.receive_message().await?;
+        let chunk =
+            if matches!(item, Item::Chunk) { Some(receive_frame(link).await?) } else { None };
+        if let Some(load) = pending_load.take() {
+            load.await?;
+        }
+        if let Some(chunk) = chunk {
+            let load_chunk = move |snapshots: &SnapshotPort| snapshots.load_chunk(&chunk);
+            pending_load = Some(spare.start_call(PROCESS_TIMEOUT, load_chunk));
+        }
+        match item {
             Item::QueryInventory(contents) => {
                 spare.retain_contents(contents.clone());
                 let missing_contents = find_missing_contents(host, contents).await?;
@@ -129,32 +132,26 @@ async fn receive_transfer(
                     .write_bytes(
                         host.store.get_artifact_path(descriptor.id, artifact),
                         offset,
-                        bytes,
+                        bytes.to_vec(),
                     )
                     .await;
             }
             Item::QueryManifest => {
-                let manifest =
-                    call_with_timeout(&spare, PROCESS_TIMEOUT, SnapshotPort::begin_load).await?;
+                let manifest = spare.start_call(PROCESS_TIMEOUT, SnapshotPort::begin_load).await?;
                 link.send_message(&Reply::Ok(())).await?;
                 link.send_frame(&manifest).await?;
             }
-            Item::Chunk => {
-                let chunk = receive_frame(link).await?;
-                call_with_timeout(&spare, PROCESS_TIMEOUT, move |snapshots| {
-                    snapshots.load_chunk(&chunk)
-                })
-                .await?;
-                if kind == TransferKind::Staging {
-                    host.scheduler.yield_to_seeding().await;
-                }
+            Item::Chunk if kind == TransferKind::Staging => host.scheduler.yield_to_seeding().await,
+            // The claims of other matches share this thread.
+            Item::Chunk => tokio::task::yield_now().await,
+            Item::EndPass => break spare.mark_staged(),
+            Item::EndSnapshot => {
+                let verification =
+                    spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::finish_load);
+                replica_state = Some((receive_frame(link).await?, verification.await?));
             }
-            Item::EndPass => break,
             Item::StartReplica => {
-                let state = receive_frame(link).await?;
-                let step =
-                    call_with_timeout(&spare, LONG_PROCESS_TIMEOUT, SnapshotPort::finish_load)
-                        .await?;
+                let (state, step) = replica_state.context("no snapshot was sent")?;
                 let replica =
                     Replica::from_seed(read_host_time(), &host.create_replica_context(), &state)?;
                 let seed_step = replica.get_executed_step();

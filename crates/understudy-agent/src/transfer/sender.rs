@@ -1,17 +1,17 @@
 //! The sending end of seeding and staging.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
-use tokio::sync::oneshot;
-use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress};
+use tokio::sync::{mpsc, oneshot};
+use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress, Verdict};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
-use understudy_protocol::records::{HostIdentity, MatchDescriptor};
-use understudy_supervisor::SnapshotPort;
+use understudy_protocol::records::{HostIdentity, MatchDescriptor, ReconfigurationCause};
+use understudy_supervisor::{RawChunk, SnapshotPort};
 
 use super::content::send_content;
 use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, TransferKind};
@@ -20,6 +20,15 @@ use crate::metrics::{Traffic, TrafficClass};
 
 /// The longest wait for the local disk before an artifact is sent as it is.
 const DISK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The chunks that may wait for the link. The reader of the process blocks on overflow.
+const QUEUED_CHUNK_COUNT: usize = 2;
+
+/// The same while the other member is only suspected: 16 MiB, so that a usual delta delays no tick.
+const SPECULATIVE_QUEUED_CHUNK_COUNT: usize = 32;
+
+/// The interval between reports that a snapshot advances.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The replica whose pages are sent.
 pub(crate) struct Source {
@@ -35,6 +44,29 @@ pub(crate) struct SnapshotOrder {
     pub step: Step,
     pub state: Vec<u8>,
     pub prerequisites: Prerequisites,
+    pub verdict: Option<Verdict>,
+}
+
+impl SnapshotOrder {
+    /// A match that is frozen anyway waits for the link, which saves filling fresh memory with its
+    /// snapshot. In a migration it plays on, and only the size of the process bounds the queue.
+    fn get_queue_capacity(&self) -> usize {
+        match self.verdict {
+            Some(Verdict { cause: ReconfigurationCause::Migration, .. }) => {
+                tokio::sync::Semaphore::MAX_PERMITS
+            }
+            Some(Verdict { is_decided: true, .. }) => QUEUED_CHUNK_COUNT,
+            _ => SPECULATIVE_QUEUED_CHUNK_COUNT,
+        }
+    }
+}
+
+/// What a seeding waits for.
+pub(crate) struct SeedingOrders {
+    pub snapshot: oneshot::Receiver<SnapshotOrder>,
+    /// The decision to replace the other member. Until then the process stays the spare of the
+    /// match, which both members may need.
+    pub decision: oneshot::Receiver<()>,
 }
 
 struct Transfer<'a> {
@@ -53,7 +85,7 @@ pub(crate) async fn seed_candidate(
     target: &HostIdentity,
     prerequisites: &Prerequisites,
     should_precopy: bool,
-    order: oneshot::Receiver<SnapshotOrder>,
+    orders: SeedingOrders,
     report_progress: impl AsyncFn(SeedingProgress),
 ) -> anyhow::Result<u64> {
     let _seeding = source.host.scheduler.begin_seeding();
@@ -66,26 +98,41 @@ pub(crate) async fn seed_candidate(
     }
     report_progress(SeedingProgress::TargetReady).await;
 
-    let order = order.await?;
+    let order = orders.snapshot.await?;
     let snapshots = source.snapshots.clone();
-    let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
-    ensure!(
-        snapshot.get_step() == order.step,
-        "snapshot is of step {}, expected {}",
-        snapshot.get_step(),
-        order.step
-    );
-    report_progress(SeedingProgress::SnapshotTaken).await;
-
-    if order.prerequisites.contents.len() > transfer.content_count {
-        transfer.query_inventory(&order.prerequisites).await?;
-        let inventory = transfer.receive_reply().await?;
-        transfer.send_missing_contents(inventory).await?;
-    }
-    transfer.send_artifacts(&order.prerequisites).await?;
-    transfer.byte_count = 0;
-    transfer.send_chunks(snapshot, |snapshot| snapshot.read_chunk()).await?;
-    transfer.send_item(Item::StartReplica, &order.state).await?;
+    let (queue, mut chunks) = mpsc::channel(order.get_queue_capacity());
+    let read_snapshot = async {
+        // After a cancellation the remaining chunks are discarded, so that the process can go on.
+        let step = run_blocking(move || {
+            snapshots.stream_snapshot(&manifest, |chunk| drop(queue.blocking_send(chunk)))
+        })
+        .await?;
+        ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
+        report_progress(SeedingProgress::SnapshotTaken).await;
+        Ok(())
+    };
+    let send_snapshot = async {
+        if order.prerequisites.contents.len() > transfer.content_count {
+            transfer.query_inventory(&order.prerequisites).await?;
+            let inventory = transfer.receive_reply().await?;
+            transfer.send_missing_contents(inventory).await?;
+        }
+        transfer.send_artifacts(&order.prerequisites).await?;
+        transfer.byte_count = 0;
+        let mut reported_at = Instant::now();
+        while let Some(chunk) = chunks.recv().await {
+            transfer.send_chunk(&RawChunk::compress_chunk(chunk)).await?;
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                reported_at = Instant::now();
+                report_progress(SeedingProgress::SnapshotAdvanced).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    tokio::try_join!(read_snapshot, send_snapshot)?;
+    transfer.send_item(Item::EndSnapshot, &order.state).await?;
+    orders.decision.await?;
+    transfer.link.send_message(&Item::StartReplica).await?;
     transfer.finish_transfer().await
 }
 
@@ -218,25 +265,31 @@ impl<'a> Transfer<'a> {
 
     async fn send_staging_pass(&mut self, manifest: Vec<u8>) -> anyhow::Result<()> {
         let snapshots = self.source.snapshots.clone();
-        let pass = run_blocking(move || snapshots.begin_staging(&manifest)).await?;
-        self.send_chunks(pass, |pass| pass.read_chunk()).await
+        let (queue, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
+        let read_pass = run_blocking(move || {
+            let mut pass = snapshots.begin_staging(&manifest)?;
+            while let Some(chunk) = pass.read_chunk()?
+                && queue.blocking_send(chunk).is_ok()
+            {}
+            anyhow::Ok(())
+        });
+        let send_pass = async {
+            while let Some(chunk) = chunks.recv().await {
+                self.send_chunk(&chunk).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(read_pass, send_pass).map(drop)
     }
 
-    async fn send_chunks<R: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
-        &mut self,
-        mut reader: R,
-        read_chunk: fn(&mut R) -> Result<Option<Vec<u8>>, E>,
-    ) -> anyhow::Result<()> {
-        loop {
-            let chunk;
-            (chunk, reader) =
-                run_blocking(move || read_chunk(&mut reader).map(|chunk| (chunk, reader))).await?;
-            let Some(chunk) = chunk else { return Ok(()) };
-            self.send_item(Item::Chunk, &chunk).await?;
-            if self.kind == TransferKind::Staging {
-                self.source.host.scheduler.yield_to_seeding().await;
-            }
+    async fn send_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
+        self.send_item(Item::Chunk, chunk).await?;
+        match self.kind {
+            TransferKind::Staging => self.source.host.scheduler.yield_to_seeding().await,
+            // The claims of other matches share this thread.
+            TransferKind::Seeding => tokio::task::yield_now().await,
         }
+        Ok(())
     }
 
     async fn send_item(&mut self, item: Item, frame: &[u8]) -> anyhow::Result<()> {

@@ -138,6 +138,8 @@ pub enum Action {
 pub enum SeedingProgress {
     /// The target waits for the snapshot.
     TargetReady,
+    /// The local process delivers its snapshot, as fast as the link takes it.
+    SnapshotAdvanced,
     /// The local process may run steps again.
     SnapshotTaken,
     /// The new replica runs.

@@ -23,6 +23,9 @@ pub(super) const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that a member leaves to the other, which has sealed, before it competes with it.
 const SEALED_PEER_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// Early in an epoch, the reports of players describe the freeze that preceded it.
+const PLAYER_REPORT_DELAY: Duration = Duration::from_secs(1);
+
 /// The interval between repeats of `Sealed` and `ReplaceMe`.
 const NOTICE_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -87,7 +90,8 @@ impl Peer {
 
 /// A reason to replace the other member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Verdict {
+pub struct Verdict {
+    /// The reason.
     pub cause: ReconfigurationCause,
     /// Whether to seal and claim. Otherwise the member is only suspected, and only seeding starts.
     pub is_decided: bool,
@@ -117,7 +121,9 @@ impl Replica {
             || peer.sealed_at.is_some_and(|sealed_at| turn.is_due(sealed_at + SEALED_PEER_TIMEOUT))
             || turn.is_due(peer.heard_at.max(self.observing_since) + REPLICA_TIMEOUT)
             || self.get_backup_lag_deadline().is_some_and(|deadline| turn.is_due(deadline))
-            || (self.role == Role::Backup && self.sessions.is_primary_unreachable(turn.now))
+            || (self.role == Role::Backup
+                && self.sessions.is_primary_unreachable(turn.now)
+                && turn.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY))
         {
             return decide(loss_cause);
         }

@@ -126,6 +126,7 @@ impl Replica {
                 }
             }
             PeerBody::Gone => peer.is_gone = true,
+            PeerBody::Report(report) => self.inherited_report = Some(*report),
         }
         None
     }

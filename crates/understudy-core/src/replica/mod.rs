@@ -30,7 +30,7 @@ use understudy_protocol::codec::{DecodeError, decode_value};
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{
-    HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member,
+    HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::ClusterKey;
@@ -42,6 +42,7 @@ pub use self::environment::{
 };
 use self::execution::{Execution, MatchFacts};
 use self::failure::Peer;
+pub use self::failure::Verdict;
 use self::follower::Follower;
 pub use self::lifecycle::LISTEN_TIMEOUT;
 pub use self::messages::answer_for_missing_replica;
@@ -145,6 +146,8 @@ pub struct Replica {
     /// The latest preempted step that the backup did not receive in its snapshot.
     preempted_step: Option<Step>,
     drift_backoff: Duration,
+    /// The report of the primary on the current epoch, which it may not live to publish.
+    inherited_report: Option<ReconfigurationReport>,
 
     /// Timeouts on other replicas count from this time at the earliest.
     observing_since: HostTime,
@@ -224,6 +227,7 @@ impl Replica {
             migration: None,
             preempted_step: None,
             drift_backoff: Duration::ZERO,
+            inherited_report: None,
             observing_since: now,
             next_deadline: None,
             is_status_stale: false,
@@ -438,9 +442,9 @@ impl Replica {
         self.spare.is_unplaceable || known_spare.is_some_and(|(_, is_staged)| is_staged)
     }
 
-    /// Returns the advisory status of the match, without its history.
+    /// Returns the advisory status of the match. Its history has only the report of the predecessor.
     pub fn get_status(&self) -> MatchStatus {
-        let staged_spare = self.spare.location.as_ref().filter(|spare| spare.is_staged);
+        let staged_spare = self.spare.get_ready_spare();
         MatchStatus {
             id: self.descriptor.id,
             epoch: self.epoch,
@@ -457,7 +461,7 @@ impl Replica {
                 .iter()
                 .cloned()
                 .collect(),
-            history: Vec::new(),
+            history: self.inherited_report.iter().cloned().collect(),
         }
     }
 }

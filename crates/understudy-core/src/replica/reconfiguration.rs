@@ -89,6 +89,12 @@ fn count_microseconds(duration: Duration) -> u64 {
 }
 
 impl Replica {
+    /// Returns the reason for the reconfiguration in progress.
+    pub fn get_verdict(&self) -> Option<Verdict> {
+        let timeline = self.reconfiguration.timeline?;
+        Some(Verdict { cause: timeline.cause, is_decided: timeline.decided_at.is_some() })
+    }
+
     /// Takes the reconfiguration as far as the current state allows.
     pub(super) fn advance_reconfiguration<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         // A sent claim never changes. Only its outcome ends the reconfiguration.
@@ -273,6 +279,7 @@ impl Replica {
             report.completed_at = turn.environment.get_wall_time();
             report.resumed_microseconds = count_microseconds(turn.now - started_at);
             report.freeze_microseconds = count_microseconds(turn.now - frozen_at);
+            self.send_to_peer(turn.environment, PeerBody::Report(Box::new(report.clone())));
             turn.environment.perform_action(Action::ReportReconfiguration(report));
         }
     }

@@ -62,7 +62,7 @@ pub(super) struct Candidate {
     /// The step that was committed when the new replica started. Sealing waits for it to get there.
     catch_up_step: Step,
     pub seeded_bytes: u64,
-    /// When the snapshot was ordered, and then when the new replica was last heard.
+    /// When the snapshot was ordered or last advanced, and then when the new replica was last heard.
     heard_at: HostTime,
 }
 
@@ -80,7 +80,7 @@ impl Candidate {
         self.has_confirmed(self.catch_up_step)
     }
 
-    /// Returns since when the local process has been copying out its snapshot.
+    /// Returns since when the local process has delivered no part of its snapshot.
     pub fn get_snapshot_start(&self) -> Option<HostTime> {
         (self.phase == Phase::Snapshotting).then_some(self.heard_at)
     }
@@ -127,6 +127,7 @@ impl Replica {
         };
         match (progress, candidate.phase) {
             (SeedingProgress::TargetReady, Phase::Preparing) => candidate.phase = Phase::Quiescing,
+            (SeedingProgress::SnapshotAdvanced, Phase::Snapshotting) => candidate.heard_at = now,
             (SeedingProgress::SnapshotTaken, Phase::Snapshotting) => {
                 candidate.phase = Phase::Transferring
             }

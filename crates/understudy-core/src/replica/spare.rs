@@ -36,6 +36,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct SpareState {
     pub location: Option<SpareLocation>,
     is_staging: bool,
+    /// Since when the host of the spare has counted as failed.
+    failed_since: Option<HostTime>,
     next_pass_at: HostTime,
     /// The host of the retired member, whose process holds most of the pages already.
     preferred_host: Option<HostIdentity>,
@@ -48,6 +50,11 @@ pub(super) struct SpareState {
 impl SpareState {
     pub fn get_summary(&self) -> Option<(AgentId, bool)> {
         self.location.as_ref().map(|spare| (spare.host.agent, spare.is_staged))
+    }
+
+    /// Returns the spare if a failover could use it now.
+    pub fn get_ready_spare(&self) -> Option<&SpareLocation> {
+        self.location.as_ref().filter(|spare| spare.is_staged && self.failed_since.is_none())
     }
 
     /// Returns whether the backup may be told of the spare again, and if so restarts the interval.
@@ -134,6 +141,17 @@ impl Replica {
         {
             return;
         }
+        // A host that was only paused keeps its spare if it answers before restaging would start.
+        let has_failed = self.spare.location.as_ref().is_some_and(|spare| {
+            turn.environment.get_health(spare.host.agent) == PeerHealth::Failed
+        });
+        if has_failed != self.spare.failed_since.is_some() {
+            self.spare.failed_since = has_failed.then_some(turn.now);
+            self.is_status_stale = true;
+        }
+        if self.spare.failed_since.is_some_and(|since| !turn.is_due(since + RESTAGING_DELAY)) {
+            return;
+        }
         if self
             .spare
             .location
@@ -141,7 +159,8 @@ impl Replica {
             .is_some_and(|spare| !self.is_usable_spare_host(turn.environment, &spare.host))
         {
             self.spare.drop_spare(turn.environment);
-            self.spare.next_pass_at = turn.now + RESTAGING_DELAY;
+            self.spare.next_pass_at =
+                self.spare.failed_since.take().unwrap_or(turn.now) + RESTAGING_DELAY;
             self.is_status_stale = true;
             self.update_route();
         }

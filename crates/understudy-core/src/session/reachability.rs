@@ -12,8 +12,8 @@ use understudy_protocol::time::HostTime;
 const REPORTED_SILENCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(15);
 
 /// How long players must keep reporting to this standby. With the shortest reported silence, it is
-/// well beyond the second for which a primary may hold output while it replaces its backup.
-const REPORTING_DURATION: Duration = Duration::from_millis(1500);
+/// beyond the 1.5 s for which a primary may hold output while it replaces a silent backup.
+const REPORTING_DURATION: Duration = Duration::from_millis(750);
 
 /// The same for the only player of a match, whose own link may be the cause. By then it has sent
 /// 40 pings, so that even heavy loss does not explain the silence.

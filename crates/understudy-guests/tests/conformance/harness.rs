@@ -99,5 +99,5 @@ pub fn check_replay(runner: &LocalRunner, restore_interval: u64) {
 
 fn read_snapshot(process: &MatchProcess) -> Vec<Vec<u8>> {
     let mut snapshot = process.snapshots.take_snapshot(&[]).unwrap();
-    std::iter::from_fn(|| snapshot.read_chunk().unwrap()).collect()
+    std::iter::from_fn(|| snapshot.read_chunk().unwrap()).map(|chunk| chunk.to_vec()).collect()
 }

@@ -143,6 +143,16 @@ impl Link {
         self.frames.receive_frame().await
     }
 
+    /// Like [`Self::receive_frame`], but replaces the content of `buffer` and reuses its memory.
+    pub async fn receive_frame_into(&mut self, buffer: &mut Vec<u8>) -> Result<(), LinkError> {
+        if self.frames.received_payload.is_empty() {
+            buffer.clear();
+            self.frames.received_payload = std::mem::take(buffer);
+        }
+        *buffer = self.frames.receive_frame().await?;
+        Ok(())
+    }
+
     /// Sends the encoding of `message` as one frame.
     pub async fn send_message(&mut self, message: &impl Serialize) -> Result<(), LinkError> {
         self.send_frame(&encode_value(message)).await

@@ -1,6 +1,6 @@
 //! State transfer between two processes on this host.
 
-use crate::{SnapshotError, SnapshotPort};
+use crate::{ChunkBuffer, SnapshotError, SnapshotPort};
 
 /// Runs one staging pass from `source` to `target`, and returns the bytes of its chunks.
 pub fn stage_pages(source: &SnapshotPort, target: &SnapshotPort) -> Result<usize, SnapshotError> {
@@ -21,7 +21,7 @@ pub fn transfer_snapshot(
 
 fn load_chunks(
     target: &SnapshotPort,
-    mut read_chunk: impl FnMut() -> Result<Option<Vec<u8>>, SnapshotError>,
+    mut read_chunk: impl FnMut() -> Result<Option<ChunkBuffer>, SnapshotError>,
 ) -> Result<usize, SnapshotError> {
     let mut byte_count = 0;
     while let Some(chunk) = read_chunk()? {

@@ -50,7 +50,7 @@ fn assert_matches_plain_run(runner: &mut LocalRunner, arguments: &str) {
 
 fn read_snapshot_chunks(source: &SnapshotPort, manifest: &[u8]) -> Vec<Vec<u8>> {
     let mut snapshot = source.take_snapshot(manifest).unwrap();
-    std::iter::from_fn(|| snapshot.read_chunk().unwrap()).collect()
+    std::iter::from_fn(|| snapshot.read_chunk().unwrap()).map(|chunk| chunk.to_vec()).collect()
 }
 
 fn load_snapshot(target: &SnapshotPort, chunks: &[Vec<u8>]) -> Result<(), SnapshotError> {
