@@ -168,7 +168,11 @@ async fn receive_transfer(
                     hosted: spare.take_process()?,
                     start_reply: None,
                 };
-                host.get_mailbox(descriptor.id).send_command(command).await;
+                let mailbox = host.get_mailbox(descriptor.id);
+                mailbox.send_command(command).await;
+                // The reply makes the seeder send its log, and a shard that has not added the
+                // replica yet would answer `Gone`.
+                mailbox.visit_replicas(Some(descriptor.id), |_| ()).await;
                 break;
             }
         }
