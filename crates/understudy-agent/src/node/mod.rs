@@ -123,7 +123,7 @@ impl Node {
             request,
         ));
         let (start_reply, result) = oneshot::channel();
-        let hosted = HostedProcess::new(process, reservation);
+        let hosted = Box::new(HostedProcess::new(process, reservation));
         mailbox
             .send_command(Command::AddReplica { replica, hosted, start_reply: Some(start_reply) })
             .await;

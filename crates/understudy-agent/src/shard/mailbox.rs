@@ -22,7 +22,7 @@ pub(crate) type Visitor = Box<dyn FnOnce(&mut dyn Iterator<Item = &mut Slot>) + 
 pub(crate) enum Command {
     AddReplica {
         replica: Box<Replica>,
-        hosted: HostedProcess,
+        hosted: Box<HostedProcess>,
         start_reply: Option<StartReply>,
     },
     /// Ignored if the replica no longer exists.

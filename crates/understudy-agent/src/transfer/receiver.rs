@@ -165,7 +165,7 @@ async fn receive_transfer(
                 );
                 let command = Command::AddReplica {
                     replica: Box::new(replica),
-                    hosted: spare.take_process()?,
+                    hosted: Box::new(spare.take_process()?),
                     start_reply: None,
                 };
                 let mailbox = host.get_mailbox(descriptor.id);
