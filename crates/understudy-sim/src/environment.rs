@@ -114,7 +114,7 @@ impl World {
                 self.hosts[host].disk.contents.insert(hash);
                 let result = FileResult::Content(ContentReference { hash, size: 1, path });
                 let resolved_at = self.now + self.random.u64(..20 * MILLISECOND);
-                self.schedule_event(resolved_at, slot, ReplicaEvent::FileResolved(result));
+                self.schedule_event(resolved_at, slot, ReplicaEvent::FileResolved(Ok(result)));
             }
             Action::FetchContent { source, content } => {
                 self.start_transfer(slot, Purpose::Fetching(content.hash), &source, None)

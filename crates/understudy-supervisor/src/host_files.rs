@@ -24,6 +24,19 @@ use crate::visibility::{Access, Visibility};
 /// The largest encoded listing: about 150,000 entries. A larger one gives `EOVERFLOW`.
 const MAX_LISTING_BYTES: usize = MAX_RECORD_BYTES / 4 * 3;
 
+/// The errors that follow from the requested path, and not from the state of the host.
+const PATH_ERRNOS: [i32; 9] = [
+    libc::ENOENT,
+    libc::EACCES,
+    libc::EPERM,
+    libc::ENOTDIR,
+    libc::EISDIR,
+    libc::ELOOP,
+    libc::ENAMETOOLONG,
+    libc::EINVAL,
+    libc::EOVERFLOW,
+];
+
 /// The host files that one match may read: its executable and interpreters with their
 /// installations, its read paths, and the libraries and runtimes of the system.
 #[derive(Debug)]
@@ -41,7 +54,9 @@ impl HostFiles {
     }
 
     /// Answers an untrusted `request`. Content is in the cache on return, so this can take long.
-    pub fn resolve_request(&self, request: &FileRequest) -> FileResult {
+    ///
+    /// An error is a fault of this host, such as a full disk, which the match must not see.
+    pub fn resolve_request(&self, request: &FileRequest) -> io::Result<FileResult> {
         let result = match request {
             FileRequest::Metadata(path) => {
                 self.open_path(path).map(|(_, metadata)| FileResult::Metadata(metadata))
@@ -49,7 +64,10 @@ impl HostFiles {
             FileRequest::Listing(path) => self.list_directory(path).map(FileResult::Listing),
             FileRequest::Content(path) => self.import_content(path).map(FileResult::Content),
         };
-        result.unwrap_or_else(|error| FileResult::Error(error.raw_os_error().unwrap_or(libc::EIO)))
+        result.or_else(|error| match error.raw_os_error() {
+            Some(errno) if PATH_ERRNOS.contains(&errno) => Ok(FileResult::Error(errno)),
+            _ => Err(error),
+        })
     }
 
     /// Opens a visible path with `O_PATH`. No symbolic link is followed, so the name that the policy
@@ -99,7 +117,12 @@ impl HostFiles {
             FileKind::Directory => return Err(Errno::ISDIR.into()),
             FileKind::Symlink(_) => return Err(Errno::LOOP.into()),
         }
-        let (hash, size) = self.cache.import_file(&File::open(get_reopening_path(&handle))?)?;
+        let file = File::open(get_reopening_path(&handle))?;
+        let (hash, size) = self.cache.import_file(&file).map_err(|error| {
+            let (source, cache) =
+                (convert_path(path).display(), self.cache.get_directory().display());
+            io::Error::other(format!("cannot copy {source} to {cache}: {error}"))
+        })?;
         Ok(ContentReference { hash, size, path: path.to_vec() })
     }
 }

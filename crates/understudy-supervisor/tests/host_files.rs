@@ -53,14 +53,14 @@ impl Host {
     }
 
     fn import_content(&self, files: &HostFiles, name: &str) -> Option<ContentReference> {
-        match files.resolve_request(&FileRequest::Content(self.encode_path(name))) {
+        match files.resolve_request(&FileRequest::Content(self.encode_path(name))).unwrap() {
             FileResult::Content(reference) => Some(reference),
             _ => None,
         }
     }
 
     fn list_names(&self, files: &HostFiles, name: &str) -> Vec<String> {
-        let result = files.resolve_request(&FileRequest::Listing(self.encode_path(name)));
+        let result = files.resolve_request(&FileRequest::Listing(self.encode_path(name))).unwrap();
         let FileResult::Listing(entries) = result else { panic!("{result:?}") };
         entries.into_iter().map(|entry| String::from_utf8(entry.name).unwrap()).collect()
     }
@@ -82,10 +82,10 @@ fn shows_only_the_executable_the_read_paths_and_their_ancestors() {
     assert_eq!(host.list_names(&files, "game/maps"), ["a", "b"]);
     assert!(host.import_content(&files, "game/maps/a").is_some());
     for name in ["game/notes", "other/file", "other", "game/maps/../notes"] {
-        let result = files.resolve_request(&FileRequest::Metadata(host.encode_path(name)));
+        let result = files.resolve_request(&FileRequest::Metadata(host.encode_path(name))).unwrap();
         assert_eq!(result, FileResult::Error(libc::ENOENT), "{name}");
     }
-    let result = files.resolve_request(&FileRequest::Metadata(b"/usr/lib".to_vec()));
+    let result = files.resolve_request(&FileRequest::Metadata(b"/usr/lib".to_vec())).unwrap();
     assert!(
         matches!(result, FileResult::Metadata(metadata) if metadata.kind == FileKind::Directory)
     );

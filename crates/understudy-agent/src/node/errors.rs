@@ -54,6 +54,7 @@ impl From<StartFailure> for StartError {
             StartFailure::NoBackupHost => {
                 Self::NoCapacity("no other host accepted the backup".into())
             }
+            StartFailure::HostFault(reason) => Self::NoCapacity(reason),
             StartFailure::ArbiterUnavailable => Self::ArbiterUnavailable,
             StartFailure::ProcessFailed(reason) => Self::ProcessFailed(reason),
         }

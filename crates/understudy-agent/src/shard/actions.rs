@@ -99,7 +99,11 @@ impl Slot {
                     let host_files = host_files.get_or_init(|| {
                         HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths)
                     });
-                    let event = ReplicaEvent::FileResolved(host_files.resolve_request(&request));
+                    let result = host_files.resolve_request(&request).inspect_err(
+                        |error| tracing::error!(name, %error, "cannot answer a file request"),
+                    );
+                    let event =
+                        ReplicaEvent::FileResolved(result.map_err(|error| error.to_string()));
                     host.runtime.block_on(return_path.send_event(event));
                 });
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_protocol::files::{ContentReference, FileRequest};
+use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::ids::{AgentId, ReplicaId, Revision, Step};
 use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
@@ -167,8 +167,8 @@ pub enum ArbiterReply {
 pub enum ReplicaEvent {
     /// Answers `Action::ReadRecord` or `Action::SwapRecord`.
     ArbiterReply(ArbiterReply),
-    /// Answers `Action::ResolveFile`.
-    FileResolved(understudy_protocol::files::FileResult),
+    /// Answers `Action::ResolveFile`, or names the fault of this host that prevents an answer.
+    FileResolved(Result<FileResult, String>),
     /// Answers `Action::FetchContent`.
     ContentFetched {
         /// Whether the cache now holds the content.
@@ -238,6 +238,8 @@ pub enum StartFailure {
     NoBackupHost,
     /// The arbiter did not answer.
     ArbiterUnavailable,
+    /// This host could not provide a file, for this reason.
+    HostFault(String),
     /// The match process failed, for this reason.
     ProcessFailed(String),
 }

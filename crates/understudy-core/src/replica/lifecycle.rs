@@ -40,6 +40,8 @@ impl Replica {
         let facts = &self.execution.facts;
         let failure = if let Some(reason) = &self.process_failure {
             StartFailure::ProcessFailed(reason.clone())
+        } else if let Some((_, reason)) = &self.sequencer.file_fault {
+            StartFailure::HostFault(reason.clone())
         } else if let Some(status) = &facts.status.exit_status {
             StartFailure::ProgramEnded {
                 status: status.clone(),

@@ -280,7 +280,7 @@ impl Replica {
     pub fn handle_event(&mut self, now: HostTime, event: ReplicaEvent) {
         match event {
             ReplicaEvent::ArbiterReply(reply) => self.arbiter.reply = Some(reply),
-            ReplicaEvent::FileResolved(result) => self.sequencer.handle_file_result(result),
+            ReplicaEvent::FileResolved(result) => self.sequencer.handle_file_result(now, result),
             ReplicaEvent::ContentFetched { is_present } => {
                 self.handle_content_fetched(now, is_present)
             }

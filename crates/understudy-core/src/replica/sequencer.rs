@@ -32,6 +32,8 @@ pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(9);
 /// The longest time for which events that nothing waits for stay out of the log.
 const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
 
+const FILE_RETRY_DELAY: Duration = Duration::from_millis(200);
+
 const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The reason for a step.
@@ -48,6 +50,7 @@ enum FileLookup {
     Idle,
     Running,
     Resolved(FileResult),
+    RetryAt(HostTime),
 }
 
 #[derive(Debug)]
@@ -55,6 +58,8 @@ pub(super) struct Sequencer {
     /// The seed, until step 1 is appended.
     pub start_seed: Option<[u8; 32]>,
     file_lookup: FileLookup,
+    /// Since when, and why, this host cannot answer the file request.
+    pub file_fault: Option<(HostTime, String)>,
     /// One bit per signal number. Repeats of a pending signal merge, as in Linux.
     pending_signals: u128,
     /// The latest step that delivers a signal.
@@ -72,6 +77,7 @@ impl Sequencer {
         Self {
             start_seed: None,
             file_lookup: FileLookup::Idle,
+            file_fault: None,
             pending_signals: 0,
             signalled_step: Step(0),
             appended_at: now,
@@ -86,8 +92,17 @@ impl Sequencer {
         self.pending_signals |= 1u128.checked_shl(signal.into()).unwrap_or(0);
     }
 
-    pub fn handle_file_result(&mut self, result: FileResult) {
-        self.file_lookup = FileLookup::Resolved(result);
+    pub fn handle_file_result(&mut self, now: HostTime, result: Result<FileResult, String>) {
+        self.file_lookup = match result {
+            Ok(result) => {
+                self.file_fault = None;
+                FileLookup::Resolved(result)
+            }
+            Err(reason) => {
+                self.file_fault.get_or_insert((now, reason));
+                FileLookup::RetryAt(now + FILE_RETRY_DELAY)
+            }
+        };
     }
 
     pub fn record_step_result(&mut self, has_player_output: bool) {
@@ -207,7 +222,12 @@ impl Replica {
     fn find_trigger<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> Option<Trigger> {
         let (sequencer, facts) = (&mut self.sequencer, &self.execution.facts);
         if let Some(request) = &facts.status.file_request {
-            if let FileLookup::Idle = sequencer.file_lookup {
+            let should_resolve = match sequencer.file_lookup {
+                FileLookup::Idle => true,
+                FileLookup::RetryAt(retry_at) => turn.is_due(retry_at),
+                FileLookup::Running | FileLookup::Resolved(_) => false,
+            };
+            if should_resolve {
                 sequencer.file_lookup = FileLookup::Running;
                 let action = Action::ResolveFile {
                     program: facts.program.clone(),

@@ -37,6 +37,9 @@ pub enum RunnerError {
     /// A process or a temporary directory could not be created.
     #[error("cannot start a match process: {0}")]
     Launch(#[from] io::Error),
+    /// This host could not answer a file request.
+    #[error("cannot read a file for the program: {0}")]
+    HostFile(io::Error),
     /// The match process failed.
     #[error(transparent)]
     Process(#[from] ProcessError),
@@ -232,7 +235,7 @@ impl LocalRunner {
         eprint!("{}", self.process.steps.take_diagnostics());
         self.transcript.apply_output(StepOutput::decode_bytes(&self.output)?)?;
         recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
-        self.queue_responses();
+        self.queue_responses()?;
         if is_due(self.options.restore_interval) {
             self.restore_in_fresh_process()?;
         }
@@ -287,9 +290,9 @@ impl LocalRunner {
     }
 
     /// Queues the file result and the acknowledgements that the latest step calls for.
-    fn queue_responses(&mut self) {
+    fn queue_responses(&mut self) -> Result<(), RunnerError> {
         if let Some(request) = &self.transcript.status.file_request {
-            let result = self.files.resolve_request(request);
+            let result = self.files.resolve_request(request).map_err(RunnerError::HostFile)?;
             if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result) {
                 self.missing_paths.insert(OsStr::from_bytes(path).into());
             }
@@ -307,6 +310,7 @@ impl LocalRunner {
                 encode_into(&event, &mut self.pending_events);
             }
         }
+        Ok(())
     }
 
     /// Returns when the next step is due, or `None` if the process waits for events only.

@@ -94,3 +94,20 @@ async fn hosts_without_the_executable_take_over() {
     wait_for_play(&mut players).await;
     server.assert_no_drift().await;
 }
+
+#[tokio::test]
+async fn a_host_that_cannot_cache_a_file_hands_the_match_over() {
+    let context = TestContext::acquire_context("broken-cache");
+    let path = context.output_directory.join("map");
+    fs::write(&path, "content of a new map").unwrap();
+    let mut program = build_tcp_server(&context, "storage_server.py");
+    program.read_paths.push(path.to_str().unwrap().into());
+    let server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    let primary = server.get_details().await.summary.primary.unwrap();
+    let host_directory = server.testbed.get_directory().join("hosts").join(&primary);
+    fs::remove_dir_all(host_directory.join("state/content")).unwrap();
+
+    assert_eq!(client.fetch_reply(&format!("open {}", path.display())).await, "20");
+    assert_ne!(server.get_details().await.summary.primary, Some(primary));
+}
