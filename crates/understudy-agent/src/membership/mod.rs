@@ -72,6 +72,8 @@ struct Shared {
     link_pool: LinkPool,
     /// Requests a write of the host record.
     record_changed: Notify,
+    /// Reports that the stored host record is missing or belongs to another agent.
+    registration_lost: Notify,
     /// The primaries chosen since the loads of the fleet were last read.
     primary_choice_count: AtomicUsize,
     is_stopped: AtomicBool,
@@ -148,6 +150,7 @@ impl Membership {
             placement: Mutex::new(Placement::new(now, Arc::new(record), seed)),
             link_pool,
             record_changed: Notify::new(),
+            registration_lost: Notify::new(),
             primary_choice_count: AtomicUsize::new(0),
             is_stopped: AtomicBool::new(false),
         });
@@ -208,6 +211,11 @@ impl Membership {
         detector.list_reports().any(|(peer, report)| {
             peer == agent && report.status.is_some_and(|status| status.is_cordoned)
         })
+    }
+
+    /// Returns when this agent finds that it was removed, or that another has taken its name.
+    pub async fn wait_for_lost_registration(&self) {
+        self.work.shared.registration_lost.notified().await;
     }
 
     /// Returns the registration of this host, with its current cordon state.

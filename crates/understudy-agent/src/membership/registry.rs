@@ -53,12 +53,43 @@ async fn put_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), Arbit
 }
 
 pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
+    let mut renewed_at = read_host_time();
     loop {
         sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL)).await;
-        if let Err(error) = put_liveness(&shared, &arbiter).await {
-            tracing::warn!(%error, "renewing the liveness record failed");
+        let started_at = read_host_time();
+        let renewal = async {
+            put_liveness(&shared, &arbiter).await?;
+            // An operator can remove a host only while it has no liveness record.
+            if read_host_time() - renewed_at >= LIVENESS_TIME_TO_LIVE {
+                let name = shared.lock_detector().get_local_record().identity.name.clone();
+                let stored = arbiter.get_record::<HostRecord>(&name).await?;
+                check_local_record(&shared, stored.as_ref().map(|stored| &stored.value));
+            }
+            Ok::<_, ArbiterError>(())
+        };
+        match renewal.await {
+            Ok(()) => renewed_at = started_at,
+            Err(error) => tracing::warn!(%error, "renewing the liveness record failed"),
         }
     }
+}
+
+/// Compares the `stored` record of the name of this host with this agent, and restores a missing one.
+fn check_local_record(shared: &Shared, stored: Option<&HostRecord>) {
+    let identity = shared.lock_detector().get_local_record().identity.clone();
+    match stored {
+        Some(record) if record.identity.agent == identity.agent => return,
+        Some(record) => tracing::error!(
+            name = identity.name,
+            peer_address = %record.identity.peer_address,
+            "another agent has registered the name of this host; host names must be unique"
+        ),
+        None => {
+            tracing::warn!(name = identity.name, "this host was removed; registering it again");
+            shared.record_changed.notify_one();
+        }
+    }
+    shared.registration_lost.notify_one();
 }
 
 pub(super) async fn publish_record_changes(shared: Arc<Shared>, arbiter: Arbiter) {
@@ -137,24 +168,12 @@ impl HostListFollower {
         if self.listed_revision.replace(list.revision).is_some() {
             self.shared.lock_placement().update_hosts(read_host_time(), records);
         } else {
-            self.check_local_record(&records);
+            let name = self.shared.lock_detector().get_local_record().identity.name.clone();
+            let stored = records.iter().find(|record| record.identity.name == name);
+            check_local_record(&self.shared, stored.map(Arc::as_ref));
             self.shared.lock_placement().replace_hosts(read_host_time(), records);
         }
         Ok(())
-    }
-
-    /// Restores the record of this host if the complete list `records` lacks it.
-    fn check_local_record(&self, records: &[Arc<HostRecord>]) {
-        let identity = self.shared.lock_detector().get_local_record().identity.clone();
-        match records.iter().find(|record| record.identity.name == identity.name) {
-            None => self.shared.record_changed.notify_one(),
-            Some(record) if record.identity.agent != identity.agent => tracing::error!(
-                name = identity.name,
-                peer_address = %record.identity.peer_address,
-                "another agent has registered the name of this host; host names must be unique"
-            ),
-            Some(_) => {}
-        }
     }
 
     async fn read_liveness_records(&self) -> Result<(), ArbiterError> {

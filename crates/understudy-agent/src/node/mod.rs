@@ -25,6 +25,9 @@ use crate::shard::{Command, Slot, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::write_status;
 
+/// The time in which a request that found this host removed has finished recording losses.
+const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
+
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The use of a match process.
@@ -163,6 +166,24 @@ impl Node {
                     let has_ended =
                         unsent_signal.is_none() && self.host.store.get_end_marker_path(id).exists();
                     return if has_ended { Ok(()) } else { Err(CommandError::NotHosted) };
+                }
+            }
+        }
+    }
+
+    /// The matches of a removed host may be recorded as lost, and must not play on if it returns.
+    async fn verify_records_after_removal(self) {
+        loop {
+            self.host.membership.wait_for_lost_registration().await;
+            for delay in [Duration::ZERO, LOSS_RECORDING_DELAY] {
+                tokio::time::sleep(delay).await;
+                let identify =
+                    |slot: &Slot| (slot.replica.get_descriptor().id, slot.replica.get_id());
+                for (match_id, replica) in collect_from_replicas(&self.host, identify).await {
+                    self.host
+                        .get_mailbox(match_id)
+                        .send_command(Command::Event(replica, ReplicaEvent::VerifyRecord))
+                        .await;
                 }
             }
         }

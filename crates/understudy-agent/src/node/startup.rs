@@ -190,6 +190,7 @@ impl Node {
         tokio::spawn(run_heap_trimming());
         let node = Self { host };
         tokio::spawn(node.clone().run_rebalancer());
+        tokio::spawn(node.clone().verify_records_after_removal());
         Ok(node)
     }
 }

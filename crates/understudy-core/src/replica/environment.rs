@@ -189,6 +189,8 @@ pub enum ReplicaEvent {
     Signal(u8),
     /// Asks the other member to replace this replica, with a new backup on the named host if any.
     RequestMigration(Option<String>),
+    /// Reads the record, which may have been ended from outside while this host was away.
+    VerifyRecord,
     /// Withdraws `RequestMigration`.
     CancelMigration,
 }

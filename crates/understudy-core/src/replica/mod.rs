@@ -298,6 +298,7 @@ impl Replica {
             ReplicaEvent::RequestMigration(target_host) => {
                 self.migration = Some(Migration { target_host })
             }
+            ReplicaEvent::VerifyRecord => self.arbiter.request_read(),
             ReplicaEvent::CancelMigration => self.migration = None,
         }
     }
