@@ -50,7 +50,7 @@ def run_audit() -> int:
     parser.add_argument("--jobs", type=int, default=4, help="scenarios that run at once")
     parser.add_argument("--seed", type=int, default=1, help="selects the hosts that fail")
     parser.add_argument("--repeat", type=int, default=1, help="runs with consecutive seeds")
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     if unknown_names := set(options.scenarios) - set(SCENARIOS):
         parser.error(f"unknown scenarios: {sorted(unknown_names)}")
     start_time = time.time()
