@@ -1,23 +1,18 @@
 //! The per-host agent of Understudy.
 
-pub mod clock;
-pub mod metrics;
-
-pub mod membership;
-
-pub mod node;
-
+mod api;
+mod clock;
 mod heap;
 mod host;
 mod load;
 mod locator;
 mod match_store;
+pub mod membership;
+mod metrics;
+mod node;
 mod retention;
+pub mod service;
 mod shard;
 mod spare_pool;
 mod status_publisher;
 mod transfer;
-
-mod api;
-
-pub mod service;

@@ -30,7 +30,7 @@ enum Job {
 
 pub(crate) struct MatchStore {
     root: PathBuf,
-    /// Bounded by `queue_space`, and by one barrier per transfer.
+    /// Bounded by `queue_space`, and by one barrier per waiting task.
     jobs: mpsc::UnboundedSender<Job>,
     queue_space: Arc<Semaphore>,
     export_lock: Arc<tokio::sync::Mutex<()>>,
@@ -83,6 +83,10 @@ impl MatchStore {
             ArtifactKind::Console => "console",
             ArtifactKind::Recording => "recording",
         })
+    }
+
+    pub fn get_files_path(&self, match_id: MatchId) -> PathBuf {
+        self.get_directory(match_id).join("files")
     }
 
     pub fn get_end_marker_path(&self, match_id: MatchId) -> PathBuf {
@@ -145,11 +149,11 @@ impl MatchStore {
         snapshots: SnapshotPort,
     ) -> anyhow::Result<PathBuf> {
         let directory = self.get_directory(match_id);
+        let path = self.get_files_path(match_id);
         let guard = self.export_lock.clone().lock_owned().await;
         run_blocking(move || {
             let _guard = guard;
             create_private_directory(&directory)?;
-            let path = directory.join("files");
             create_private_directory(&path)?;
             let replacement = tempfile::tempdir_in(&directory)?;
             snapshots.export_files(replacement.path())?;

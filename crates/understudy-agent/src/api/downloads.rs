@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use tokio::io::AsyncReadExt;
 use tokio::task::spawn_blocking;
 use tokio_util::io::ReaderStream;
+use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, LOG_COMPLETE_HEADER, LogsQuery};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
@@ -156,18 +157,23 @@ async fn read_local_artifact(
     artifact: Artifact<'_>,
 ) -> ApiResult<Response> {
     let descriptor = &view.get_record().descriptor;
-    let directory = state.node.get_match_directory(descriptor.id);
+    let store = state.node.get_store();
+    let get_path = |kind| store.get_artifact_path(descriptor.id, kind);
     let is_running = view.require_running().is_ok();
     let (description, result) = match artifact {
-        Artifact::Logs(_) if !is_running && !directory.exists() => {
+        Artifact::Logs(_) if !is_running && !store.get_directory(descriptor.id).exists() => {
             ("output", Err(io::ErrorKind::NotFound.into()))
         }
         Artifact::Logs(query) => {
             let is_complete = is_output_complete(state, view).await;
-            ("output", read_console(directory.join("console"), query, is_complete).await)
+            if is_complete {
+                // A backup that has completed may still have its last output in the queue.
+                store.wait_for_writes().await;
+            }
+            ("output", read_console(get_path(ArtifactKind::Console), query, is_complete).await)
         }
         Artifact::Recording => {
-            let file = tokio::fs::File::open(directory.join("recording")).await;
+            let file = tokio::fs::File::open(get_path(ArtifactKind::Recording)).await;
             ("recording", async { stream_file(file?, "application/octet-stream").await }.await)
         }
         Artifact::Files if is_running => {
@@ -176,7 +182,7 @@ async fn read_local_artifact(
             let path = result.map_err(|it| RequestError::new(ErrorCode::HostUnavailable, it))?;
             ("files", stream_directory(path).await)
         }
-        Artifact::Files => ("files", stream_directory(directory.join("files")).await),
+        Artifact::Files => ("files", stream_directory(store.get_files_path(descriptor.id)).await),
     };
     result.map_err(|error| {
         let code = match error.kind() {

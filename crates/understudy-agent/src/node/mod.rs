@@ -20,6 +20,7 @@ pub use self::startup::NodeConfig;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
+use crate::match_store::MatchStore;
 use crate::membership::Membership;
 use crate::shard::{Command, Slot, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
@@ -205,9 +206,9 @@ impl Node {
         summaries
     }
 
-    /// Returns the directory with the `console`, the `recording` and the `files` of the match.
-    pub fn get_match_directory(&self, id: MatchId) -> PathBuf {
-        self.host.store.get_directory(id)
+    /// Returns the store with the output, the recording and the written files of each match.
+    pub fn get_store(&self) -> &MatchStore {
+        &self.host.store
     }
 
     /// Saves the files that a live match has written, and returns their directory.
