@@ -33,6 +33,7 @@ test in `tests/simulation/scenarios.rs`, which was seen to fail with the fix dis
 | 258360d, 452450 | A leaked replica | A member stopped reading the record once it had sealed. When its candidate had failed and it had missed its dismissal, it retried its seeding every 50 ms for as long as the hosts refused it | It reads the record throughout a reconfiguration |
 | 258360d, 212735, 267958 and 471360 | P5 at a player | After three failovers in a row, every host in the client's route was dead. From 2 s of silence on it asked one agent every 400 ms, and half of those were dead too | It starts at 1.5 s, and asks two at a time |
 | 258360d, 212063 | P5 | Log bytes that a host received for its stopped process counted as progress, which added 330 ms to the timeout. A stopped spare took another 1.5 s | Only steps, the end of a content fetch and the transfer of a backlog count. The end of a fetch had not counted at all, which was found by reading and has no test |
+| b7a55d3, 989769 | P5 | The fix for 47784 was incomplete: a backup that got the record only after the partition was then heard to be running, and the whole partition counted again. It was the one failure of 1,000,000 seeds | The time starts when the backup holds the records and their content |
 | dc22775, 17383 | P5 | After 3 s of heavy loss, the TCP link of a seeding waited 3 s more in its backoff. This was found in the model of TCP, not on a real link | Links set `TCP_RTO_MAX_MS` to 1 s, the least that the kernel accepts. Before Linux 6.15 the delay remains |
 
 None of them lost a match or showed a player a wrong update. The first 2,000 seeds found two; the three bugs of
@@ -80,3 +81,18 @@ Independent faults almost never produce two takeovers within one lease, or a lat
 abandon its candidate. So two in ten bursts now start from such a pattern. The last two mutations are masked by other
 code: every append asks for the inherited lease, and a sealed backup runs no further record and still records its grant.
 The model check covers both rules.
+
+## The fleet
+
+The first runs of 400 hosts never finished: 7,067 of 7,088 players never joined. With a warm-up of 1 s in place of 6 s
+they did. All simulated hosts had started at the same instant, so all listed the hosts at 10 s, which is 1.3 s of work
+for the modelled etcd; and the model queued every repeated locate request, which the agent merges. With both changed the
+runs finish. The likely mechanism, which was not confirmed, is that once the queue exceeds the 2 s timeout, no client gets
+a latency sample, each sends its batch nine times, and the queue never drains. `arbiter-client.md` saw timeouts of that
+kind on a real etcd that was short of CPU, so a whole fleet that starts at once deserves a test on real machines.
+
+The p99 at 1,000 hosts was 873 ms before those changes and 1,281 ms after, so that figure is sensitive to the phase of the
+other load on the arbiter. The figures in `docs/simulator.md` are from the code of b7a55d3.
+
+Refreshing the spares of 150 `full` matches is 2 MiB every 3 to 4 s each, or about 86 MiB/s a host. That nearly fills a
+link of 100 MiB/s before any failure.
