@@ -70,6 +70,7 @@ class Harness:
         with (self.directory / "proxy.log").open("a") as log:
             command = [executable, "proxy", "--threads", "1", *routes]
             proxy = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        self.proxy_pid = proxy.pid
         if proxy.stdout is None or proxy.stdout.readline() != b"ready\n":
             raise RuntimeError("the proxy did not print `ready`")
         for index, name in enumerate(names):
@@ -113,6 +114,9 @@ class Harness:
             for name in self.list_live_matches()
             if sum(host in hosts for host in self.get_members(name)[1:]) >= member_count
         ]
+
+    def has_no_member_on(self, host: str) -> bool:
+        return not self.list_matches_on(host)
 
     @contextmanager
     def exempt_matches(self, names: list[str], is_held: bool = False) -> Iterator[None]:
@@ -175,6 +179,8 @@ class Harness:
 
     def collect_outcome(self, name: str) -> None:
         outcome = self.record.outcomes[name]
+        # A match stays `protected` for up to 3 s after its exit, or after a later failover.
+        wait_until(lambda: self.cluster.query_json("match", "show", name)["ended_at"], 5, 0.3)
         match = self.cluster.query_json("match", "show", name)
         (self.directory / f"{name}.json").write_text(json.dumps(match, indent=1))
         outcome.state, outcome.drift_count = match["state"], match["drift_count"]

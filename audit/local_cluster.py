@@ -1,5 +1,6 @@
 """A cluster in the current network namespace, and the faults that can be injected into it."""
 
+import glob
 import http.client
 import json
 import os
@@ -44,9 +45,9 @@ def run_nft(script: str) -> None:
 
 def is_halted(target: int) -> bool:
     """Whether no thread of process `target`, or of process group `-target`, can run."""
-    for path in Path("/proc").glob(f"{target if target > 0 else '[0-9]*'}/task/*/stat"):
+    for path in glob.glob(f"/proc/{target if target > 0 else '[0-9]*'}/task/*/stat"):
         try:
-            state, _, group = path.read_text().rpartition(")")[2].split()[:3]
+            state, _, group = Path(path).read_text().rpartition(")")[2].split()[:3]
         except (OSError, ValueError):
             continue  # The thread has exited.
         if (target > 0 or int(group) == -target) and state not in "TtZX":
@@ -120,6 +121,16 @@ class Cluster:
             if "header" in status and status.get("leader") == status["header"]["member_id"]:
                 return pid
         return None
+
+    def try_etcd_write(self, stopped_pid: int) -> bool:
+        """Whether a member other than `stopped_pid` commits a write within 0.2 s."""
+        port = ETCD_CLIENT_PORTS[self.etcd_pids.index(stopped_pid) - 1]
+        connection = http.client.HTTPConnection("127.0.0.1", port, timeout=0.2)
+        try:
+            connection.request("POST", "/v3/kv/put", '{"key": "YXVkaXQ="}')
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
 
     def start_hosts(self, host_count: int, rack_count: int) -> None:
         """With `rack_count` 0, each host has its own rack and can be partitioned."""

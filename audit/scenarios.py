@@ -3,6 +3,7 @@
 import signal
 import time
 from collections.abc import Callable
+from functools import partial
 
 from harness import Harness
 from local_cluster import send_signal, wait_until
@@ -156,9 +157,23 @@ def fail_racks_with_etcd_leader(harness: Harness) -> None:
         leader = cluster.find_etcd_leader() or cluster.etcd_pids[0]
         cluster.halt_process(leader, signal.SIGSTOP)
         cluster.stop_hosts(*hosts)
+        with harness.exempt_matches(harness.list_matches_on(*hosts)):
+            wait_until(partial(cluster.try_etcd_write, leader), 10, 0.01)
+        cluster.log_fault("etcd commits writes")
         harness.wait_for_progress()
         cluster.resume_process(leader)
         fail_and_restart(harness, *hosts)
+
+
+@register_scenario
+def kill_hosts_without_etcd_member(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, has_etcd=True)
+    for pid in cluster.etcd_pids:
+        cluster.halt_process(pid, signal.SIGSTOP)
+        wait_until(partial(cluster.try_etcd_write, pid), 10, 0.01)
+        for _ in range(2):
+            fail_and_restart(harness, harness.pick_members().primary)
+        cluster.resume_process(pid)
 
 
 @register_scenario
@@ -616,6 +631,63 @@ def resume_removed_hosts(harness: Harness) -> None:
         result = cluster.try_command("host", "replicas", host, "--json")
         running = [name for name in names if f'"{name}"' in result.stdout]
         harness.expect_true("lost.replicas", not running, f"{host} still runs {running}")
+
+
+@register_scenario
+def resume_sole_survivor(harness: Harness) -> None:
+    """A match that is listed as lost continues when its last member was only paused."""
+    cluster = harness.start_fleet(4)
+    for is_removed in (False, True):
+        survivor, other = harness.random.sample(harness.pick_members()[1:], 2)
+        cluster.stop_hosts(survivor, other)
+        names = harness.list_matches_on(survivor, other, member_count=2)
+        with harness.exempt_matches(names, is_held=True):
+            if not is_removed:
+                cluster.kill_hosts(other)
+                cluster.restart_hosts(other, disk="empty")
+            time.sleep(11.5)
+            if is_removed:
+                cluster.run_command("host", "remove", other)
+            for match in map(cluster.list_matches().__getitem__, names):
+                harness.expect_true("lost.report", match["ended_at"] is None, f"final: {match}")
+        cluster.resume_hosts(survivor)
+        harness.wait_for_progress()
+        cluster.resume_hosts(other)
+        harness.wait_for_protection()
+
+
+@register_scenario
+def pause_proxy_during_failovers(harness: Harness) -> None:
+    """The proxy returns to find every host of its route dead."""
+    cluster = harness.start_fleet(6, match_count=2)
+    for player in harness.players:
+        player.input_interval = 0.2  # The socket buffer of the stopped proxy must not overflow.
+    match = cluster.list_matches()["match-0"]
+    cluster.halt_process(harness.proxy_pid, signal.SIGSTOP)
+    with harness.exempt_matches(harness.list_live_matches()):
+        for host in (match["primary"], match["backup"], match["spare"]):
+            cluster.stop_hosts(host)
+            wait_until(partial(harness.has_no_member_on, host), 5)
+    cluster.resume_process(harness.proxy_pid)
+
+
+@register_scenario
+def read_results_after_host_death(harness: Harness) -> None:
+    """The output, files and recording of an ended match survive its last primary."""
+    cluster = harness.start_fleet(4, match_count=0)
+    command = harness.build_start_command("recorded", 1)
+    cluster.run_command(*command[:2], "--record", *command[2:])
+    harness.connect_matches(["recorded"])
+    for _ in range(4):
+        fail_and_restart(harness, harness.pick_members().primary)
+    primary = harness.pick_members().primary
+    harness.record.outcomes["recorded"].has_exited_early = True
+    cluster.run_command("match", "stop", "recorded")
+    wait_until(lambda: harness.log_followers["recorded"].poll() is not None, 5)
+    cluster.stop_hosts(primary)
+    path = str(harness.directory / "recording")
+    cluster.run_command("match", "recording", "recorded", "--output", path)
+    cluster.run_command("replay", path)
 
 
 @register_scenario
