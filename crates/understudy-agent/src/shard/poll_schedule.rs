@@ -40,8 +40,12 @@ impl PollSchedule {
         if packet_count > 0 {
             self.received_at = now;
         }
-        self.deadline =
-            is_busy.then(|| if is_drained { now.get_next_multiple(interval) } else { now });
+        self.deadline = is_busy.then(|| match interval {
+            _ if !is_drained => now,
+            // No step waits for this read, so the reads before ticks can postpone it for ever.
+            MAX_INPUT_POLL_INTERVAL => now + interval,
+            _ => now.get_next_multiple(interval),
+        });
     }
 }
 
@@ -71,7 +75,7 @@ mod tests {
     fn forgets_a_limit_after_two_periods() {
         let mut schedule = PollSchedule::default();
         schedule.limit_interval(Duration::from_millis(1));
-        for expected_deadline in [1, 9] {
+        for expected_deadline in [1, 12] {
             schedule.expire_limits();
             schedule.record_read(HostTime(0), 2, true);
             assert_eq!(schedule.get_deadline(), Some(at_milliseconds(expected_deadline)));

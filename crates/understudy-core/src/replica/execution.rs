@@ -120,6 +120,7 @@ pub(super) struct ExecutedStep {
 /// What a step means for replication.
 pub(super) struct StepSummary {
     pub has_player_output: bool,
+    pub has_update: bool,
     pub has_new_unsupported_feature: bool,
     pub has_just_exited: bool,
 }
@@ -236,6 +237,7 @@ impl Execution {
         }
         let summary = StepSummary {
             has_player_output: effects.has_player_output,
+            has_update: effects.update_bytes > 0,
             has_new_unsupported_feature: facts.unsupported_features.len() > feature_count,
             has_just_exited: output.status.exit_status.is_some()
                 && facts.status.exit_status.is_none(),

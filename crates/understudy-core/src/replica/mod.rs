@@ -267,7 +267,7 @@ impl Replica {
             self.preempted_step = Some(status.step);
         }
         self.is_status_stale |= summary.has_new_unsupported_feature;
-        self.sequencer.record_step_result(summary.has_player_output);
+        self.sequencer.record_step_result(&summary, status.next_timer);
         if summary.has_player_output || summary.has_just_exited {
             self.backup
                 .iter_mut()

@@ -5,9 +5,10 @@ use std::time::Duration;
 use understudy_protocol::files::FileResult;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, RecordWriter};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::environment::{Action, Environment};
+use super::execution::StepSummary;
 use super::turn::Turn;
 use super::{Replica, Role};
 use crate::session::Urgency;
@@ -20,14 +21,32 @@ const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
 
 /// The time between steps for inputs, while the program rarely answers them at once.
-const INPUT_BATCH_WINDOW: Duration = Duration::from_millis(3);
+const INPUT_BATCH_WINDOW: Duration = Duration::from_millis(4);
+
+/// The time between steps for inputs, while the program only collects them for its next timer.
+/// The first answer after such a period is late by at most this.
+const COLLECTING_BATCH_WINDOW: Duration = Duration::from_millis(20);
+
+/// A program is presumed to react to inputs for this long after it has done so.
+const REACTION_MEMORY: Duration = Duration::from_secs(60);
+
+/// The same after a join, because a handshake is likely to follow.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(1);
+
+/// A step that brings the next timer forward by more than this has set a new one. Less can result
+/// from a timeout in whole milliseconds.
+const TIMER_ROUNDING: Duration = Duration::from_millis(2);
+
+/// Inputs that share a step with a timer arrive this long before it, so that the program reads them
+/// before its tick. The runtime skips a sleep of this length, so the timer fires in the same step.
+const INPUT_LEAD_NANOSECONDS: u64 = 200_000;
 
 /// The time between steps for inputs, while the program answers most of them at once. A client
 /// that waits for each answer is limited to one request per window.
 const REQUEST_BATCH_WINDOW: Duration = Duration::from_micros(500);
 
 /// The longest time for which a packet waits unread when no program waits for it.
-pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(9);
+pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(12);
 
 /// The longest time for which events that nothing waits for stay out of the log.
 const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
@@ -67,6 +86,10 @@ pub(super) struct Sequencer {
     appended_at: HostTime,
     memory_digested_at: HostTime,
     running_trigger: Trigger,
+    /// The timer that the program had set before the running step.
+    preceding_timer: Option<GuestTime>,
+    /// Until this time the program is presumed to react to inputs. After it, it collects them.
+    reactive_until: HostTime,
     /// For each trigger, one bit for each of its latest 8 steps: whether it had output for players.
     output_history: [u8; 3],
     buffer: Vec<u8>,
@@ -83,6 +106,8 @@ impl Sequencer {
             appended_at: now,
             memory_digested_at: now,
             running_trigger: Trigger::Other,
+            preceding_timer: None,
+            reactive_until: now,
             output_history: [u8::MAX, 0, 0],
             buffer: Vec::new(),
         }
@@ -105,16 +130,23 @@ impl Sequencer {
         };
     }
 
-    pub fn record_step_result(&mut self, has_player_output: bool) {
+    pub fn record_step_result(&mut self, summary: &StepSummary, next_timer: Option<GuestTime>) {
         let history = &mut self.output_history[self.running_trigger as usize];
-        *history = *history << 1 | u8::from(has_player_output);
+        *history = *history << 1 | u8::from(summary.has_player_output);
+        // Without a timer, only inputs drive the program.
+        let has_same_timer = (self.preceding_timer.zip(next_timer))
+            .is_some_and(|(preceding, next)| preceding - next <= TIMER_ROUNDING);
+        if self.running_trigger == Trigger::Input && (summary.has_update || !has_same_timer) {
+            self.reactive_until = self.appended_at + REACTION_MEMORY;
+        }
     }
 
-    fn get_batch_window(&self) -> Duration {
+    /// Returns the time between steps for inputs, or `None` if the program only collects them.
+    fn get_batch_window(&self) -> Option<Duration> {
         if self.is_output_likely(Trigger::Input) {
-            REQUEST_BATCH_WINDOW
+            Some(REQUEST_BATCH_WINDOW)
         } else {
-            INPUT_BATCH_WINDOW
+            (self.appended_at < self.reactive_until).then_some(INPUT_BATCH_WINDOW)
         }
     }
 
@@ -138,11 +170,20 @@ impl Replica {
         let Some(trigger) = self.find_trigger(turn) else { return };
 
         let (sequencer, facts) = (&mut self.sequencer, &mut self.execution.facts);
-        let header = self.clock.sample_header(
-            turn.now,
-            turn.environment.get_wall_time(),
-            facts.status.next_timer,
-        );
+        let urgency = self.sessions.get_pending_urgency();
+        if urgency == Some(Urgency::Immediate) {
+            sequencer.reactive_until = sequencer.reactive_until.max(turn.now + HANDSHAKE_TIME);
+        }
+        let has_input_lead = trigger == Trigger::Timer
+            && urgency == Some(Urgency::Input)
+            && facts.status.wakes_on_input
+            && sequencer.get_batch_window().is_none();
+        let lead = if has_input_lead { INPUT_LEAD_NANOSECONDS } else { 0 };
+        let time_limit =
+            facts.status.next_timer.map(|timer| GuestTime(timer.0.saturating_sub(lead)));
+        let header =
+            self.clock.sample_header(turn.now, turn.environment.get_wall_time(), time_limit);
+        sequencer.preceding_timer = facts.status.next_timer;
         sequencer.buffer.clear();
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
         if let Some(seed) = sequencer.start_seed.take() {
@@ -190,12 +231,13 @@ impl Replica {
     }
 
     /// Returns how long an input for this replica may wait in the socket buffer of its host. A driver
-    /// that reads player packets at each multiple of this, and before each deadline, adds no latency of its own.
+    /// that reads player packets before each deadline, and at each multiple of an interval below
+    /// [`MAX_INPUT_POLL_INTERVAL`], adds no latency of its own to an answer.
     pub fn get_input_poll_interval(&self) -> Duration {
         if self.role != Role::Primary || !self.execution.facts.status.wakes_on_input {
             MAX_INPUT_POLL_INTERVAL
         } else {
-            self.sequencer.get_batch_window()
+            self.sequencer.get_batch_window().unwrap_or(MAX_INPUT_POLL_INTERVAL)
         }
     }
 
@@ -245,9 +287,14 @@ impl Replica {
         if sequencer.start_seed.is_some() || sequencer.pending_signals != 0 {
             return Some(Trigger::Other);
         }
-        let window = sequencer.get_batch_window();
         let (trigger, interval) = match self.sessions.get_pending_urgency()? {
-            Urgency::Input if facts.status.wakes_on_input => (Trigger::Input, window),
+            Urgency::Input if facts.status.wakes_on_input => {
+                let Some(window) = sequencer.get_batch_window() else {
+                    let due_at = sequencer.appended_at + COLLECTING_BATCH_WINDOW;
+                    return turn.is_due(due_at).then_some(Trigger::Input);
+                };
+                (Trigger::Input, window)
+            }
             Urgency::Immediate => (Trigger::Input, REQUEST_BATCH_WINDOW),
             Urgency::Input | Urgency::Lazy => (Trigger::Other, LAZY_EVENT_DELAY),
         };

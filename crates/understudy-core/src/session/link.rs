@@ -27,6 +27,9 @@ const MAX_UNACKNOWLEDGED_UPDATE_BYTES: u64 =
 /// check waits until the ping has left. So time without a lease counts against no player.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Checks are at the nearest multiple of this, so that they share wake-ups.
+const CHECK_GRANULARITY: Duration = Duration::from_millis(200);
+
 /// A player is disconnected after this many consecutive checks without a packet from it.
 const MAX_IDLE_CHECK_COUNT: u32 = 30;
 
@@ -43,6 +46,10 @@ const RATE_LIMIT_COST: Duration = Duration::from_micros(20);
 
 /// Packets are dropped while a player is this far ahead of its rate: a burst of 10,000.
 const RATE_LIMIT_BURST: Duration = Duration::from_millis(200);
+
+fn compute_next_check(now: HostTime) -> HostTime {
+    (now + (CHECK_INTERVAL - CHECK_GRANULARITY / 2)).get_next_multiple(CHECK_GRANULARITY)
+}
 
 /// The packet numbers that have arrived, as the highest and a bit for each of the last 64.
 #[derive(Debug, Default)]
@@ -145,7 +152,7 @@ impl Link {
             announcement: None,
             closing_reason: None,
             leave_reason: None,
-            next_check_at: now + CHECK_INTERVAL,
+            next_check_at: compute_next_check(now),
             idle_check_count: 0,
             stalled_check_count: 0,
             checked_consumed_offset: 0,
@@ -263,7 +270,7 @@ impl Link {
         if now < self.next_check_at {
             return;
         }
-        self.next_check_at = now + CHECK_INTERVAL;
+        self.next_check_at = compute_next_check(now);
         let consumed_offset = self.updates.get_consumed_offset();
         let must_read = self.transport == Transport::Udp
             || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));

@@ -52,6 +52,18 @@ impl Schedule {
         self.next_scan_at = Some(self.next_scan_at.map_or(deadline, |other| other.min(deadline)));
     }
 
+    /// Postpones the next scan to the earliest deadline. A tick postpones all deadlines, and the
+    /// scan would otherwise wake the driver once a tick to find nothing.
+    pub(super) fn postpone_scan(&mut self) {
+        let earliest_deadline = self.deadlines.get_values().iter().copied().min();
+        self.next_scan_at = earliest_deadline.filter(|&deadline| deadline != STOPPED_TIMER);
+    }
+
+    /// Returns whether at least a quarter of the links have a packet to send.
+    pub(super) fn is_broadcast_ready(&self) -> bool {
+        4 * self.ready_players.len() >= self.deadlines.get_values().len()
+    }
+
     pub(super) fn remove_timer(&mut self, player: PlayerIndex) {
         self.deadlines.remove(player);
     }
@@ -69,14 +81,12 @@ impl Schedule {
         if self.next_scan_at.is_none_or(|next_scan_at| now < next_scan_at) {
             return;
         }
-        let mut earliest_deadline = STOPPED_TIMER;
         for (player, deadline) in self.deadlines.iterate_mut() {
             if *deadline <= now {
                 *deadline = STOPPED_TIMER;
                 expired_players.push(player);
             }
-            earliest_deadline = earliest_deadline.min(*deadline);
         }
-        self.next_scan_at = Some(earliest_deadline).filter(|&deadline| deadline != STOPPED_TIMER);
+        self.postpone_scan();
     }
 }

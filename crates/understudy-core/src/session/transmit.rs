@@ -120,6 +120,7 @@ impl PlayerSessions {
             announcement: Announcement { version: self.announcement_version, route },
             buffer: [0; MAX_PACKET_BYTES],
         };
+        let is_broadcast = self.schedule.is_broadcast_ready();
         while let Some(player) = self.schedule.ready_players.pop_front() {
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.is_ready = false;
@@ -133,6 +134,9 @@ impl PlayerSessions {
                 None => link.inputs.cancel_acknowledgement(),
             }
             self.schedule.set_timer(player, link);
+        }
+        if is_broadcast {
+            self.schedule.postpone_scan();
         }
         while let Some(reply) = self.admission.pop_reply() {
             let key = self.admission.derive_key(&reply.identity);
