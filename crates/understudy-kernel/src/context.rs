@@ -62,10 +62,14 @@ impl<'a> Context<'a> {
         Err(ENAMETOOLONG)
     }
 
-    /// Calls `operation` with a buffer of [`SCRATCH_BYTES`] unspecified bytes.
-    pub fn use_scratch<T>(&mut self, operation: impl FnOnce(&mut Self, &mut [u8]) -> T) -> T {
+    /// Calls `operation` with a buffer of at least `length` unspecified bytes.
+    pub fn use_scratch<T>(
+        &mut self,
+        length: usize,
+        operation: impl FnOnce(&mut Self, &mut [u8]) -> T,
+    ) -> T {
         let mut scratch = std::mem::take(&mut self.kernel.scratch);
-        scratch.resize(SCRATCH_BYTES, 0);
+        scratch.resize(scratch.len().max(length), 0);
         let result = operation(self, &mut scratch);
         self.kernel.scratch = scratch;
         result

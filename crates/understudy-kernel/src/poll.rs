@@ -66,7 +66,7 @@ impl Context<'_> {
         if count == 0 {
             return if self.is_poll_complete(0, timeout) { Ok(0) } else { Err(Failure::Blocked) };
         }
-        self.use_scratch(|context, scratch| {
+        self.use_scratch(6 * set_length, |context, scratch| {
             let (requests, results) = scratch[..6 * set_length].split_at_mut(3 * set_length);
             requests.fill(0);
             results.fill(0);

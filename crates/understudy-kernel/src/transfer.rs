@@ -33,7 +33,7 @@ impl Context<'_> {
         length: usize,
         mut consume: impl FnMut(&mut Self, &[u8]) -> SyscallResult<()>,
     ) -> SyscallResult {
-        self.use_scratch(|context, scratch| {
+        self.use_scratch(MAX_CHUNK_BYTES.min(length), |context, scratch| {
             for offset in (0..length).step_by(MAX_CHUNK_BYTES) {
                 let chunk = &mut scratch[..MAX_CHUNK_BYTES.min(length - offset)];
                 if let Err(failure) =
@@ -54,7 +54,7 @@ impl Context<'_> {
         length: usize,
         mut produce: impl FnMut(&mut Self, usize, &mut [u8]),
     ) -> SyscallResult {
-        self.use_scratch(|context, scratch| {
+        self.use_scratch(SCRATCH_BYTES.min(length), |context, scratch| {
             for offset in (0..length).step_by(SCRATCH_BYTES) {
                 let chunk = &mut scratch[..SCRATCH_BYTES.min(length - offset)];
                 produce(context, offset, chunk);

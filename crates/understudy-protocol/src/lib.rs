@@ -11,6 +11,7 @@ pub mod log;
 pub mod output;
 pub mod peer;
 pub mod player;
+pub mod prefetch;
 pub mod program;
 pub mod recording;
 pub mod records;

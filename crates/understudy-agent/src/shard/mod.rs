@@ -295,6 +295,12 @@ impl Shard {
         let (mut total_count, mut is_drained) = (0, false);
         for _ in 0..MAX_BATCH_COUNT {
             let packet_count = self.received.receive_packets(&self.resources.player_socket)?;
+            for (_, packet) in self.received.get_packets() {
+                if let Some((match_id, PacketClass::Session)) = classify_packet(packet) {
+                    self.table
+                        .schedule_match(match_id, |slot, _| slot.replica.prefetch_session(packet));
+                }
+            }
             for (source, packet) in self.received.get_packets() {
                 self.player_traffic.received_packets += 1;
                 self.player_traffic.received_bytes += packet.len() as u64;

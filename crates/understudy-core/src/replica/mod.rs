@@ -238,6 +238,11 @@ impl Replica {
         }
     }
 
+    /// Starts to load the state that [`Self::handle_player_packet`] needs for `packet`.
+    pub fn prefetch_session(&self, packet: &[u8]) {
+        self.sessions.prefetch_session(packet);
+    }
+
     /// Handles a packet of a player of this match.
     pub fn handle_player_packet(
         &mut self,

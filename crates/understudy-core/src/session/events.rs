@@ -123,6 +123,9 @@ impl PlayerSessions {
     }
 
     fn write_inputs(&mut self, writer: &mut RecordWriter<'_>) {
+        if 2 * self.events.input_players.len() > self.links.get_values().len() {
+            self.prefetch_links();
+        }
         let mut written_bytes = 0;
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()
@@ -144,6 +147,7 @@ impl PlayerSessions {
 
     fn write_acknowledgements(&mut self, writer: &mut RecordWriter<'_>) {
         self.events.acknowledgement_deadline = None;
+        self.replicated.prefetch_updates(&self.events.acknowledging_players);
         for player in self.events.acknowledging_players.drain(..) {
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_acknowledgement = false;

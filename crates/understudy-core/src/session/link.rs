@@ -178,6 +178,11 @@ impl Link {
         };
     }
 
+    pub(super) fn prefetch_streams(&self) {
+        self.inputs.prefetch_frames();
+        self.updates.prefetch_segments();
+    }
+
     pub(super) fn start_announcement(&mut self, now: HostTime) {
         self.announcement = Some(PendingAnnouncement { deadline: now, timeout_count: 0 });
     }

@@ -8,7 +8,6 @@
 mod admission;
 mod events;
 mod link;
-mod prefetch;
 mod reachability;
 mod receive;
 mod replicated;
@@ -257,6 +256,12 @@ impl PlayerSessions {
         self.primary.is_none() && self.reachability.is_primary_unreachable(now)
     }
 
+    /// Starts to load all links, before work on most of them.
+    fn prefetch_links(&self) {
+        self.links.prefetch_entries();
+        self.links.get_values().iter().for_each(Link::prefetch_streams);
+    }
+
     fn list_players(&self) -> Vec<PlayerIndex> {
         self.links.get_players().to_vec()
     }
@@ -270,6 +275,12 @@ impl PlayerSessions {
     }
 
     fn release_committed_changes(&mut self) {
+        if let Some(primary) = &self.primary
+            && let Some((step, _)) = primary.held_changes.get(self.links.get_values().len() / 2)
+            && *step <= self.committed_step
+        {
+            self.prefetch_links();
+        }
         while let Some(primary) = &mut self.primary
             && let Some((_, change)) =
                 primary.held_changes.pop_front_if(|(step, _)| *step <= self.committed_step)

@@ -10,17 +10,28 @@ use understudy_protocol::player::message::{
 };
 use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
 use understudy_protocol::player::stream::StreamSender;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{HostTime, WallTime};
 
 use super::PlayerSessions;
 use super::admission::{Reply, ReplyBody};
-use super::prefetch::prefetch_value;
 use super::reachability::UnreachableReport;
 
 /// The shortest time between two challenges for a new address of one session.
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
 
 impl PlayerSessions {
+    /// Starts to load the session of `packet`. A driver calls it for a whole batch before it handles
+    /// the packets, so that their cache misses overlap.
+    pub fn prefetch_session(&self, packet: &[u8]) {
+        if let Some((header, _)) = PacketHeader::decode(packet)
+            && let Some(&player) = self.players_by_session.get(&header.session_id)
+            && let Some(link) = self.links.get(player)
+        {
+            prefetch_value(link);
+        }
+    }
+
     /// Handles a packet from `source`, and decrypts it in place. `wall_time` decides whether a token
     /// has expired. A standby only notes the address, the position and the silence of the player.
     pub fn handle_packet(
@@ -104,7 +115,7 @@ impl PlayerSessions {
     ) -> Option<()> {
         let now = self.now;
         let link = self.links.get_mut(player)?;
-        prefetch_value(link);
+        link.prefetch_streams();
         if link.is_over_rate_limit(now) {
             return None;
         }

@@ -22,6 +22,12 @@ const STATE_FORMAT_VERSION: u8 = 1;
 /// No real offset or count reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
 
+/// Less output for each player than this is unlikely to hold an update for each.
+const MIN_PREFETCHED_UPDATE_BYTES: usize = 16;
+
+/// The hardware prefetcher follows a longer access by itself.
+const MAX_PREFETCHED_UPDATE_BYTES: usize = 1 << 10;
+
 /// What a player may learn once a step is committed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Progress {
@@ -255,6 +261,26 @@ impl ReplicatedState {
         self.players.iterate_from(first_player)
     }
 
+    /// Starts to load the oldest updates of `players`.
+    pub(super) fn prefetch_updates(&self, players: &[PlayerIndex]) {
+        for state in players.iter().filter_map(|&player| self.players.get(player)) {
+            state.updates.prefetch_head(MAX_PREFETCHED_UPDATE_BYTES);
+        }
+    }
+
+    /// Starts to load what a step with `output_bytes` of outputs writes, if it concerns most players.
+    fn prefetch_states(&mut self, output_bytes: usize) {
+        let bytes_per_player = output_bytes / self.get_player_count().max(1);
+        if bytes_per_player > 0 {
+            self.players.prefetch_entries();
+        }
+        if bytes_per_player >= MIN_PREFETCHED_UPDATE_BYTES {
+            for (_, state) in self.players.iterate_mut() {
+                state.updates.prefetch_tail(bytes_per_player.min(MAX_PREFETCHED_UPDATE_BYTES));
+            }
+        }
+    }
+
     /// Applies one step, and passes each change that players may learn to `report_change`.
     pub(super) fn apply_step(
         &mut self,
@@ -262,6 +288,7 @@ impl ReplicatedState {
         output: &StepOutput<'_>,
         mut report_change: impl FnMut(Change),
     ) -> Result<StepEffects, SessionError> {
+        self.prefetch_states(output.encoded_outputs.len());
         let mut effects = StepEffects::default();
         for event in record.iterate_events() {
             if let Some(change) = self.apply_event(&event?)? {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::prefetch::prefetch_value;
 
 /// A map whose lookup reads one index entry while no player has left, and searches a compact index
 /// otherwise. Caches are cold on a full host, so each avoided pointer saves a memory access.
@@ -76,6 +77,12 @@ impl<T> PlayerTable<T> {
             self.values.shrink_to(2 * self.values.len());
         }
         Some(value)
+    }
+
+    /// Starts to load the whole table.
+    pub(super) fn prefetch_entries(&self) {
+        prefetch_value(&self.index[..]);
+        prefetch_value(&self.values[..]);
     }
 
     /// Returns the values, in an order that depends on the history of the table.

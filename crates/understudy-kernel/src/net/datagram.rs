@@ -157,7 +157,7 @@ impl Context<'_> {
     ) -> SyscallResult {
         let length = source.get_length();
         check_condition(length <= MAX_CHUNK_BYTES, EMSGSIZE)?;
-        self.use_scratch(|context, scratch| {
+        self.use_scratch(length, |context, scratch| {
             source.read_bytes(context.guest, &mut scratch[..length])?;
             send(context, &scratch[..length]).map(|()| length)
         })

@@ -18,12 +18,22 @@ impl<T> Default for PlayerTable<T> {
 }
 
 impl<T> PlayerTable<T> {
+    /// Players join in ascending order, so the position is known unless an earlier one has left.
+    fn find_position(&self, player: PlayerIndex) -> Option<usize> {
+        let position = player.0.wrapping_sub(self.players.first()?.0) as usize;
+        if self.players.get(position) == Some(&player) {
+            return Some(position);
+        }
+        self.players.binary_search(&player).ok()
+    }
+
     pub fn get(&self, player: PlayerIndex) -> Option<&T> {
-        self.values.get(self.players.binary_search(&player).ok()?)
+        self.values.get(self.find_position(player)?)
     }
 
     pub fn get_mut(&mut self, player: PlayerIndex) -> Option<&mut T> {
-        self.values.get_mut(self.players.binary_search(&player).ok()?)
+        let position = self.find_position(player)?;
+        self.values.get_mut(position)
     }
 
     /// Adds `player`, which must be absent.
@@ -34,7 +44,7 @@ impl<T> PlayerTable<T> {
     }
 
     pub fn remove(&mut self, player: PlayerIndex) -> Option<T> {
-        let index = self.players.binary_search(&player).ok()?;
+        let index = self.find_position(player)?;
         self.players.remove(index);
         Some(self.values.remove(index))
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::player::MAX_MESSAGE_BYTES;
+use crate::prefetch::prefetch_value;
 
 /// The length of the big-endian payload length that starts a frame. Since it is fixed, a replica
 /// computes an offset from the number and the total length of messages, without reading them.
@@ -15,7 +16,7 @@ pub const FRAME_PREFIX_BYTES: u64 = 2;
 const END_PREFIX: u16 = u16::MAX;
 
 /// A buffer keeps this much capacity however little it holds.
-const RETAINED_CAPACITY_BYTES: usize = 16 << 10;
+const RETAINED_CAPACITY_BYTES: usize = 4 << 10;
 
 /// One element of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -83,6 +84,17 @@ impl StreamBuffer {
         &self.bytes[self.get_index(range.start)..self.get_index(range.end)]
     }
 
+    /// Starts to load the memory that the next `byte_count` appended bytes will occupy.
+    pub fn prefetch_tail(&mut self, byte_count: usize) {
+        let tail = self.bytes.spare_capacity_mut();
+        prefetch_value(&tail[..byte_count.min(tail.len())]);
+    }
+
+    /// Starts to load the first `byte_count` bytes of the storage, where a short range is held.
+    pub fn prefetch_head(&self, byte_count: usize) {
+        prefetch_value(&self.bytes[..byte_count.min(self.bytes.len())]);
+    }
+
     /// Appends `frame`.
     pub fn push_frame(&mut self, frame: Frame<'_>) {
         let prefix =
@@ -122,10 +134,10 @@ impl StreamBuffer {
         self.start_offset = offset;
         // Compaction moves fewer bytes than were discarded since the last one.
         if self.start_index >= self.bytes.len() - self.start_index {
-            let useful_capacity = RETAINED_CAPACITY_BYTES.max(2 * self.bytes.len());
+            let useful_capacity = RETAINED_CAPACITY_BYTES.max(self.bytes.len());
             self.bytes.drain(..self.start_index);
             self.start_index = 0;
-            if self.bytes.capacity() > 4 * useful_capacity {
+            if self.bytes.capacity() > 2 * useful_capacity {
                 self.bytes.shrink_to(useful_capacity);
             }
         }

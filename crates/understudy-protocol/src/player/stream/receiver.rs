@@ -14,6 +14,8 @@ use crate::time::HostTime;
 /// the acknowledgement delay. It is a quarter of the smallest congestion window.
 const IMMEDIATE_ACKNOWLEDGEMENT_BYTES: u64 = 8 << 10;
 
+const PREFETCHED_BYTES: usize = 128;
+
 /// The receiving end of a stream.
 #[derive(Debug, Clone, Default)]
 pub struct StreamReceiver {
@@ -66,6 +68,11 @@ impl StreamReceiver {
     pub fn schedule_acknowledgement(&mut self, deadline: HostTime) {
         let earliest = self.acknowledgement_deadline.map_or(deadline, |other| other.min(deadline));
         self.acknowledgement_deadline = Some(earliest);
+    }
+
+    /// Starts to load the memory of the next few frames.
+    pub fn prefetch_frames(&self) {
+        self.buffer.prefetch_head(PREFETCHED_BYTES);
     }
 
     /// Cancels the scheduled acknowledgement.

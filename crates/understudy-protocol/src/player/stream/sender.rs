@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::{ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES};
 use crate::player::message::Acknowledgement;
+use crate::prefetch::prefetch_value;
 use crate::time::HostTime;
 
 /// The smallest congestion window. A game's traffic fits it at any common round-trip time, so
@@ -121,6 +122,11 @@ impl StreamSender {
     /// Returns the length of the prefix that the receiver has consumed.
     pub fn get_consumed_offset(&self) -> u64 {
         self.consumed_offset
+    }
+
+    /// Starts to load the memory that the next acknowledgement reads.
+    pub fn prefetch_segments(&self) {
+        self.segments.iter().take(2).for_each(prefetch_value);
     }
 
     /// Returns the time to wait for an answer after `timeout_count` consecutive timeouts.
