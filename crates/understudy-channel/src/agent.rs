@@ -15,6 +15,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustix::pipe::PipeFlags;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::output::MAX_STEP_OUTPUT_BYTES;
+use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentServer;
 use crate::control::MAX_CHUNK_PAYLOAD_BYTES;
@@ -103,6 +104,7 @@ pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
         records: FrameWriter::default(),
         outputs: FrameReader::default(),
         unanswered_count: 0,
+        has_unflushed_records: false,
         diagnostics: VecDeque::new(),
         failure: None,
     };
@@ -121,6 +123,7 @@ pub struct StepEnd {
     outputs: FrameReader,
     /// An upper bound on the outputs to come, so that the process cannot keep a poll loop busy.
     unanswered_count: u64,
+    has_unflushed_records: bool,
     diagnostics: VecDeque<u8>,
     failure: Option<ChannelError>,
 }
@@ -136,6 +139,7 @@ impl StepEnd {
                 return Err(ChannelError::BacklogFull);
             }
             this.unanswered_count += 1;
+            this.has_unflushed_records = true;
             let generation = this.shared.generation.load(SeqCst);
             let ring = this.shared.memory.get_record_ring();
             Ok(this.records.write_frame(ring, generation, &[record])?)
@@ -145,7 +149,23 @@ impl StepEnd {
     /// Publishes the queued records with at most one syscall. What exceeds the ring follows
     /// during later calls of [`Self::poll_output`].
     pub fn flush_records(&mut self) -> Result<(), ChannelError> {
-        self.latch_failure(Self::publish_records)
+        self.latch_failure(|this| match std::mem::take(&mut this.has_unflushed_records) {
+            true => this.publish_records(),
+            false => Ok(()),
+        })
+    }
+
+    /// Lets the process omit the notification of an output that can wait until `horizon`. By then
+    /// the caller calls [`Self::take_deferred_output`] until it returns `false`.
+    pub fn defer_outputs(&mut self, horizon: GuestTime) {
+        self.shared.memory.deferral_horizon.store(horizon.0, SeqCst);
+    }
+
+    /// Ends a deferral. Otherwise like [`Self::poll_output`], but it leaves the event descriptor
+    /// unread, and so cannot replace that call after an event.
+    pub fn take_deferred_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ChannelError> {
+        self.defer_outputs(GuestTime(0));
+        self.latch_failure(|this| this.read_output(buffer))
     }
 
     /// Returns a descriptor for edge-triggered epoll. After an event, call [`Self::poll_output`]

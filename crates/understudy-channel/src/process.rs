@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::thread::futex;
 use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::time::GuestTime;
 
 use crate::agent::ProcessDescriptors;
 use crate::content::ContentClient;
@@ -28,6 +29,17 @@ pub enum Request {
     Record,
     /// Serve one request from [`ProcessChannel::get_control_stream`].
     Control,
+}
+
+/// How soon the agent must learn of a step output.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// The agent is woken at once.
+    Immediate,
+    /// The agent is woken once no further record is ready to run.
+    Batched,
+    /// Like [`Self::Batched`], unless the agent has promised to read the output by this time anyway.
+    Before(GuestTime),
 }
 
 /// The process end. It reads no clock, so it works while `rdtsc` traps.
@@ -90,14 +102,20 @@ impl ProcessChannel {
 
     /// Sends the concatenation of `parts` as the output of the latest record. It never blocks: what
     /// exceeds the ring is sent during the next [`Self::receive_request`].
-    ///
-    /// Unless `is_urgent`, the agent is not woken while further records are ready to run.
-    pub fn send_output(&mut self, parts: &[&[u8]], is_urgent: bool) -> io::Result<()> {
+    pub fn send_output(&mut self, parts: &[&[u8]], urgency: Urgency) -> io::Result<()> {
         let ring = self.memory.get_output_ring();
         self.outputs.write_frame(ring, self.record_generation, parts).map_err(io::Error::other)?;
         self.outputs.flush_frames(ring).map_err(io::Error::other)?;
+        // The agent clears the horizon before it reads the ring, so one end sees the store of the other.
+        if let Urgency::Before(deadline) = urgency
+            && (1..=deadline.0).contains(&self.memory.deferral_horizon.load(SeqCst))
+        {
+            return Ok(());
+        }
         self.unannounced_output_count += 1;
-        if is_urgent || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT {
+        if urgency == Urgency::Immediate
+            || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT
+        {
             self.notify_agent()?;
         }
         Ok(())

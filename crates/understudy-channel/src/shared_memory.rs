@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
@@ -36,6 +36,8 @@ pub(crate) struct SharedLayout {
     pub control_request_count: AtomicU32,
     /// Frames that carry another generation are discarded.
     pub generation: AtomicU32,
+    /// Unless zero, the guest time by which the agent reads the outputs without a notification.
+    pub deferral_horizon: AtomicU64,
     record_positions: RingPositions,
     output_positions: RingPositions,
     record_bytes: UnsafeCell<[u8; RECORD_RING_BYTES]>,

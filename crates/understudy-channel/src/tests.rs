@@ -8,11 +8,12 @@ use std::thread;
 use rustix::event::{Timespec, epoll};
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::time::GuestTime;
 
 use crate::agent::{AgentEnd, ChannelError, StepEnd, create_channel};
 use crate::content::ContentClient;
 use crate::descriptors::receive_descriptors;
-use crate::process::{ProcessChannel, Request};
+use crate::process::{ProcessChannel, Request, Urgency};
 use crate::shared_memory::SharedMemory;
 
 fn connect_ends() -> (AgentEnd, ProcessChannel, ContentClient) {
@@ -37,7 +38,8 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
         let mut record = Vec::new();
         while channel.receive_request(&mut record).unwrap() == Request::Record {
             let (first, second) = record.split_at(record.len() / 3);
-            channel.send_output(&[first, second], record.len() % 4 == 0).unwrap();
+            let urgency = if record.len() % 4 == 0 { Urgency::Immediate } else { Urgency::Batched };
+            channel.send_output(&[first, second], urgency).unwrap();
         }
     });
     let poller = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
@@ -77,13 +79,41 @@ fn outputs_that_are_not_urgent_share_one_notification() {
     let (AgentEnd { mut steps, .. }, mut process, _) = connect_ends();
     (0..4).for_each(|_| steps.submit_record(b"record"));
     steps.flush_records().unwrap();
-    for is_urgent in [false, false, true] {
+    for urgency in [Urgency::Batched, Urgency::Before(GuestTime(9)), Urgency::Immediate] {
         process.receive_request(&mut Vec::new()).unwrap();
-        process.send_output(&[b"output"], is_urgent).unwrap();
+        process.send_output(&[b"output"], urgency).unwrap();
         let notification_count = rustix::io::ioctl_fionread(steps.get_event_descriptor()).unwrap();
-        assert_eq!(notification_count, u64::from(is_urgent));
+        assert_eq!(notification_count, u64::from(urgency == Urgency::Immediate));
     }
     assert_eq!(poll_outputs(&mut steps).unwrap().len(), 3);
+}
+
+#[test]
+fn omits_the_notification_only_for_an_output_that_can_wait_until_the_horizon() {
+    let cases = [
+        (Urgency::Before(GuestTime(100)), false, 0),
+        (Urgency::Before(GuestTime(100)), true, 1),
+        (Urgency::Before(GuestTime(99)), false, 1),
+        (Urgency::Batched, false, 1),
+    ];
+    for (urgency, is_deferral_over, expected_count) in cases {
+        let (AgentEnd { mut steps, mut control, .. }, mut process, _) = connect_ends();
+        let mut buffer = Vec::new();
+        steps.submit_record(b"record");
+        steps.defer_outputs(GuestTime(100));
+        steps.flush_records().unwrap();
+        process.receive_request(&mut buffer).unwrap();
+        if is_deferral_over {
+            assert_eq!(steps.take_deferred_output(&mut buffer), Ok(false));
+        }
+        process.send_output(&[b"output"], urgency).unwrap();
+        control.announce_request();
+        assert_eq!(process.receive_request(&mut buffer).unwrap(), Request::Control);
+        let notification_count = rustix::io::ioctl_fionread(steps.get_event_descriptor()).unwrap();
+        assert_eq!(notification_count, expected_count, "{urgency:?}");
+        assert_eq!(steps.take_deferred_output(&mut buffer), Ok(true));
+        assert_eq!(buffer, b"output");
+    }
 }
 
 #[test]
@@ -94,7 +124,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     steps.submit_record(b"queued");
     steps.flush_records().unwrap();
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
-    process.send_output(&[&[7; 200_000]], true).unwrap();
+    process.send_output(&[&[7; 200_000]], Urgency::Immediate).unwrap();
 
     control.discard_steps();
     control.announce_request();
@@ -103,7 +133,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     assert_eq!(poll_outputs(&mut steps), Ok(Vec::new()));
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
     assert_eq!(record, b"current");
-    process.send_output(&[b"answer"], true).unwrap();
+    process.send_output(&[b"answer"], Urgency::Immediate).unwrap();
     assert_eq!(poll_outputs(&mut steps), Ok(vec![b"answer".to_vec()]));
 }
 
@@ -115,7 +145,7 @@ fn reports_the_last_output_and_the_diagnostics_of_a_dead_process() {
     steps.submit_record(b"record");
     steps.flush_records().unwrap();
     process.receive_request(&mut Vec::new()).unwrap();
-    process.send_output(&[b"last"], true).unwrap();
+    process.send_output(&[b"last"], Urgency::Immediate).unwrap();
     drop(process);
     assert_eq!(steps.poll_output(&mut Vec::new()), Ok(true));
     assert_eq!(steps.poll_output(&mut Vec::new()), Err(ChannelError::Closed));
@@ -132,7 +162,7 @@ fn refuses_an_oversized_record_and_an_output_without_a_record() {
     );
 
     let (mut agent, mut process, _) = connect_ends();
-    process.send_output(&[b"unsolicited"], true).unwrap();
+    process.send_output(&[b"unsolicited"], Urgency::Immediate).unwrap();
     assert_eq!(poll_outputs(&mut agent.steps), Err(ChannelError::UnexpectedOutput));
 }
 

@@ -24,16 +24,35 @@ mod timers;
 
 use std::error::Error;
 
-use understudy_channel::process::{ProcessChannel, Request};
+use understudy_channel::process::{ProcessChannel, Request, Urgency};
 use understudy_protocol::codec::{SequenceDecoder, encode_into};
 use understudy_protocol::log::Record;
-use understudy_protocol::output::Output;
+use understudy_protocol::output::{Output, StepStatus};
+use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentFiles;
 use crate::snapshot::Replica;
 
 /// The capacity that the output buffer keeps after a large step.
 const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
+
+/// A step that has only consumed inputs needs nothing from the agent before its next timer.
+fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
+    let mut needs_agent =
+        status.file_request.is_some() || status.exit_status.is_some() || status.was_preempted;
+    for output in SequenceDecoder::new(outputs) {
+        match output {
+            Ok(Output::Update { .. }) => return Urgency::Immediate,
+            Ok(Output::InputsConsumed { .. }) => {}
+            _ => needs_agent = true,
+        }
+    }
+    if needs_agent {
+        Urgency::Batched
+    } else {
+        Urgency::Before(status.next_timer.unwrap_or(GuestTime(u64::MAX)))
+    }
+}
 
 fn main() -> Result<(), Box<dyn Error>> {
     sandbox::drop_privileges()?;
@@ -55,9 +74,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 result.status.memory_digest = Some(replica.digest_memory()?);
             }
             encode_into(&result.status, &mut status);
-            let has_update = SequenceDecoder::new(&outputs)
-                .any(|output| matches!(output, Ok(Output::Update { .. })));
-            channel.send_output(&[&status, &outputs], has_update)?;
+            channel.send_output(&[&status, &outputs], find_urgency(&result.status, &outputs))?;
             status.clear();
             outputs.clear();
             outputs.shrink_to(RETAINED_OUTPUT_BYTES);

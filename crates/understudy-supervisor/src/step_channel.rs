@@ -6,6 +6,7 @@ use std::process::Child;
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Pid, WaitId, WaitIdOptions};
 use understudy_channel::agent::{ChannelError, StepEnd};
+use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
 use crate::services::Services;
@@ -49,6 +50,16 @@ impl StepChannel {
     /// there was one. The bytes are untrusted.
     pub fn poll_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ProcessError> {
         self.end.poll_output(buffer).map_err(|error| self.describe_failure(error))
+    }
+
+    /// See [`StepEnd::defer_outputs`].
+    pub fn defer_outputs(&mut self, horizon: GuestTime) {
+        self.end.defer_outputs(horizon);
+    }
+
+    /// See [`StepEnd::take_deferred_output`].
+    pub fn take_deferred_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ProcessError> {
+        self.end.take_deferred_output(buffer).map_err(|error| self.describe_failure(error))
     }
 
     /// Submits `record`, waits for the next step output and puts it in `output`.

@@ -197,6 +197,7 @@ impl Shard {
 
     fn advance_replicas(&mut self) {
         while let Some((index, slot)) = self.table.take_scheduled() {
+            slot.take_deferred_outputs(&mut self.output_buffer);
             let deadline = slot.advance_replica(
                 &self.host,
                 &self.host_states,

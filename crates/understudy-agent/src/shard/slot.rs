@@ -9,7 +9,7 @@ use understudy_core::replica::{Action, Completion, Replica, ReplicaEvent, Role, 
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::HostTime;
-use understudy_supervisor::{HostFiles, SnapshotPort};
+use understudy_supervisor::{HostFiles, ProcessError, SnapshotPort, StepChannel};
 
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use crate::clock::read_host_time;
@@ -46,6 +46,8 @@ pub(crate) struct Slot {
     /// The key of this slot among the timers of the shard.
     pub(super) deadline: Option<HostTime>,
     pub(super) is_scheduled: bool,
+    /// Whether the process may finish a step without a notification.
+    is_output_deferred: bool,
 }
 
 impl Slot {
@@ -67,6 +69,7 @@ impl Slot {
             status_publisher: None,
             deadline: None,
             is_scheduled: false,
+            is_output_deferred: false,
         }
     }
 
@@ -88,9 +91,24 @@ impl Slot {
 
     /// Passes the outputs that the process has finished to the replica.
     pub(super) fn poll_process(&mut self, buffer: &mut Vec<u8>) {
+        self.read_outputs(buffer, StepChannel::poll_output);
+    }
+
+    /// Ends the deferral of outputs, if there is one. It must precede each advance.
+    pub(super) fn take_deferred_outputs(&mut self, buffer: &mut Vec<u8>) {
+        if std::mem::take(&mut self.is_output_deferred) {
+            self.read_outputs(buffer, StepChannel::take_deferred_output);
+        }
+    }
+
+    fn read_outputs(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        read_output: fn(&mut StepChannel, &mut Vec<u8>) -> Result<bool, ProcessError>,
+    ) {
         let Some(hosted) = &mut self.hosted else { return };
         loop {
-            match hosted.process.steps.poll_output(buffer) {
+            match read_output(&mut hosted.process.steps, buffer) {
                 Ok(true) => self.replica.handle_step_output(read_host_time(), buffer),
                 Ok(false) => return,
                 Err(error) => {
@@ -118,6 +136,14 @@ impl Slot {
             now,
             &mut ShardEnvironment { host, host_states, match_id, outbox, steps, actions },
         );
+
+        if let Some((deferral, hosted)) =
+            self.replica.take_output_deferral().zip(self.hosted.as_mut())
+        {
+            hosted.process.steps.defer_outputs(deferral.horizon);
+            self.is_output_deferred = true;
+            deadline = deadline.into_iter().chain([deferral.deadline]).min();
+        }
 
         // The longest path goes first: the backup must wake and run the step too.
         outbox.peers.flush_packets();

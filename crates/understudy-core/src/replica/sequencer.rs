@@ -37,6 +37,9 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(1);
 /// from a timeout in whole milliseconds.
 const TIMER_ROUNDING: Duration = Duration::from_millis(2);
 
+/// How far the clock of a process can advance within one step.
+const MAX_STEP_LEAD: Duration = Duration::from_millis(1);
+
 /// Inputs that share a step with a timer arrive this long before it, so that the program reads them
 /// before its tick. The runtime skips a sleep of this length, so the timer fires in the same step.
 const INPUT_LEAD_NANOSECONDS: u64 = 200_000;
@@ -54,6 +57,19 @@ const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
 const FILE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A timer may be this much before the end of a deferral, since a timer that is set again for the
+/// same deadline moves by the cost of a few syscalls.
+const DEFERRAL_TOLERANCE: Duration = Duration::from_micros(50);
+
+/// The time until which the output of a running step may stay unread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OutputDeferral {
+    /// When the driver must read the output.
+    pub deadline: HostTime,
+    /// An output with a timer before this time cannot wait.
+    pub horizon: GuestTime,
+}
 
 /// The reason for a step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,10 +102,13 @@ pub(super) struct Sequencer {
     appended_at: HostTime,
     memory_digested_at: HostTime,
     running_trigger: Trigger,
+    /// The clock sample of the running step.
+    running_time: GuestTime,
     /// The timer that the program had set before the running step.
     preceding_timer: Option<GuestTime>,
     /// Until this time the program is presumed to react to inputs. After it, it collects them.
     reactive_until: HostTime,
+    output_deferral: Option<OutputDeferral>,
     /// For each trigger, one bit for each of its latest 8 steps: whether it had output for players.
     output_history: [u8; 3],
     buffer: Vec<u8>,
@@ -106,8 +125,10 @@ impl Sequencer {
             appended_at: now,
             memory_digested_at: now,
             running_trigger: Trigger::Other,
+            running_time: GuestTime(0),
             preceding_timer: None,
             reactive_until: now,
+            output_deferral: None,
             output_history: [u8::MAX, 0, 0],
             buffer: Vec::new(),
         }
@@ -136,7 +157,11 @@ impl Sequencer {
         // Without a timer, only inputs drive the program.
         let has_same_timer = (self.preceding_timer.zip(next_timer))
             .is_some_and(|(preceding, next)| preceding - next <= TIMER_ROUNDING);
-        if self.running_trigger == Trigger::Input && (summary.has_update || !has_same_timer) {
+        // A timer that is nearly due can fire in the step, and its updates answer no input.
+        let is_timer_near =
+            self.preceding_timer.is_some_and(|timer| timer - self.running_time <= MAX_STEP_LEAD);
+        let has_reacted = (summary.has_update && !is_timer_near) || !has_same_timer;
+        if self.running_trigger == Trigger::Input && has_reacted {
             self.reactive_until = self.appended_at + REACTION_MEMORY;
         }
     }
@@ -148,6 +173,14 @@ impl Sequencer {
         } else {
             (self.appended_at < self.reactive_until).then_some(INPUT_BATCH_WINDOW)
         }
+    }
+
+    /// Returns the earliest time of the next step for inputs.
+    fn get_next_input_time(&self) -> HostTime {
+        // All matches of a host use the same multiples, so one wake-up of the driver serves many.
+        self.get_batch_window().map_or(self.appended_at + COLLECTING_BATCH_WINDOW, |window| {
+            self.appended_at.get_next_multiple(window)
+        })
     }
 
     /// Returns whether at least 3 of the latest 8 steps with this trigger had output for players.
@@ -183,6 +216,7 @@ impl Replica {
             facts.status.next_timer.map(|timer| GuestTime(timer.0.saturating_sub(lead)));
         let header =
             self.clock.sample_header(turn.now, turn.environment.get_wall_time(), time_limit);
+        sequencer.running_time = header.time;
         sequencer.preceding_timer = facts.status.next_timer;
         sequencer.buffer.clear();
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
@@ -221,6 +255,29 @@ impl Replica {
         self.execution.submit_record(turn.now, &sequencer.buffer, turn.environment);
         sequencer.buffer.clear();
         sequencer.buffer.shrink_to(16 << 10);
+        self.sequencer.output_deferral = self.plan_output_deferral();
+    }
+
+    /// Returns until when the output of the step that has just been appended may stay unread, if
+    /// the step only consumes inputs and sets no earlier timer. The driver thus saves a wake-up.
+    pub fn take_output_deferral(&mut self) -> Option<OutputDeferral> {
+        self.sequencer.output_deferral.take()
+    }
+
+    fn plan_output_deferral(&self) -> Option<OutputDeferral> {
+        let sequencer = &self.sequencer;
+        if sequencer.running_trigger != Trigger::Input
+            || sequencer.is_output_likely(Trigger::Input)
+            || self.reconfiguration.get_candidate_id().is_some()
+        {
+            return None;
+        }
+        let timer_due_at = sequencer.preceding_timer.map(|timer| self.clock.get_due_time(timer));
+        let deadline =
+            timer_due_at.into_iter().fold(sequencer.get_next_input_time(), HostTime::min);
+        let time = sequencer.running_time;
+        let delay = (deadline - self.clock.get_due_time(time)).saturating_sub(DEFERRAL_TOLERANCE);
+        Some(OutputDeferral { deadline, horizon: time + delay })
     }
 
     /// Returns whether a `ReplicaEvent::Signal` could still be lost in a failover.
@@ -287,18 +344,69 @@ impl Replica {
         if sequencer.start_seed.is_some() || sequencer.pending_signals != 0 {
             return Some(Trigger::Other);
         }
-        let (trigger, interval) = match self.sessions.get_pending_urgency()? {
+        let get_next_multiple = |interval| sequencer.appended_at.get_next_multiple(interval);
+        let (trigger, due_at) = match self.sessions.get_pending_urgency()? {
             Urgency::Input if facts.status.wakes_on_input => {
-                let Some(window) = sequencer.get_batch_window() else {
-                    let due_at = sequencer.appended_at + COLLECTING_BATCH_WINDOW;
-                    return turn.is_due(due_at).then_some(Trigger::Input);
-                };
-                (Trigger::Input, window)
+                (Trigger::Input, sequencer.get_next_input_time())
             }
-            Urgency::Immediate => (Trigger::Input, REQUEST_BATCH_WINDOW),
-            Urgency::Input | Urgency::Lazy => (Trigger::Other, LAZY_EVENT_DELAY),
+            Urgency::Immediate => (Trigger::Input, get_next_multiple(REQUEST_BATCH_WINDOW)),
+            Urgency::Input | Urgency::Lazy => (Trigger::Other, get_next_multiple(LAZY_EVENT_DELAY)),
         };
-        // All matches of a host use the same multiples, so one wake-up of the driver serves many.
-        turn.is_due(sequencer.appended_at.get_next_multiple(interval)).then_some(trigger)
+        turn.is_due(due_at).then_some(trigger)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: u64 = 1_000_000;
+
+    /// Records an input step at guest time 0, with the timers before and after it in milliseconds.
+    fn record_input_step(has_update: bool, timers: [Option<u64>; 2]) -> Sequencer {
+        let [preceding_timer, next_timer] =
+            timers.map(|timer| timer.map(|milliseconds| GuestTime(milliseconds * MILLISECOND)));
+        let mut sequencer = Sequencer {
+            running_trigger: Trigger::Input,
+            preceding_timer,
+            ..Sequencer::new(HostTime(MILLISECOND))
+        };
+        let summary = StepSummary {
+            has_player_output: has_update,
+            has_update,
+            has_new_unsupported_feature: false,
+            has_just_exited: false,
+        };
+        sequencer.record_step_result(&summary, next_timer);
+        sequencer
+    }
+
+    #[test]
+    fn widens_the_window_only_for_a_program_that_collects_inputs_for_its_timer() {
+        let cases = [
+            (false, [Some(30), Some(30)], 21),
+            (false, [Some(30), Some(29)], 21),
+            (true, [Some(1), Some(34)], 21),
+            (true, [Some(30), Some(30)], 4),
+            (false, [Some(30), Some(5)], 4),
+            (false, [None, Some(30)], 4),
+            (false, [None, None], 4),
+        ];
+        for (has_update, timers, expected_milliseconds) in cases {
+            assert_eq!(
+                record_input_step(has_update, timers).get_next_input_time(),
+                HostTime(expected_milliseconds * MILLISECOND),
+                "has_update={has_update} timers={timers:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn forgets_an_answer_after_the_reaction_memory() {
+        let mut sequencer = record_input_step(true, [Some(30), Some(30)]);
+        sequencer.appended_at = HostTime(0) + REACTION_MEMORY;
+        assert_eq!(sequencer.get_batch_window(), Some(INPUT_BATCH_WINDOW));
+        sequencer.appended_at = HostTime(MILLISECOND) + REACTION_MEMORY;
+        assert_eq!(sequencer.get_batch_window(), None);
     }
 }
