@@ -24,7 +24,7 @@ impl PlayerSessions {
     /// Starts to load the session of `packet`. A driver calls it for a whole batch before it handles
     /// the packets, so that their cache misses overlap.
     pub fn prefetch_session(&self, packet: &[u8]) {
-        if let Some((header, _)) = PacketHeader::decode(packet)
+        if let Some((header, _)) = PacketHeader::decode_bytes(packet)
             && let Some(&player) = self.players_by_session.get(&header.session_id)
             && let Some(link) = self.links.get(player)
         {
