@@ -21,7 +21,7 @@ const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
 
 /// The time between steps for inputs, while the program rarely answers them at once.
-const INPUT_BATCH_WINDOW: Duration = Duration::from_millis(4);
+const INPUT_BATCH_WINDOW: Duration = Duration::from_micros(3_500);
 
 /// The time between steps for inputs, while the program only collects them for its next timer.
 /// The first answer after such a period is late by at most this.
@@ -384,18 +384,18 @@ mod tests {
     #[test]
     fn widens_the_window_only_for_a_program_that_collects_inputs_for_its_timer() {
         let cases = [
-            (false, [Some(30), Some(30)], 21),
-            (false, [Some(30), Some(29)], 21),
-            (true, [Some(1), Some(34)], 21),
-            (true, [Some(30), Some(30)], 4),
-            (false, [Some(30), Some(5)], 4),
-            (false, [None, Some(30)], 4),
-            (false, [None, None], 4),
+            (false, [Some(30), Some(30)], 21_000),
+            (false, [Some(30), Some(29)], 21_000),
+            (true, [Some(1), Some(34)], 21_000),
+            (true, [Some(30), Some(30)], 3_500),
+            (false, [Some(30), Some(5)], 3_500),
+            (false, [None, Some(30)], 3_500),
+            (false, [None, None], 3_500),
         ];
-        for (has_update, timers, expected_milliseconds) in cases {
+        for (has_update, timers, expected_microseconds) in cases {
             assert_eq!(
                 record_input_step(has_update, timers).get_next_input_time(),
-                HostTime(expected_milliseconds * MILLISECOND),
+                HostTime(expected_microseconds * 1_000),
                 "has_update={has_update} timers={timers:?}"
             );
         }
