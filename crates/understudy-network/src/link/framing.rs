@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use understudy_protocol::codec::{decode_value, encode_value};
@@ -27,17 +27,35 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
+/// The bytes that one syscall reads. Without this buffer rustls reads 4 KiB at a time.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// The encrypted bytes that one syscall writes. A writer waits on overflow.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// The socket beneath TLS.
+pub(super) type BufferedSocket = BufReader<TcpStream>;
+
+pub(super) fn buffer_socket(socket: TcpStream) -> BufferedSocket {
+    BufReader::with_capacity(READ_BUFFER_BYTES, socket)
+}
+
 /// A framed TLS stream.
 #[derive(Debug)]
 pub(super) struct FrameStream {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<BufferedSocket>,
     received_length: Vec<u8>,
     received_payload: Vec<u8>,
     has_incomplete_send: bool,
 }
 
 impl FrameStream {
-    pub(super) fn new(stream: TlsStream<TcpStream>) -> Self {
+    pub(super) fn new(mut stream: TlsStream<BufferedSocket>) -> Self {
+        let limit = Some(WRITE_BUFFER_BYTES);
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+        }
         Self {
             stream,
             received_length: Vec::with_capacity(LENGTH_BYTES),
@@ -47,7 +65,7 @@ impl FrameStream {
     }
 
     pub(super) fn get_socket(&self) -> &TcpStream {
-        self.stream.get_ref().0
+        self.stream.get_ref().0.get_ref()
     }
 
     pub(super) async fn send_frame(&mut self, frame: &[u8]) -> Result<(), LinkError> {
@@ -94,7 +112,7 @@ impl FrameStream {
 
 /// Reads until `buffer` has `length` bytes. Each read may take up to `timeout`.
 async fn fill_buffer(
-    stream: &mut TlsStream<TcpStream>,
+    stream: &mut TlsStream<BufferedSocket>,
     buffer: &mut Vec<u8>,
     length: usize,
     timeout: Duration,
