@@ -21,8 +21,10 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 /// The longest interval between staging passes. A host drops a spare after several times this.
 pub const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
 
-/// The staging traffic that one match may cause, within those bounds.
-const REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
+/// The staging traffic that one match may cause within those bounds: its size in this time, and at
+/// least the minimum. A large match that waited longer would have more to send after a failure.
+const REFRESH_TURNOVER_SECONDS: f64 = 64.0;
+const MIN_REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 
 /// The delay between a failover and restaging, which leaves the links to the matches that still seed.
 const RESTAGING_DELAY: Duration = Duration::from_millis(300);
@@ -39,6 +41,8 @@ pub(super) struct SpareState {
     /// Since when the host of the spare has counted as failed.
     failed_since: Option<HostTime>,
     next_pass_at: HostTime,
+    /// An estimate of the size of the match.
+    largest_pass_bytes: u64,
     /// The host of the retired member, whose process holds most of the pages already.
     preferred_host: Option<HostIdentity>,
     excluded_agents: Vec<AgentId>,
@@ -121,7 +125,10 @@ impl Replica {
         };
         // The first pass is the whole match, which says nothing about how fast it changes.
         let changed_bytes = if spare.is_staged { byte_count } else { 0 };
-        let interval = Duration::from_secs_f64(changed_bytes as f64 / REFRESH_BYTES_PER_SECOND)
+        state.largest_pass_bytes = state.largest_pass_bytes.max(byte_count);
+        let bytes_per_second = (state.largest_pass_bytes as f64 / REFRESH_TURNOVER_SECONDS)
+            .max(MIN_REFRESH_BYTES_PER_SECOND);
+        let interval = Duration::from_secs_f64(changed_bytes as f64 / bytes_per_second)
             .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
         state.next_pass_at = now + interval.mul_f32(0.75 + self.random.f32() / 4.0);
         state.excluded_agents.clear();
