@@ -1,5 +1,6 @@
 //! The sending end of seeding and staging.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -98,9 +99,10 @@ pub(crate) async fn seed_candidate(
     }
     report_progress(SeedingProgress::TargetReady).await;
 
-    let order = orders.snapshot.await?;
+    // The sender of an order is dropped only together with this task.
+    let Ok(order) = orders.snapshot.await else { return pending().await };
     let snapshots = source.snapshots.clone();
-    let (queue, mut chunks) = mpsc::channel(order.get_queue_capacity());
+    let (queue, mut chunks) = mpsc::channel::<RawChunk>(order.get_queue_capacity());
     let read_snapshot = async {
         // After a cancellation the remaining chunks are discarded, so that the process can go on.
         let step = run_blocking(move || {
@@ -119,19 +121,25 @@ pub(crate) async fn seed_candidate(
         }
         transfer.send_artifacts(&order.prerequisites).await?;
         transfer.byte_count = 0;
+        let mut turn = source.host.scheduler.create_sending_turn();
         let mut reported_at = Instant::now();
         while let Some(chunk) = chunks.recv().await {
-            transfer.send_chunk(&RawChunk::compress_chunk(chunk)).await?;
+            let remaining_bytes = chunk.remaining_bytes;
+            let chunk = chunk.compress_chunk();
+            turn.send_in_order(remaining_bytes, transfer.send_chunk(&chunk)).await?;
             if reported_at.elapsed() >= PROGRESS_INTERVAL {
                 reported_at = Instant::now();
-                report_progress(SeedingProgress::SnapshotAdvanced).await;
+                let byte_count = transfer.byte_count;
+                report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
             }
         }
         anyhow::Ok(())
     };
     tokio::try_join!(read_snapshot, send_snapshot)?;
     transfer.send_item(Item::EndSnapshot, &order.state).await?;
-    orders.decision.await?;
+    // The claim may be won before the reply arrives, and its report needs the bytes.
+    report_progress(SeedingProgress::SnapshotAdvanced { byte_count: transfer.byte_count }).await;
+    let Ok(()) = orders.decision.await else { return pending().await };
     transfer.link.send_message(&Item::StartReplica).await?;
     transfer.finish_transfer().await
 }

@@ -138,8 +138,11 @@ pub enum Action {
 pub enum SeedingProgress {
     /// The target waits for the snapshot.
     TargetReady,
-    /// The local process delivers its snapshot, as fast as the link takes it.
-    SnapshotAdvanced,
+    /// The snapshot advances as fast as the link takes it.
+    SnapshotAdvanced {
+        /// The snapshot bytes that were sent so far.
+        byte_count: u64,
+    },
     /// The local process may run steps again.
     SnapshotTaken,
     /// The new replica runs.

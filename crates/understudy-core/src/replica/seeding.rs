@@ -127,7 +127,12 @@ impl Replica {
         };
         match (progress, candidate.phase) {
             (SeedingProgress::TargetReady, Phase::Preparing) => candidate.phase = Phase::Quiescing,
-            (SeedingProgress::SnapshotAdvanced, Phase::Snapshotting) => candidate.heard_at = now,
+            (SeedingProgress::SnapshotAdvanced { byte_count }, phase) => {
+                candidate.seeded_bytes = byte_count;
+                if phase == Phase::Snapshotting {
+                    candidate.heard_at = now;
+                }
+            }
             (SeedingProgress::SnapshotTaken, Phase::Snapshotting) => {
                 candidate.phase = Phase::Transferring
             }

@@ -21,6 +21,9 @@ const LINK_PROTOCOL_VERSION: u32 = 1;
 /// The limit on the whole handshake. It allows for one retransmitted SYN, which takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A writer waits while this much is unsent, so that the order of transfers decides what the link carries.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The kernel closes a connection whose data or keepalive probes go unacknowledged for this long.
@@ -101,6 +104,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         );
     }
     let socket = SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;

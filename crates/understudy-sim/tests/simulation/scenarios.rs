@@ -87,6 +87,16 @@ fn damaged_spare_costs_only_time() {
 }
 
 #[test]
+fn spare_outlasts_a_short_pause_of_its_host() {
+    let faults = [
+        plan_fault(START + 5_000, Spare, Fault::Pause, 250),
+        plan_fault(START + 5_280, Primary, Fault::Crash, 0),
+    ];
+    let enlarge_match = |scenario: &mut Scenario| scenario.matches[0].memory_bytes = 256 * MEBIBYTE;
+    assert_freeze(&run_variants(4, &faults, enlarge_match), 500);
+}
+
+#[test]
 fn claim_that_lands_after_its_timeout_names_a_surviving_candidate() {
     let delay = Impairment { delay: 5 * SECOND, ..Impairment::default() };
     let slow_path = Fault::Network(Remote::Arbiter, Direction::Outbound, delay);

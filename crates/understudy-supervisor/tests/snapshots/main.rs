@@ -10,7 +10,7 @@ use understudy_protocol::program::{ExitStatus, ProgramSpec};
 use understudy_supervisor::runner::{
     LocalHost, LocalRunner, RunnerError, RunnerOptions, stage_pages, transfer_snapshot,
 };
-use understudy_supervisor::{MatchProcess, ProcessError, SnapshotError, SnapshotPort};
+use understudy_supervisor::{MatchProcess, ProcessError, RawChunk, SnapshotError, SnapshotPort};
 
 use self::fixture::{run_ticks, start_guest};
 
@@ -246,4 +246,24 @@ fn a_process_is_confined_and_its_death_is_an_error() {
 fn a_process_outlives_the_thread_that_spawned_it() {
     let mut runner = std::thread::spawn(|| start_guest("remap", create_options())).join().unwrap();
     assert_matches_plain_run(&mut runner, "remap");
+}
+
+#[test]
+fn a_streamed_snapshot_loads_as_it_arrives_and_states_its_remaining_bytes() {
+    let mut runner = start_guest(WRITING_GUEST, create_options());
+    run_ticks(&mut runner, 3);
+    let spare = spawn_spare(&runner);
+    let manifest = spare.snapshots.begin_load().unwrap();
+    let mut remaining_bytes = Vec::new();
+    let load_chunk = |chunk: RawChunk| {
+        remaining_bytes.push(chunk.remaining_bytes as usize);
+        spare.snapshots.load_chunk(&chunk.compress_chunk()).unwrap();
+    };
+    let step = get_port(&runner).stream_snapshot(&manifest, load_chunk).unwrap();
+    assert_eq!(spare.snapshots.finish_load().unwrap(), step);
+    assert!(remaining_bytes[0] >= 16384 * KIB, "{remaining_bytes:?}");
+    assert!(remaining_bytes.is_sorted_by(|left, right| left >= right), "{remaining_bytes:?}");
+    assert!(remaining_bytes[remaining_bytes.len() - 1] <= 512 * KIB, "{remaining_bytes:?}");
+    runner.replace_process(spare);
+    assert_matches_plain_run(&mut runner, WRITING_GUEST);
 }

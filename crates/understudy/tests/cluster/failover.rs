@@ -46,3 +46,11 @@ fn promises_hold_under_seeded_faults_and_nothing_leaks() {
     // The double death counts twice.
     assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 13);
 }
+
+#[test]
+fn promises_hold_with_a_stopped_or_dead_spare() {
+    let context = TestContext::acquire_context("spare-faults");
+    let report = context
+        .run_benchmark("faults --hosts 4 --matches 3 --seed 1 --kinds stale-spare,dead-spare");
+    assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 2);
+}
