@@ -41,12 +41,12 @@ a time by a temporary edit. The loss case is 25 hosts, 10 minutes, 5% loss and 1
 | Probes and adaptation | 49 false failures, 36,576 changes |
 | Ignoring gaps of 200 ms or more | After one 2 s pause, the next detection takes 204 ms, not about 100 |
 | The clock that stops during a local stall | All 25 hosts paused for 2 s: 477 false failures, against 0 |
-| Self-doubt | The same pause: 6 false failures. An isolated host fails its peers after 93 ms and races them. A host with 70% loss evicts a healthy one after 182 ms |
+| Local health | The same pause: 6 false failures. An isolated host fails its peers after 93 ms and races them. A host with 70% loss evicts a healthy one after 182 ms |
 
 I expected adaptation to be what handles loss. It barely helps; probes do. A phi-accrual detector was
 not built: it has the same blind spot, since it can only wait longer and not ask again.
 
-The cost of self-doubt is slower detection of independent simultaneous failures: about 200 ms when they
+The cost of the local health rule is slower detection of independent simultaneous failures: about 200 ms when they
 are a minority of the partners, about 900 ms when they are a majority (2 of 3 or 4 hosts). Peers that have
 already failed are no evidence, and neither is one whole foreign rack, so those cases stay at 100 ms.
 The cost of adaptation is that one 70 ms gap raises the timeout of that pair to 140 ms, decaying over 20 s.

@@ -2,23 +2,21 @@
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use understudy_arbiter::{Arbiter, ArbiterConfig};
-use understudy_network::link::TlsIdentity;
+use understudy_arbiter::Arbiter;
 use understudy_operator::AgentConfig;
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::records::HostLiveness;
-use understudy_protocol::token::ClusterKey;
 
 use crate::api::ApiState;
 use crate::metrics::Metrics;
-use crate::node::{Node, NodeConfig};
+use crate::node::Node;
 
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
@@ -41,14 +39,6 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
 
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let credentials = HostCredentials::load_files(&config.credentials_directory)?;
-    let tls = TlsIdentity::from_pem(
-        &credentials.ca_certificate,
-        &credentials.certificate,
-        &credentials.private_key,
-    )
-    .with_context(|| {
-        format!("invalid credentials in {}", config.credentials_directory.display())
-    })?;
     let arbiter = Arbiter::connect_client(&config.arbiter).await?;
     let listener = TcpListener::bind(config.api_address)
         .await
@@ -56,25 +46,10 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let _state_lock = lock_state_directory(&config.state_directory)?;
 
     let api_address = config.get_advertised_address(listener.local_addr()?);
-    let node_config = NodeConfig {
-        name: config.name.clone(),
-        rack: config.rack.clone(),
-        peer_address: config.peer_address,
-        player_address: config.player_address,
-        advertised_ip: config.advertised_ip,
-        api_address,
-        state_directory: config.state_directory.clone(),
-        hidden_paths: list_hidden_paths(config),
-        shard_count: config.limits.get_shard_count(),
-        replica_capacity: config.limits.get_replica_capacity(),
-        memory_capacity_bytes: config.limits.get_memory_capacity_bytes(),
-        retention: config.limits.get_retention(),
-        failure_timeout: config.limits.get_failure_timeout(),
-        cluster_key: ClusterKey::from_bytes(credentials.cluster_key),
-        tls,
-    };
     let metrics = Arc::new(Metrics::default());
-    let node = Node::start_node(node_config, arbiter.clone(), metrics.clone()).await?;
+    let node =
+        Node::start_node(config, &credentials, api_address, arbiter.clone(), metrics.clone())
+            .await?;
     let mut signals = TerminationSignals::install_handlers()?;
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
     tokio::spawn(crate::api::serve_api(listener, credentials.api_tls, api.clone()));
@@ -110,16 +85,6 @@ fn lock_state_directory(path: &Path) -> Result<File> {
         format!("cannot lock state_directory {}; another agent may be using it", path.display())
     })?;
     Ok(directory)
-}
-
-/// Returns the paths that hold secrets or the data of other matches.
-fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
-    let mut paths = vec![config.state_directory.clone(), config.credentials_directory.clone()];
-    paths.extend_from_slice(&config.hidden_paths);
-    if let ArbiterConfig::Etcd { tls: Some(tls), .. } = &config.arbiter {
-        paths.push(tls.key_path.clone());
-    }
-    paths
 }
 
 struct TerminationSignals {

@@ -46,11 +46,6 @@ impl ClusterKey {
         Self(bytes)
     }
 
-    /// Returns the key material, for storage.
-    pub fn as_bytes(&self) -> &[u8; 32] {
-        &self.0
-    }
-
     /// Returns a key that is independent of the key for any other `purpose` or `context`.
     pub fn derive_key(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
         blake3::Hasher::new_keyed(&self.0)

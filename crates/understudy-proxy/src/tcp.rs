@@ -106,7 +106,7 @@ impl TcpPeer {
     pub(crate) fn prepare_close(&self, reason: Option<&DisconnectReason>) -> io::Result<()> {
         let has_exited =
             matches!(reason, Some(DisconnectReason::Closed(CloseReason::MatchEnded(_))));
-        if self.is_shut_down || has_exited {
+        if self.is_shut_down || (has_exited && self.pending_bytes.is_empty()) {
             return Ok(());
         }
         SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))

@@ -184,11 +184,6 @@ impl Membership {
         self.work.shared.lock_detector().get_last_heard(agent)
     }
 
-    /// Returns the silence after which `agent` fails, which adapts to the noise of its path.
-    pub fn get_failure_timeout(&self, agent: AgentId) -> Duration {
-        self.work.shared.lock_detector().get_failure_timeout(agent)
-    }
-
     /// Sets the load that other hosts see, and that placement counts for this one.
     pub fn set_load(&self, load: HostLoad) {
         self.work.shared.lock_detector().set_load(load);

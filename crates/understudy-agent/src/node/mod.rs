@@ -16,7 +16,6 @@ use understudy_protocol::records::{MatchDescriptor, MatchRecord};
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
-pub use self::startup::NodeConfig;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
@@ -55,7 +54,7 @@ pub struct ReplicaSummary {
     pub role: ReplicaRole,
     /// The latest epoch that it knows.
     pub epoch: Epoch,
-    /// Whether it is a member with no doubt about the other member.
+    /// Whether it is a member that has not decided to replace the other.
     pub is_protected: bool,
     /// The latest step that it has run.
     pub step: Step,

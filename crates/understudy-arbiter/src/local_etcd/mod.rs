@@ -143,11 +143,6 @@ impl LocalEtcd {
         self.members.iter().map(|member| member.client_url.clone()).collect()
     }
 
-    /// Returns the process id of a member, or `None` if it was killed.
-    pub fn get_process_id(&self, index: usize) -> Option<u32> {
-        self.members[index].process.as_ref().map(Child::id)
-    }
-
     /// Waits until a running member is the leader, and returns its index.
     pub async fn find_leader(&self) -> io::Result<usize> {
         self.wait_for_leader(1).await

@@ -5,7 +5,7 @@
 //! decrease between calls. A verdict only starts a reconfiguration; no promise but the recovery
 //! time depends on it being right.
 
-mod doubt;
+mod local_health;
 mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
-use self::doubt::{ActiveClock, SelfDoubt};
+use self::local_health::{ActiveClock, LocalHealth};
 use self::peer::Peer;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
@@ -66,7 +66,7 @@ pub struct Detector {
     local_load: HostLoad,
     base_timeout: Duration,
     clock: ActiveClock,
-    doubt: SelfDoubt,
+    local_health: LocalHealth,
     peers: BTreeMap<AgentId, Peer>,
     partners: BTreeSet<AgentId>,
     next_round_at: HostTime,
@@ -87,7 +87,7 @@ impl Detector {
             local_load: HostLoad::default(),
             base_timeout,
             clock: ActiveClock::new(now),
-            doubt: SelfDoubt::default(),
+            local_health: LocalHealth::default(),
             peers: BTreeMap::new(),
             partners: BTreeSet::new(),
             next_round_at: now,
@@ -251,7 +251,7 @@ impl Detector {
         self.peers.get(&agent)?.get_last_heard()
     }
 
-    /// Returns the current failure timeout for `agent`, without the extension for self-doubt.
+    /// Returns the current failure timeout for `agent`, without the extension for poor local health.
     pub fn get_failure_timeout(&self, agent: AgentId) -> Duration {
         self.peers.get(&agent).map_or(self.base_timeout, |peer| {
             peer.get_timeout(self.clock.get_time(), self.base_timeout)
@@ -268,13 +268,13 @@ impl Detector {
         let stall = self.clock.advance_time(now, self.next_deadline);
         let active_now = self.clock.get_time();
         if stall >= self.base_timeout {
-            self.doubt.record_pause(active_now);
+            self.local_health.record_pause(active_now);
         }
         active_now
     }
 
     fn judge_peers(&mut self, active_now: HostTime) {
-        let extension = self.doubt.update_extension(
+        let extension = self.local_health.update_extension(
             active_now,
             self.base_timeout,
             &self.local_record.identity.rack,

@@ -433,7 +433,7 @@ impl Replica {
         self.process_failure.is_some()
     }
 
-    /// Returns whether this replica is a member, and has no doubt about the other.
+    /// Returns whether this replica is a member, and has not decided to replace the other.
     pub fn is_protected(&self) -> bool {
         self.role != Role::Candidate
             && self.epoch > Epoch(0)

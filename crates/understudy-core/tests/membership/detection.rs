@@ -49,7 +49,7 @@ fn suspects_and_then_fails_a_dead_host() {
 }
 
 #[test]
-fn detects_a_rack_loss_without_self_doubt() {
+fn detects_a_rack_loss_without_extending_the_timeout() {
     for (host_count, rack_count) in [(40, 20), (24, 2)] {
         let mut network = Network::create_cell(host_count, rack_count, 1);
         (0..host_count).step_by(rack_count).for_each(|host| network.kill_host(host));

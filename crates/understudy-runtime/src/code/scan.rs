@@ -2,7 +2,7 @@
 //!
 //! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
 //! its functions, where a patch would corrupt the program. So a match is patched only if it is known
-//! to be code and decodes as an instruction. A doubtful match gets a guard instead.
+//! to be code and decodes as an instruction. An uncertain match gets a guard instead.
 
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -23,7 +23,7 @@ const SYNCHRONIZATION_BYTES: usize = 96;
 pub(super) struct Scan {
     /// The instructions to patch, relative to the start of the scanned range.
     pub offsets: Vec<u64>,
-    /// The doubtful matches, likewise.
+    /// The uncertain matches, likewise.
     pub uncertain: Vec<(u64, TrappedInstruction)>,
 }
 

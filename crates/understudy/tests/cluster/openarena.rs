@@ -56,8 +56,8 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     // The primary, then the backup, then the primary again.
     for fails_primary in [true, false, true] {
         let before = testbed.wait_until_settled().await.unwrap().remove(0);
-        let victim = if fails_primary { &before.primary } else { &before.backup };
-        let host_index = testbed.find_host(victim.as_deref()).unwrap();
+        let failing_host = if fails_primary { &before.primary } else { &before.backup };
+        let host_index = testbed.find_host(failing_host.as_deref()).unwrap();
         testbed.stop_host(host_index).unwrap();
         let after = testbed.wait_until_settled().await.unwrap().remove(0);
         assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");

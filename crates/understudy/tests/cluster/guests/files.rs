@@ -7,7 +7,7 @@ use std::process::Command;
 use understudy_guests::build::ServerKind;
 use understudy_testing::expect_success;
 
-use super::proxied_match::{MATCH_NAME, Member, ProxiedMatch, VICTIMS, build_tcp_server};
+use super::proxied_match::{FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
 use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
 use crate::harness::TestContext;
 
@@ -18,7 +18,7 @@ async fn a_log_and_a_database_hold_every_acknowledged_write() {
     let mut server = ProxiedMatch::start_match(context, &program).await;
     let mut client = server.connect_client().await;
     let mut value_count = 0;
-    for member in VICTIMS {
+    for member in FAILING_MEMBERS {
         let is_repaired = Cell::new(false);
         let failure = async {
             server.fail_host(member).await;

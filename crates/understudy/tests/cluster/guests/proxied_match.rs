@@ -26,7 +26,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const MATCH_NAME: &str = "guest";
 pub const PORT_NUMBER: u16 = 4000;
 /// The members whose hosts die in turn in a test of three host deaths.
-pub const VICTIMS: [Member; 3] = [Member::Primary, Member::Backup, Member::Primary];
+pub const FAILING_MEMBERS: [Member; 3] = [Member::Primary, Member::Backup, Member::Primary];
 
 #[derive(Debug, Clone, Copy)]
 pub enum Member {

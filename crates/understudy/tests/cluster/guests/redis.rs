@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 use understudy_testing::{assert_success, enter_network_namespace};
 
-use super::proxied_match::{PORT_NUMBER, ProxiedMatch, TIMEOUT, VICTIMS};
+use super::proxied_match::{FAILING_MEMBERS, PORT_NUMBER, ProxiedMatch, TIMEOUT};
 use crate::harness::TestContext;
 
 const BATCH_REQUEST_COUNT: u64 = 4000;
@@ -37,7 +37,7 @@ async fn counters_are_exact_after_three_host_deaths() {
     benchmark.stdin(Stdio::null()).kill_on_drop(true);
 
     let (mut batch_count, mut increment_count) = (0, 0);
-    for member in VICTIMS {
+    for member in FAILING_MEMBERS {
         let is_repaired = Cell::new(false);
         let failure = async {
             server.fail_host(member).await;

@@ -12,7 +12,7 @@ use understudy_bench::wait::wait_until;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 use understudy_testing::{assert_success, enter_network_namespace};
 
-use super::proxied_match::{PORT_NUMBER, ProxiedMatch, TIMEOUT, VICTIMS};
+use super::proxied_match::{FAILING_MEMBERS, PORT_NUMBER, ProxiedMatch, TIMEOUT};
 use crate::display::Display;
 use crate::harness::TestContext;
 
@@ -43,7 +43,7 @@ async fn check_host_deaths(
     let _client = display.spawn_client(&mut command, server.testbed.get_directory(), &log_path);
     server.wait_for_console(JOIN_LINE).await;
 
-    for member in VICTIMS {
+    for member in FAILING_MEMBERS {
         wait_for_play(&display, &log_path).await;
         server.fail_host(member).await;
     }

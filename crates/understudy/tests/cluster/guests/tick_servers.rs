@@ -7,7 +7,7 @@ use understudy_guests::build::{ServerKind, build_server};
 use understudy_guests::driver::Player;
 use understudy_protocol::program::Transport::{Tcp, Udp};
 
-use super::proxied_match::{PORT_NUMBER, ProxiedMatch, TIMEOUT, VICTIMS};
+use super::proxied_match::{FAILING_MEMBERS, PORT_NUMBER, ProxiedMatch, TIMEOUT};
 use crate::harness::TestContext;
 
 const INPUT_INTERVAL: Duration = Duration::from_millis(20);
@@ -48,7 +48,7 @@ pub async fn wait_for_play(players: &mut [Player]) {
 
 async fn check_host_deaths(kind: ServerKind) {
     let (mut server, mut players) = start_tick_server(&kind.to_string(), kind, &[]).await;
-    for member in VICTIMS {
+    for member in FAILING_MEMBERS {
         wait_for_play(&mut players).await;
         server.fail_host(member).await;
         players.push(Player::join_server(Tcp, server.address, INPUT_INTERVAL).await.unwrap());

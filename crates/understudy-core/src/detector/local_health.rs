@@ -16,7 +16,7 @@ const SHORT_EXTENSION: Duration = Duration::from_millis(100);
 const LONG_EXTENSION: Duration = Duration::from_millis(800);
 
 /// How long the short extension lasts after a pause.
-const PAUSE_DOUBT_DURATION: Duration = Duration::from_millis(300);
+const PAUSE_EXTENSION_DURATION: Duration = Duration::from_millis(300);
 
 /// A clock that stands still while this host misses its deadlines. Silence is measured on it, so a
 /// local stall is never attributed to a peer.
@@ -46,14 +46,14 @@ impl ActiveClock {
 
 /// The times, on the active clock, until which each extension applies.
 #[derive(Debug, Default)]
-pub(super) struct SelfDoubt {
+pub(super) struct LocalHealth {
     short_until: HostTime,
     long_until: HostTime,
 }
 
-impl SelfDoubt {
+impl LocalHealth {
     pub(super) fn record_pause(&mut self, active_now: HostTime) {
-        self.short_until = active_now + PAUSE_DOUBT_DURATION;
+        self.short_until = active_now + PAUSE_EXTENSION_DURATION;
     }
 
     /// Returns the time to add to the timeout of every peer. Failed peers are no evidence, so an
@@ -79,7 +79,7 @@ impl SelfDoubt {
                 silent_rack = Some(peer.get_rack());
             }
         }
-        // Doubt outlasts its evidence, since peers return a few probes apart after an outage.
+        // An extension outlasts its evidence, since peers return a few probes apart after an outage.
         let until = active_now + OVERDUE_SILENCE;
         if has_independent_silences {
             self.short_until = self.short_until.max(until);
