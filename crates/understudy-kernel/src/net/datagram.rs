@@ -59,8 +59,10 @@ impl Kernel {
     fn remove_datagram(&mut self, id: FileId) {
         let socket = self.get_socket_mut(id);
         let (was_full, peer) = (!socket.has_datagram_capacity(), socket.peer);
-        if let Some(player) = socket.inbox.remove_message().and_then(|envelope| envelope.player) {
-            self.network.count_consumed_inputs(player, 1);
+        if let Some(envelope) = socket.inbox.remove_message()
+            && let Some(player) = envelope.player
+        {
+            self.network.consume_datagram(player, envelope.input_index);
         }
         if was_full {
             // A blocked sender waits on the receiver, since it need not be connected.

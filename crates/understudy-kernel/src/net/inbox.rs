@@ -22,6 +22,8 @@ pub(super) struct Envelope {
     pub length: usize,
     /// The player whose input this is.
     pub player: Option<PlayerIndex>,
+    /// The index of the input among those of `player`, modulo 2^32.
+    pub input_index: u32,
 }
 
 /// The addresses of a datagram.
@@ -53,18 +55,18 @@ impl Inbox {
         self.bytes.get_length() + self.envelopes.len() * DATAGRAM_OVERHEAD_BYTES
     }
 
-    fn push_message(&mut self, player: Option<PlayerIndex>, payload: &[u8]) {
+    fn push_message(&mut self, player: Option<PlayerIndex>, input_index: u32, payload: &[u8]) {
         self.bytes.push_bytes(payload);
-        self.envelopes.push_back(Envelope { length: payload.len(), player });
+        self.envelopes.push_back(Envelope { length: payload.len(), player, input_index });
     }
 
-    pub fn push_input(&mut self, player: PlayerIndex, payload: &[u8]) {
-        self.push_message(Some(player), payload);
+    pub fn push_input(&mut self, player: PlayerIndex, input_index: u32, payload: &[u8]) {
+        self.push_message(Some(player), input_index, payload);
     }
 
     pub fn push_local_datagram(&mut self, route: Route, payload: &[u8]) {
         self.local_routes.push_back(route);
-        self.push_message(None, payload);
+        self.push_message(None, 0, payload);
     }
 
     /// Removes the first message.
@@ -81,21 +83,18 @@ impl Inbox {
         Some(envelope)
     }
 
-    /// Removes all messages, and returns the player and the payload of each.
-    pub fn take_messages(
-        &mut self,
-    ) -> impl Iterator<Item = (Option<PlayerIndex>, Vec<u8>)> + use<> {
+    /// Removes all messages, and returns the envelope and the payload of each.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = (Envelope, Vec<u8>)> + use<> {
         let Self { mut bytes, envelopes, .. } = std::mem::take(self);
-        envelopes
-            .into_iter()
-            .map(move |envelope| (envelope.player, bytes.take_prefix(envelope.length)))
+        envelopes.into_iter().map(move |envelope| (envelope, bytes.take_prefix(envelope.length)))
     }
 
     pub fn remove_player_messages(&mut self, player: PlayerIndex) {
         let local_routes = std::mem::take(&mut self.local_routes);
-        for (sender, payload) in self.take_messages().filter(|&(sender, _)| sender != Some(player))
-        {
-            self.push_message(sender, &payload);
+        for (envelope, payload) in self.take_messages() {
+            if envelope.player != Some(player) {
+                self.push_message(envelope.player, envelope.input_index, &payload);
+            }
         }
         self.local_routes = local_routes;
     }

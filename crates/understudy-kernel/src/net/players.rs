@@ -1,5 +1,7 @@
 //! Players: their log events, and the progress that is reported about them.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
@@ -8,6 +10,7 @@ use understudy_protocol::program::{Port, Transport};
 use super::Network;
 use super::address::Address;
 use super::connection::MAX_BACKLOG;
+use super::inbox::Envelope;
 use super::player_address::get_player_address;
 use super::socket::{Domain, Peer, Socket};
 use crate::context::Context;
@@ -21,7 +24,13 @@ pub(super) struct Player {
     port: Port,
     /// The socket of a TCP player.
     connection: Option<FileId>,
+    /// The index of the next input, modulo 2^32.
+    next_input_index: u32,
+    /// The length of the prefix of inputs that the program has read.
     consumed_input_count: u64,
+    /// The datagrams that were read while an earlier one waits in another socket. The agent bounds
+    /// the inputs beyond the prefix.
+    early_input_indexes: BTreeSet<u32>,
     /// Whether the player is in `Network::unreported_players`.
     is_unreported: bool,
     sent_byte_count: u64,
@@ -49,6 +58,20 @@ impl Network {
                 self.unreported_players.push(player);
             }
         }
+    }
+
+    /// Records that the program has read the datagram of `player` with `input_index`.
+    pub(super) fn consume_datagram(&mut self, player: PlayerIndex, input_index: u32) {
+        let Some(state) = self.players.get_mut(player) else { return };
+        if input_index != state.consumed_input_count as u32 {
+            state.early_input_indexes.insert(input_index);
+            return;
+        }
+        let mut input_count = 1;
+        while state.early_input_indexes.remove(&input_index.wrapping_add(input_count)) {
+            input_count += 1;
+        }
+        self.count_consumed_inputs(player, input_count.into());
     }
 
     pub(super) fn count_sent_bytes(&mut self, player: PlayerIndex, byte_count: usize) {
@@ -106,13 +129,20 @@ impl Kernel {
     }
 
     pub(crate) fn apply_input(&mut self, player: PlayerIndex, payload: &[u8]) {
+        let Some(state) = self.network.players.get_mut(player) else { return };
+        let input_index = state.next_input_index;
+        state.next_input_index = input_index.wrapping_add(1);
+        self.deliver_input(player, input_index, payload);
+    }
+
+    fn deliver_input(&mut self, player: PlayerIndex, input_index: u32, payload: &[u8]) {
         let Some(&Player { port, connection, .. }) = self.network.players.get(player) else {
             return;
         };
         let Some(id) = connection.or_else(|| self.find_player_socket(player, port)) else {
-            return self.network.undelivered_datagrams.push_input(player, payload);
+            return self.network.undelivered_datagrams.push_input(player, input_index, payload);
         };
-        self.get_socket_mut(id).inbox.push_input(player, payload);
+        self.get_socket_mut(id).inbox.push_input(player, input_index, payload);
         self.notify_watchers(id, READABLE);
         if connection.is_some() && payload.is_empty() {
             // An empty segment has nothing to read, so it is consumed with its predecessors.
@@ -123,11 +153,11 @@ impl Kernel {
     /// Routes the inputs among `datagrams` again, after the sockets of a port have changed.
     pub(super) fn redeliver_inputs(
         &mut self,
-        datagrams: impl Iterator<Item = (Option<PlayerIndex>, Vec<u8>)>,
+        datagrams: impl Iterator<Item = (Envelope, Vec<u8>)>,
     ) {
-        for (sender, payload) in datagrams {
-            if let Some(player) = sender {
-                self.apply_input(player, &payload);
+        for (envelope, payload) in datagrams {
+            if let Some(player) = envelope.player {
+                self.deliver_input(player, envelope.input_index, &payload);
             }
         }
     }
@@ -172,7 +202,9 @@ impl Context<'_> {
         let state = Player {
             port,
             connection,
+            next_input_index: 0,
             consumed_input_count: 0,
+            early_input_indexes: BTreeSet::new(),
             is_unreported: false,
             sent_byte_count: 0,
             acknowledged_byte_count: 0,

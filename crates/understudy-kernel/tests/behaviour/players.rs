@@ -75,6 +75,37 @@ fn spreads_players_over_a_port_group_and_prefers_a_connected_socket() {
 }
 
 #[test]
+fn acknowledges_only_a_read_prefix_of_datagrams_that_two_sockets_hold() {
+    let mut machine = create_machine();
+    let bind_socket = |machine: &mut Machine| {
+        let socket = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+        machine.set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+        assert_eq!(machine.apply_address(SYS_bind, socket, "0.0.0.0:7777".parse().unwrap()), 0);
+        socket
+    };
+    let listener = bind_socket(&mut machine);
+    machine.assert_outputs(&[Output::Listening(UDP_PORT)]);
+    machine.join_player(PLAYER, UDP_PORT);
+    machine.send_input(PLAYER, b"0");
+    machine.send_input(PLAYER, b"1");
+    let connected = bind_socket(&mut machine);
+    assert_eq!(machine.apply_address(SYS_connect, connected, get_player_address(PLAYER, false)), 0);
+    machine.send_input(PLAYER, b"2");
+    machine.send_input(PLAYER, b"3");
+
+    assert_eq!(machine.receive_from(connected, 1, 0).1, b"2");
+    machine.assert_outputs(&[]);
+    machine.restore_kernel();
+    assert_eq!(machine.receive_from(listener, 1, 0).1, b"0");
+    machine.assert_outputs(&[describe_consumption(1)]);
+    run_syscall!(machine, SYS_close, listener);
+    assert_eq!(machine.receive_from(connected, 1, 0).1, b"3");
+    machine.assert_outputs(&[]);
+    assert_eq!(machine.receive_from(connected, 1, 0).1, b"1");
+    machine.assert_outputs(&[describe_consumption(4)]);
+}
+
+#[test]
 fn transfers_batches_with_packet_information() {
     let mut machine = create_machine();
     let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
