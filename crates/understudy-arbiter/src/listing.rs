@@ -27,6 +27,8 @@ pub struct ListOptions {
 pub struct RecordList<T> {
     /// The names and records, in ascending order of name.
     pub records: Vec<(String, Versioned<T>)>,
+    /// The last name that the listing covers, also if its record is undecodable.
+    pub last_name: Option<String>,
     /// Whether `limit` excluded further records.
     pub has_more: bool,
     /// The revision of the store when the listing began. A later listing with this as
@@ -36,7 +38,8 @@ pub struct RecordList<T> {
 
 impl Arbiter {
     /// Lists the records of type `T`. Each page is linearizable, but the list is not a snapshot:
-    /// a record that changes during the call appears in its old or its new version.
+    /// a record that changes during the call appears in its old or its new version. A record that
+    /// cannot be decoded is logged and omitted, so that it does not hide the others.
     pub async fn list_records<T: StoredRecord + Send + 'static>(
         &self,
         options: ListOptions,
@@ -52,6 +55,7 @@ impl Arbiter {
         };
         let mut first_revision = None;
         let mut decoders = Vec::new();
+        let mut last_name = None;
         let (has_more, revision) = loop {
             let limit = remaining_count.min(PAGE_ENTRY_COUNT) as u32;
             let selection = Selection::Entries { limit, changed_since };
@@ -59,6 +63,7 @@ impl Arbiter {
             let revision = *first_revision.get_or_insert(page.revision);
             remaining_count = remaining_count.saturating_sub(page.entries.len());
             let next_start = page.entries.last().map(|entry| format!("{}\0", entry.key));
+            last_name = page.entries.last().map(extract_name::<T>).or(last_name);
             // Decoding overlaps the next request, and does not stall the runtime's other tasks.
             decoders.push(tokio::task::spawn_blocking(move || decode_page::<T>(&page.entries)));
             match next_start {
@@ -69,9 +74,9 @@ impl Arbiter {
         let mut records = Vec::new();
         for decoder in decoders {
             let page = decoder.await.map_err(|error| ArbiterError::Unavailable(error.to_string()));
-            records.append(&mut page??);
+            records.append(&mut page?);
         }
-        Ok(RecordList { records, has_more, revision })
+        Ok(RecordList { records, last_name, has_more, revision })
     }
 
     /// Returns the number of records of type `T`.
@@ -88,12 +93,15 @@ fn create_scan<T: StoredRecord>(start: String, selection: Selection) -> Scan {
     Scan { start, end: format!("{stem}0"), selection }
 }
 
-fn decode_page<T: StoredRecord>(
-    entries: &[Entry],
-) -> Result<Vec<(String, Versioned<T>)>, ArbiterError> {
+fn extract_name<T: StoredRecord>(entry: &Entry) -> String {
+    entry.key.strip_prefix(T::KEY_PREFIX).unwrap_or(&entry.key).to_owned()
+}
+
+fn decode_page<T: StoredRecord>(entries: &[Entry]) -> Vec<(String, Versioned<T>)> {
     let decode_named_entry = |entry: &Entry| {
-        let name = entry.key.strip_prefix(T::KEY_PREFIX).unwrap_or(&entry.key);
-        Ok((name.to_owned(), decode_entry(entry)?))
+        let record = decode_entry(entry)
+            .inspect_err(|error| tracing::warn!(%error, "omitting a record from a listing"));
+        Some((extract_name::<T>(entry), record.ok()?))
     };
-    entries.iter().map(decode_named_entry).collect()
+    entries.iter().filter_map(decode_named_entry).collect()
 }

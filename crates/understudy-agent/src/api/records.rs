@@ -107,11 +107,11 @@ impl ApiState {
             self.arbiter.list_records::<MatchRecord>(options.clone()),
             self.arbiter.list_records::<MatchStatus>(options.clone()),
         )?;
-        let last_name = records.records.last().map(|(name, _)| name.clone());
+        let last_name = records.last_name;
         // A status without a record shortens the range that a page of statuses covers.
         let mut status_by_name = BTreeMap::new();
         loop {
-            let start_after = statuses.records.last().map(|(name, _)| name.clone());
+            let start_after = statuses.last_name;
             status_by_name.extend(statuses.records);
             if !statuses.has_more || start_after >= last_name {
                 break;

@@ -223,4 +223,15 @@ async fn reports_invalid_input_and_records(config: &ArbiterConfig) {
     retry_call(|| arbiter.put_record("m", &ForeignRecord(1))).await;
     let error = arbiter.get_record::<Claim>("m").await.unwrap_err();
     assert!(matches!(error, ArbiterError::InvalidRecord { key, .. } if key == "claims/m"));
+
+    let claim = create_claim(1, "valid".to_owned());
+    retry_call(|| arbiter.put_record("n", &claim)).await;
+    let options = ListOptions { limit: Some(1), ..Default::default() };
+    let page = retry_call(|| arbiter.list_records::<Claim>(options.clone())).await;
+    assert_eq!(
+        (page.records.len(), page.last_name.as_deref(), page.has_more),
+        (0, Some("m"), true)
+    );
+    let list = retry_call(|| arbiter.list_records::<Claim>(ListOptions::default())).await;
+    assert_eq!(Vec::from_iter(list.records.iter().map(|(name, _)| name)), ["n"]);
 }
