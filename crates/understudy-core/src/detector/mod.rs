@@ -179,7 +179,11 @@ impl Detector {
                 true
             }
             HeartbeatBody::Replaced(agent) if is_for_local_agent => {
-                self.peers.get_mut(&agent).map(Peer::mark_replaced).is_some()
+                // An agent at another address has only received a misrouted or replayed heartbeat.
+                let peer = self.peers.get_mut(&agent);
+                peer.filter(|peer| peer.get_address() == heartbeat.reply_address)
+                    .map(Peer::mark_replaced)
+                    .is_some()
             }
             _ => false,
         };

@@ -1,5 +1,7 @@
 //! Verdicts and their delays, in simulated milliseconds.
 
+use std::time::Duration;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -227,6 +229,19 @@ fn restart_fails_the_previous_agent_at_once() {
     network.detectors[0].watch_host(now, &network.records[0].identity);
     network.run_for(1000);
     (0..4).for_each(|observer| assert_failed(&network, observer, 0, 0..=32));
+}
+
+#[test]
+fn heartbeat_that_is_replayed_to_a_third_host_fails_nobody() {
+    let mut network = Network::create_cell(4, 4, 1);
+    let now = network.get_time() + Duration::from_millis(20);
+    let mut heartbeats = Vec::new();
+    network.detectors[0].handle_timeout(now, |_, heartbeat| heartbeats.push(heartbeat));
+    let heartbeat = heartbeats.into_iter().find(|heartbeat| heartbeat.receiver == AgentId(1));
+    network.run_for(20);
+    network.detectors[2].handle_heartbeat(now, AgentId(0), heartbeat.unwrap());
+    network.run_for(1000);
+    assert!(network.verdicts.is_empty(), "{:?}", network.verdicts);
 }
 
 #[test]
