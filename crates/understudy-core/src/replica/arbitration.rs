@@ -134,7 +134,7 @@ impl Replica {
         let is_own_claim = self.arbiter.claim.as_ref() == Some(&record);
         self.arbiter.current = Some((record, revision));
         self.arbiter.confirmed_at = Some(turn.now);
-        if epoch == self.epoch {
+        if epoch == self.epoch && (is_primary || is_backup || self.role == Role::Candidate) {
             return;
         }
         self.arbiter.claim = None;

@@ -16,7 +16,7 @@ struct HeldArtifact {
     committed_length: u64,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
-    /// The step and the length of each part of `bytes`.
+    /// The number of `bytes` that each step has added.
     parts: VecDeque<(Step, usize)>,
 }
 
@@ -30,7 +30,20 @@ impl HeldArtifacts {
         let artifact = &mut self.0[kind as usize];
         let previous_length = artifact.bytes.len();
         write(&mut artifact.bytes);
-        artifact.parts.push_back((step, artifact.bytes.len() - previous_length));
+        let length = artifact.bytes.len() - previous_length;
+        match artifact.parts.back_mut() {
+            Some((last_step, last_length)) if *last_step == step => *last_length += length,
+            _ => artifact.parts.push_back((step, length)),
+        }
+    }
+
+    /// Returns whether the parts cover the bytes, and no committed length exceeds `max_length`.
+    pub fn is_consistent(&self, max_length: u64) -> bool {
+        self.0.iter().all(|artifact| {
+            let mut lengths = artifact.parts.iter().map(|(_, length)| *length);
+            lengths.try_fold(0, usize::checked_add) == Some(artifact.bytes.len())
+                && artifact.committed_length <= max_length
+        })
     }
 
     /// Writes the bytes of all steps up to `committed_step`.
@@ -40,7 +53,7 @@ impl HeldArtifacts {
             while let Some((_, length)) =
                 artifact.parts.pop_front_if(|(step, _)| *step <= committed_step)
             {
-                byte_count = artifact.bytes.len().min(byte_count + length);
+                byte_count += length;
             }
             if byte_count > 0 {
                 environment.write_artifact(

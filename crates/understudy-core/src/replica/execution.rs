@@ -12,7 +12,7 @@ use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::{Event, Record, RecordHeader};
 use understudy_protocol::output::{Output, StepOutput, StepStatus};
 use understudy_protocol::peer::RECENT_CHECK_COUNT;
-use understudy_protocol::program::{Port, ProgramSpec};
+use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::recording;
 use understudy_protocol::time::HostTime;
 
@@ -25,6 +25,12 @@ use crate::session::{PlayerSessions, SessionError};
 /// The bound on the list of unsupported features. Further ones, and longer names, are not listed.
 const MAX_UNSUPPORTED_FEATURE_COUNT: usize = 32;
 const MAX_FEATURE_NAME_BYTES: usize = 128;
+
+/// The length to which the reason for an abort is cut, since it becomes part of the arbiter's record.
+const MAX_ABORT_REASON_BYTES: usize = 8 << 10;
+
+/// No real step or artifact length reaches this, and sums of smaller values cannot overflow.
+const MAX_COUNTER: u64 = 1 << 55;
 
 /// The number of memory digests kept for comparison. The oldest is dropped.
 const MEMORY_DIGEST_COUNT: usize = 4;
@@ -77,6 +83,16 @@ impl MatchFacts {
             unsupported_features: BTreeSet::new(),
             artifacts,
         }
+    }
+
+    /// Returns whether a sequence of steps could have led to these facts.
+    pub fn is_consistent(&self) -> bool {
+        let has_long_reason = matches!(&self.status.exit_status,
+            Some(ExitStatus::Aborted(reason)) if reason.len() > MAX_ABORT_REASON_BYTES);
+        self.header.step == self.status.step
+            && (self.committed_step..Step(MAX_COUNTER)).contains(&self.status.step)
+            && self.artifacts.is_consistent(MAX_COUNTER)
+            && !has_long_reason
     }
 
     pub fn get_prerequisites(&self) -> Prerequisites {
@@ -198,7 +214,7 @@ impl Execution {
         let encoded_record =
             self.running_records.peek_record().ok_or(ExecutionError::UnsolicitedOutput)?;
         let record = Record::decode_bytes(encoded_record)?;
-        let output = StepOutput::decode_bytes(encoded_output)?;
+        let mut output = StepOutput::decode_bytes(encoded_output)?;
         let step = record.header.step;
         if output.status.step != step {
             return Err(ExecutionError::UnexpectedStep {
@@ -234,6 +250,9 @@ impl Execution {
             facts.artifacts.hold_bytes(ArtifactKind::Recording, step, |buffer| {
                 recording::encode_entry(encoded_record, digest, buffer);
             });
+        }
+        if let Some(ExitStatus::Aborted(reason)) = &mut output.status.exit_status {
+            reason.truncate(reason.floor_char_boundary(MAX_ABORT_REASON_BYTES));
         }
         let summary = StepSummary {
             has_player_output: effects.has_player_output,
@@ -278,10 +297,12 @@ impl Execution {
         self.find_step(self.facts.committed_step.get_next())
     }
 
+    /// Returns the memory that uncommitted steps take. A step without output counts too.
     pub fn get_held_byte_count(&self) -> u64 {
-        let committed = self.find_step(self.facts.committed_step).or(self.history.front());
-        self.get_cumulative_update_bytes()
-            - committed.map_or(0, |step| step.cumulative_update_bytes)
+        let committed = self.find_step(self.facts.committed_step).unwrap_or(&self.history[0]);
+        let step_count = self.get_executed_step().0 - committed.step.0;
+        self.get_cumulative_update_bytes() - committed.cumulative_update_bytes
+            + step_count * size_of::<ExecutedStep>() as u64
             + self.facts.artifacts.get_held_byte_count() as u64
     }
 

@@ -18,7 +18,10 @@ use understudy_protocol::peer::PeerBody;
 const MIN_LEASE_DURATION: Duration = Duration::from_millis(80);
 
 /// The longest lease that a slow link leads to.
-pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
+const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
+
+/// The longest grant. Leases that are inherited through a chain of takeovers grow each time.
+pub(super) const MAX_GRANT_DURATION: Duration = MAX_LEASE_DURATION.saturating_mul(2);
 
 /// The longest time for which records wait for a reason to wake the follower: a little over a tick.
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(40);
@@ -161,12 +164,14 @@ impl Follower {
         if requested_at < previous_request_time
             || requested_at > self.latest_request_at
             || Some(acknowledgement.executed_step) < previous_step
+            || acknowledgement.executed_step > self.flushed_step
         {
             return;
         }
         let has_run_steps = Some(acknowledgement.executed_step) > previous_step;
         if duration > Duration::ZERO && (has_run_steps || requested_at > previous_request_time) {
-            self.lease_expiry = self.lease_expiry.max(requested_at + duration);
+            self.lease_expiry =
+                self.lease_expiry.max(requested_at + duration.min(MAX_GRANT_DURATION));
             self.response_time.add_sample(now - requested_at);
             self.round_trip_time
                 .add_sample((now - requested_at).saturating_sub(acknowledgement.response_delay));

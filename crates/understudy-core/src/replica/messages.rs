@@ -81,9 +81,9 @@ impl Replica {
         now: HostTime,
         message: PeerMessage<'_>,
     ) -> Option<PeerMessage<'static>> {
-        // A seeder addresses its candidate in a later epoch only if its claim has won.
+        // A seeder addresses its candidate in the next epoch only if its claim has won.
         if self.role == Role::Candidate
-            && message.epoch > self.epoch
+            && message.epoch == self.epoch.get_next()
             && expects_answer(&message.body)
         {
             self.become_backup(now, message.epoch);

@@ -60,6 +60,9 @@ use crate::session::{PlayerSessions, SessionError};
 /// A call of `advance` that is this late means that the local host was paused.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
 
+/// The bound on the epoch of a seed: half of what the 40 bits in a player packet can count.
+const MAX_SEED_EPOCH: Epoch = Epoch(1 << 39);
+
 /// The part that a replica plays in its epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -102,6 +105,9 @@ pub enum SeedError {
     /// The player sessions are malformed.
     #[error(transparent)]
     Session(#[from] SessionError),
+    /// The values contradict each other or are out of range.
+    #[error("the epoch, the steps or the held output of the seed are out of range")]
+    Inconsistent,
 }
 
 /// A request that the other member replace this one.
@@ -183,6 +189,9 @@ impl Replica {
         state: &[u8],
     ) -> Result<Self, SeedError> {
         let seed: Seed<'_, MatchFacts> = decode_value(state)?;
+        if seed.epoch > MAX_SEED_EPOCH || !seed.facts.is_consistent() {
+            return Err(SeedError::Inconsistent);
+        }
         let mut replica = Self::new(now, context, seed.descriptor, seed.candidate, seed.facts);
         replica.sessions.restore_state(seed.sessions, replica.execution.get_executed_step())?;
         replica.role = Role::Candidate;
@@ -386,6 +395,11 @@ impl Replica {
     /// Returns the match.
     pub fn get_descriptor(&self) -> &MatchDescriptor {
         &self.descriptor
+    }
+
+    /// Returns the program that the match runs.
+    pub fn get_program(&self) -> &ProgramSpec {
+        &self.execution.facts.program
     }
 
     /// Returns the other member, or the seeder of a candidate.

@@ -11,7 +11,7 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::environment::{Action, Environment};
 use super::execution::{ExecutionError, find_content};
-use super::follower::MAX_LEASE_DURATION;
+use super::follower::MAX_GRANT_DURATION;
 use super::log_stream::LogReceiver;
 use super::turn::Turn;
 use crate::clock::MatchClock;
@@ -59,8 +59,7 @@ impl Replica {
         let Some(upstream) = self.upstream.as_mut().filter(|_| self.sealed_step.is_none()) else {
             return;
         };
-        // Leases that are inherited through a chain of takeovers grow by the margin each time.
-        let duration = append.lease.duration.min(2 * MAX_LEASE_DURATION);
+        let duration = append.lease.duration.min(MAX_GRANT_DURATION);
         self.granted_lease_expiry =
             self.granted_lease_expiry.max(now + duration + duration / CLOCK_RATE_MARGIN_DIVISOR);
         if append.lease.requested_at > upstream.lease.requested_at {

@@ -18,8 +18,8 @@ use super::replicated::{PlayerState, Progress, UpdatePrefix};
 /// consumption is not committed. It is 2 s of the inputs of a whole match.
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
 
-/// A UDP player is disconnected when more committed update bytes than this have not reached it.
-/// One step cannot produce more.
+/// A player is disconnected when more committed update bytes than this have not reached it. One step
+/// cannot produce more, and for TCP only a process that ignores its send buffer of 1 MiB can.
 const MAX_UNACKNOWLEDGED_UPDATE_BYTES: u64 =
     understudy_protocol::output::MAX_STEP_OUTPUT_BYTES as u64;
 
@@ -199,7 +199,7 @@ impl Link {
             self.closing_reason.get_or_insert(CloseReason::ClosedByProgram);
         }
         let backlog = progress.update_length.saturating_sub(self.updates.get_received_offset());
-        if self.transport == Transport::Udp && backlog > MAX_UNACKNOWLEDGED_UPDATE_BYTES {
+        if backlog > MAX_UNACKNOWLEDGED_UPDATE_BYTES {
             self.leave(CloseReason::TooSlow);
         }
     }

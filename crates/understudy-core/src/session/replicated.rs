@@ -87,8 +87,8 @@ pub(super) struct PlayerState {
     /// `MAX_UNCONSUMED_INPUT_COUNT` of them, and usually so few that they are stored inline.
     unconsumed_lengths: SmallVec<[u16; 8]>,
     pub(super) is_input_ended: bool,
-    /// The updates whose acknowledgement is not logged. The send buffer of the virtual kernel
-    /// bounds them for TCP; a UDP player is disconnected at `MAX_UNACKNOWLEDGED_UPDATE_BYTES`.
+    /// The updates whose acknowledgement is not logged. A player is disconnected at
+    /// `MAX_UNACKNOWLEDGED_UPDATE_BYTES`.
     pub(super) updates: StreamBuffer,
     acknowledged_update_count: u64,
     acknowledged_byte_count: u64,

@@ -1,0 +1,273 @@
+//! One match with one player on hosts in memory. A [`Mutator`] alters what its replicas receive.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use understudy_client::{ConnectOptions, Connection};
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::PlacementRequest;
+use understudy_core::replica::{
+    Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
+    ReplicaEvent, Role, SeedingProgress, StartRequest, answer_for_missing_replica,
+};
+use understudy_protocol::codec::{decode_value, encode_value};
+use understudy_protocol::files::FileResult;
+use understudy_protocol::ids::{AgentId, MatchId, Revision};
+use understudy_protocol::log::Record;
+use understudy_protocol::peer::PeerMessage;
+use understudy_protocol::player::MAX_PACKET_BYTES;
+use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_protocol::records::{HostIdentity, MatchDescriptor, MatchRecord};
+use understudy_protocol::sink::PacketSink;
+use understudy_protocol::time::{HostTime, WallTime};
+use understudy_protocol::token::{ClusterKey, TokenClaims, issue_token};
+
+use crate::mutator::{Mutator, Target};
+
+pub const PORT: Port = Port { transport: Transport::Tcp, number: 4000 };
+const HOST_COUNT: u64 = 4;
+const ROUND_DURATION: Duration = Duration::from_millis(2);
+
+/// Returns the encoded output of a record.
+pub type Program = fn(&Record<'_>) -> Vec<u8>;
+
+fn get_address(index: u64) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, index as u8], 1))
+}
+
+fn create_host(index: u64) -> HostIdentity {
+    let (name, address) = (format!("host-{index}"), get_address(index));
+    let rack = name.clone();
+    HostIdentity {
+        agent: AgentId(index),
+        name,
+        rack,
+        peer_address: address,
+        player_address: address,
+    }
+}
+
+/// What one replica has asked for in a round.
+#[derive(Default)]
+struct Effects {
+    packets: Vec<Vec<u8>>,
+    messages: Vec<Vec<u8>>,
+    records: Vec<Vec<u8>>,
+    actions: Vec<Action>,
+}
+
+impl PacketSink for Effects {
+    fn send_packet(&mut self, _: SocketAddr, packet: &[u8]) {
+        self.packets.push(packet.to_vec());
+    }
+}
+
+impl Environment for Effects {
+    fn get_wall_time(&self) -> WallTime {
+        WallTime(1 << 60)
+    }
+
+    fn get_health(&self, _: AgentId) -> PeerHealth {
+        PeerHealth::Alive
+    }
+
+    fn is_cordoned(&self, _: AgentId) -> bool {
+        false
+    }
+
+    fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
+        (0..HOST_COUNT)
+            .find(|&index| !request.exclude_agents.contains(&AgentId(index)))
+            .map(create_host)
+    }
+
+    fn find_host(&self, name: &str) -> Option<HostIdentity> {
+        (0..HOST_COUNT).map(create_host).find(|host| host.name == name)
+    }
+
+    fn send_message(&mut self, _: &HostIdentity, message: &PeerMessage<'_>) {
+        self.messages.push(encode_value(message));
+    }
+
+    fn submit_record(&mut self, record: &[u8]) {
+        self.records.push(record.to_vec());
+    }
+
+    fn write_artifact(&mut self, _: ArtifactKind, _: u64, _: &[u8]) {}
+
+    fn perform_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+}
+
+struct Slot {
+    replica: Replica,
+    host: HostIdentity,
+    seeding_target: Option<HostIdentity>,
+}
+
+pub struct Cluster {
+    pub mutator: Mutator,
+    pub record: Option<Box<MatchRecord>>,
+    pub completions: Vec<Completion>,
+    pub player: Connection,
+    program: Program,
+    now: HostTime,
+    cluster_key: ClusterKey,
+    slots: Vec<Slot>,
+    messages: VecDeque<Vec<u8>>,
+}
+
+impl Cluster {
+    pub fn start_match(program: Program, mutator: Mutator) -> Self {
+        let (now, host, cluster_key) = (HostTime(1 << 40), create_host(0), ClusterKey::generate());
+        let descriptor = MatchDescriptor {
+            id: MatchId(1),
+            name: "match".to_owned(),
+            ports: vec![PORT],
+            labels: Default::default(),
+            request_hash: String::new(),
+            memory_request_bytes: 0,
+            is_recorded: false,
+            is_pinned: false,
+            created_at: WallTime(0),
+        };
+        let claims = TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 1 };
+        let token = issue_token(&cluster_key, &descriptor, claims, vec![host.player_address]);
+        let request = StartRequest {
+            descriptor,
+            program: ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/server", Vec::new()) },
+            seed: [0; 32],
+            backup_host: None,
+        };
+        let context = ReplicaContext { host: &host, cluster_key: &cluster_key, random_seed: 1 };
+        let replica = Replica::start_match(now, WallTime(1 << 60), &context, request);
+        Self {
+            mutator,
+            record: None,
+            completions: Vec::new(),
+            player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
+            program,
+            now,
+            cluster_key,
+            slots: vec![Slot { replica, host, seeding_target: None }],
+            messages: VecDeque::new(),
+        }
+    }
+
+    /// Asks the replicas with `role` to leave.
+    pub fn request_migration(&mut self, role: Role) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.replica.get_role() == role) {
+            slot.replica.handle_event(self.now, ReplicaEvent::RequestMigration(None));
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.div_duration_f32(ROUND_DURATION) as u32 {
+            self.now = self.now + ROUND_DURATION;
+            self.run_round();
+        }
+    }
+
+    /// Delivers all packets and messages, and advances each replica once, without passing time.
+    pub fn run_round(&mut self) {
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        while self.player.poll_event().is_some() {}
+        while let Some((destination, length)) = self.player.poll_transmit(self.now, &mut buffer) {
+            for slot in self.slots.iter_mut().filter(|slot| slot.host.player_address == destination)
+            {
+                let packet = &mut buffer[..length].to_vec();
+                slot.replica.handle_player_packet(self.now, WallTime(0), get_address(99), packet);
+            }
+        }
+        for bytes in std::mem::take(&mut self.messages) {
+            for bytes in self.mutator.forward_message(bytes) {
+                self.deliver_message(&bytes);
+            }
+        }
+        for mut slot in std::mem::take(&mut self.slots) {
+            self.advance_slot(&mut slot);
+            match slot.replica.get_completion() {
+                Some(completion) => self.completions.push(completion.clone()),
+                None => self.slots.push(slot),
+            }
+        }
+    }
+
+    fn deliver_message(&mut self, bytes: &[u8]) {
+        let Ok(message) = decode_value::<PeerMessage<'_>>(bytes) else { return };
+        let slot = self.slots.iter_mut().find(|slot| slot.replica.get_id() == message.receiver);
+        let reply = match slot {
+            Some(slot) => slot.replica.handle_message(self.now, message),
+            None => answer_for_missing_replica(&message),
+        };
+        self.messages.extend(reply.as_ref().map(encode_value));
+    }
+
+    fn advance_slot(&mut self, slot: &mut Slot) {
+        let mut effects = Effects::default();
+        // A deadline may be due at once, but not again and again: that would spin the shard.
+        let is_idle = |_| {
+            slot.replica.advance(self.now, &mut effects).is_none_or(|deadline| deadline > self.now)
+        };
+        assert!((0..4).any(is_idle), "the deadline of a replica stays in the past");
+        self.messages.extend(effects.messages);
+        for mut packet in effects.packets {
+            self.player.handle_packet(self.now, slot.host.player_address, &mut packet);
+        }
+        for record in effects.records {
+            let output = (self.program)(&Record::decode(&record).unwrap());
+            let output = self.mutator.mutate_bytes(Target::StepOutput, output);
+            slot.replica.handle_step_output(self.now, &output);
+        }
+        for action in effects.actions {
+            if let Some(event) = self.perform_action(slot, action) {
+                slot.replica.handle_event(self.now, event);
+            }
+        }
+    }
+
+    fn perform_action(&mut self, slot: &mut Slot, action: Action) -> Option<ReplicaEvent> {
+        Some(match action {
+            Action::ReadRecord => self.read_record(),
+            Action::SwapRecord { expected, record } => {
+                if expected.0 == self.record.as_ref().map_or(0, |stored| stored.epoch.0) {
+                    self.record = Some(record);
+                }
+                self.read_record()
+            }
+            Action::ResolveFile { .. } => ReplicaEvent::FileResolved(FileResult::Error(2)),
+            Action::FetchContent { .. } => ReplicaEvent::ContentFetched { is_present: false },
+            Action::StartSeeding { candidate, target, .. } => {
+                slot.seeding_target = Some(target);
+                ReplicaEvent::Seeding(candidate, SeedingProgress::TargetReady)
+            }
+            Action::SendSnapshot { candidate, state, .. } => {
+                let host = slot.seeding_target.take()?;
+                let context = ReplicaContext {
+                    host: &host,
+                    cluster_key: &self.cluster_key,
+                    random_seed: candidate.0,
+                };
+                let state = self.mutator.mutate_bytes(Target::Seed, state);
+                let Ok(replica) = Replica::from_seed(self.now, &context, &state) else {
+                    return Some(ReplicaEvent::Seeding(candidate, SeedingProgress::Failed));
+                };
+                self.slots.push(Slot { replica, host, seeding_target: None });
+                ReplicaEvent::Seeding(candidate, SeedingProgress::Delivered { byte_count: 0 })
+            }
+            Action::StageSpare { target, .. } => {
+                ReplicaEvent::SpareStaged { agent: target.agent, byte_count: Some(0) }
+            }
+            _ => return None,
+        })
+    }
+
+    fn read_record(&self) -> ReplicaEvent {
+        ReplicaEvent::ArbiterReply(match &self.record {
+            Some(record) => ArbiterReply::Found(record.clone(), Revision(record.epoch.0)),
+            None => ArbiterReply::Missing,
+        })
+    }
+}
