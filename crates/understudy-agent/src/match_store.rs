@@ -17,6 +17,9 @@ use crate::host::run_blocking;
 /// it, which leaves a hole in this member's copy of the file; a transfer waits.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
+/// The further bytes that each replica can queue, so that a flood of another match drops none of its writes.
+const RESERVED_QUEUE_BYTES: usize = 256 << 10;
+
 /// The share of the bound that a write uses besides its bytes.
 const WRITE_OVERHEAD_BYTES: usize = 128;
 
@@ -28,9 +31,18 @@ enum Job {
     Barrier(oneshot::Sender<()>),
 }
 
+/// The part of the queue that belongs to one replica.
+pub(crate) struct QueueReservation(Arc<Semaphore>);
+
+impl Default for QueueReservation {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(RESERVED_QUEUE_BYTES)))
+    }
+}
+
 pub(crate) struct MatchStore {
     root: PathBuf,
-    /// Bounded by `queue_space`, and by one barrier per waiting task.
+    /// Bounded by `queue_space`, the reservations, and one barrier per waiting task.
     jobs: mpsc::UnboundedSender<Job>,
     queue_space: Arc<Semaphore>,
     export_lock: Arc<tokio::sync::Mutex<()>>,
@@ -100,13 +112,17 @@ impl MatchStore {
         Ok(names.filter_map(|name| u64::from_str_radix(&name, 16).ok()).map(MatchId).collect())
     }
 
-    /// Queues a write, or drops it if the queue is full.
-    pub fn try_write(&self, path: PathBuf, offset: u64, bytes: &[u8]) {
-        match self
-            .queue_space
-            .clone()
-            .try_acquire_many_owned((bytes.len() + WRITE_OVERHEAD_BYTES) as u32)
-        {
+    /// Queues a write, or drops it if it fits neither `reservation` nor the shared part of the queue.
+    pub fn try_write(
+        &self,
+        reservation: &QueueReservation,
+        path: PathBuf,
+        offset: u64,
+        bytes: &[u8],
+    ) {
+        let share = (bytes.len() + WRITE_OVERHEAD_BYTES) as u32;
+        let acquire_space = |space: &Arc<Semaphore>| space.clone().try_acquire_many_owned(share);
+        match acquire_space(&reservation.0).or_else(|_| acquire_space(&self.queue_space)) {
             Ok(permit) => {
                 self.queue_job(Job::Write { path, offset, bytes: bytes.to_vec(), _permit: permit })
             }
@@ -168,5 +184,24 @@ impl MatchStore {
             anyhow::Ok(path)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_queue_drops_only_writes_beyond_a_reservation() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open(directory.path().to_owned()).unwrap();
+        let _backlog = store.queue_space.acquire_many(MAX_QUEUED_BYTES as u32).await.unwrap();
+        let [flood_path, line_path] = ["flood", "line"].map(|name| directory.path().join(name));
+        let flood = vec![1; RESERVED_QUEUE_BYTES];
+        store.try_write(&QueueReservation::default(), flood_path.clone(), 0, &flood);
+        store.try_write(&QueueReservation::default(), line_path.clone(), 0, b"line");
+        store.wait_for_writes().await;
+        assert!(!flood_path.exists());
+        assert_eq!(fs::read(line_path).unwrap(), b"line");
     }
 }

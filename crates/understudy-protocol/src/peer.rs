@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use crate::ids::{AgentId, Epoch, OutputDigest, ReplicaId, Step};
 use crate::records::HostIdentity;
@@ -20,7 +21,22 @@ pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_240;
 /// The number of steps that [`Acknowledgement::recent_checks`] covers.
 pub const RECENT_CHECK_COUNT: usize = 32;
 
-/// One datagram.
+/// Names the host that a datagram is for. Every agent can decrypt it, so one that is replayed to
+/// another host would otherwise draw an authentic [`PeerBody::Gone`] for a live replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostTag([u8; 8]);
+
+impl HostTag {
+    /// The tag of an answer, which goes to the source of a datagram and needs no answer itself.
+    pub const ANSWER: Self = Self([0; 8]);
+
+    /// Returns the tag of the host with `name`. It is the same after a restart of the agent.
+    pub fn from_name(name: &str) -> Self {
+        Self(XxHash3_64::oneshot(name.as_bytes()).to_le_bytes())
+    }
+}
+
+/// The content of one datagram, after its [`HostTag`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage<'a> {
     /// The sending replica.

@@ -24,7 +24,6 @@ const UNRESTRICTED_SYSCALLS: &[i64] = &[
     libc::SYS_brk,
     libc::SYS_close,
     libc::SYS_exit_group,
-    libc::SYS_mmap,
     libc::SYS_mprotect,
     libc::SYS_mremap,
     libc::SYS_munmap,
@@ -94,6 +93,12 @@ pub fn confine_process() -> Result<(), Box<dyn Error>> {
         };
         rules.insert(number, values.iter().map(create_rule).collect::<Result<_, _>>()?);
     }
+    // Shared anonymous pages can leave the resident set, by which the memory of the process is limited.
+    let mapping_rules = [libc::MAP_SHARED, libc::MAP_ANONYMOUS].map(|flag| {
+        let lacks_flag = SeccompCmpOp::MaskedEq(flag as u64);
+        SeccompRule::new(vec![SeccompCondition::new(3, SeccompCmpArgLen::Dword, lacks_flag, 0)?])
+    });
+    rules.insert(libc::SYS_mmap, mapping_rules.into_iter().collect::<Result<_, _>>()?);
     let refusal = SeccompAction::Errno(libc::EPERM as u32);
     let filter = SeccompFilter::new(rules, refusal, SeccompAction::Allow, TargetArch::x86_64)?;
     Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)

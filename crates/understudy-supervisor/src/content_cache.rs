@@ -85,7 +85,7 @@ impl ContentCache {
     }
 
     /// Returns whether the cache holds `reference`, after importing it from its path if this host
-    /// has the same content there.
+    /// has the same content there. Other content is not imported: the path may name a hidden file.
     pub fn import_from_path(&self, reference: &ContentReference) -> bool {
         let import_path = || {
             let path = OsStr::from_bytes(&reference.path);
@@ -94,7 +94,7 @@ impl ContentCache {
                 return Ok(false);
             }
             let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
-            io::Result::Ok(self.import_file(&file)?.0 == reference.hash)
+            io::Result::Ok(self.import_file(&file, Some(reference.hash))?.0 == reference.hash)
         };
         self.contains_hash(&reference.hash) || import_path().unwrap_or(false)
     }
@@ -130,22 +130,32 @@ impl ContentCache {
         Ok(())
     }
 
-    /// Copies a regular file into the cache, unless this version is there already, and returns its
-    /// hash and length.
-    pub(crate) fn import_file(&self, file: &File) -> io::Result<(ContentHash, u64)> {
+    /// Copies a regular file into the cache, unless this version is there already or lacks the
+    /// `expected_hash`, and returns its hash and length.
+    pub(crate) fn import_file(
+        &self,
+        file: &File,
+        expected_hash: Option<ContentHash>,
+    ) -> io::Result<(ContentHash, u64)> {
+        let is_expected =
+            |hash: &ContentHash| expected_hash.is_none_or(|expected| expected == *hash);
         let version = FileVersion::new(&file.metadata()?);
         let is_settled = version.is_settled();
         let slot =
             self.imports.lock().expect("lock is not poisoned").entry(version).or_default().clone();
         let mut slot = slot.lock().expect("lock is not poisoned");
-        if let Some(content) = slot.filter(|(hash, _)| self.contains_hash(hash)) {
+        if let Some(content) =
+            slot.filter(|(hash, _)| !is_expected(hash) || self.contains_hash(hash))
+        {
             return Ok(content);
         }
         let mut partial = PartialEntry::create_file(&self.directory)?;
         let mut source = BufReader::with_capacity(COPY_BUFFER_BYTES, file.take(version.size));
         io::copy(&mut source, &mut partial)?;
         let content = partial.get_identity();
-        self.commit_entry(partial)?;
+        if is_expected(&content.0) {
+            self.commit_entry(partial)?;
+        }
         *slot = is_settled.then_some(content);
         Ok(content)
     }

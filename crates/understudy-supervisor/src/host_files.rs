@@ -46,10 +46,13 @@ pub struct HostFiles {
 }
 
 impl HostFiles {
-    /// Determines what `program` may see. `hidden_paths` and the cache are invisible even within a
-    /// read path. Paths that do not exist on this host are ignored. It blocks on the file system.
+    /// Determines what `program` may see. `hidden_paths`, the cache and the processes of the host are
+    /// invisible even within a read path. Paths that do not exist on this host are ignored. It blocks on the file system.
     pub fn new(program: &ProgramSpec, cache: Arc<ContentCache>, hidden_paths: &[PathBuf]) -> Self {
-        let hidden_paths = hidden_paths.iter().map(PathBuf::as_path).chain([cache.get_directory()]);
+        let hidden_paths = hidden_paths
+            .iter()
+            .map(PathBuf::as_path)
+            .chain([cache.get_directory(), Path::new("/proc")]);
         Self { visibility: Visibility::new(program, hidden_paths), cache }
     }
 
@@ -118,7 +121,7 @@ impl HostFiles {
             FileKind::Symlink(_) => return Err(Errno::LOOP.into()),
         }
         let file = File::open(get_reopening_path(&handle))?;
-        let (hash, size) = self.cache.import_file(&file).map_err(|error| {
+        let (hash, size) = self.cache.import_file(&file, None).map_err(|error| {
             let (source, cache) =
                 (convert_path(path).display(), self.cache.get_directory().display());
             io::Error::other(format!("cannot copy {source} to {cache}: {error}"))

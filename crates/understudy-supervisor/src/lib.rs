@@ -9,6 +9,7 @@ mod error;
 mod export;
 mod host_files;
 mod launcher;
+mod memory_monitor;
 pub mod runner;
 mod services;
 mod snapshot_port;

@@ -10,9 +10,11 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use rustix::event::epoll;
+use rustix::process::Pid;
 use understudy_channel::content::ContentServer;
 
 use crate::ContentCache;
+use crate::memory_monitor::MemoryMonitor;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 type ContentSession = Arc<(ContentServer, Arc<ContentCache>)>;
@@ -22,6 +24,7 @@ pub(crate) struct Services {
     spawn_requests: mpsc::Sender<SpawnRequest>,
     killed_children: mpsc::Sender<Child>,
     content: Arc<ContentService>,
+    pub memory_monitor: Arc<MemoryMonitor>,
 }
 
 impl Services {
@@ -61,7 +64,11 @@ impl Services {
         thread::Builder::new()
             .name("match-content".into())
             .spawn(move || service.serve_requests())?;
-        Ok(Self { spawn_requests, killed_children, content })
+
+        let memory_monitor = Arc::new(MemoryMonitor::default());
+        let monitor = memory_monitor.clone();
+        thread::Builder::new().name("match-memory".into()).spawn(move || monitor.run_checks())?;
+        Ok(Self { spawn_requests, killed_children, content, memory_monitor })
     }
 
     pub fn spawn_child(&self, command: Command) -> io::Result<Child> {
@@ -72,6 +79,7 @@ impl Services {
 
     /// Kills `child` now and reaps it in the background.
     pub fn kill_child(&self, mut child: Child) {
+        self.memory_monitor.remove_limit(Pid::from_child(&child));
         // An unreaped child always accepts a signal.
         let _ = child.kill();
         self.killed_children.send(child).expect("the reaper thread never ends");

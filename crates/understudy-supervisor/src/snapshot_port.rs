@@ -16,6 +16,7 @@ use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
 use crate::export::FileExporter;
+use crate::memory_monitor::read_private_bytes;
 use crate::{ChunkBuffer, SnapshotError};
 
 /// The number of manifest pages that accompany one staging request.
@@ -206,16 +207,6 @@ fn exchange_messages<T>(
 
 fn create_unexpected_reply_error() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the reply does not match the request")
-}
-
-/// Returns the anonymous memory of a process, resident or swapped.
-fn read_private_bytes(process_id: u32) -> io::Result<usize> {
-    let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
-    let kibibytes = status.lines().filter_map(|line| {
-        let value = line.strip_prefix("RssAnon:").or_else(|| line.strip_prefix("VmSwap:"))?;
-        value.trim_end_matches("kB").trim().parse::<usize>().ok()
-    });
-    Ok(kibibytes.sum::<usize>() << 10)
 }
 
 /// One pass over the memory of a running process.

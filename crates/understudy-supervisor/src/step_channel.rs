@@ -79,6 +79,11 @@ impl StepChannel {
         self.end.take_diagnostics()
     }
 
+    /// Makes the process subject to being killed if it uses far more than `limit_bytes`.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        self.services.memory_monitor.set_limit(Pid::from_child(self.get_child()), limit_bytes);
+    }
+
     /// Returns the id of the process on this host.
     pub fn get_process_id(&self) -> u32 {
         self.get_child().id()

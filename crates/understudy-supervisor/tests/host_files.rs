@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use understudy_protocol::files::{ContentReference, FileKind, FileRequest, FileResult};
+use understudy_protocol::ids::ContentHash;
 use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::{ContentCache, HostFiles};
 
@@ -161,4 +162,13 @@ fn inserts_only_the_announced_content_and_removes_only_unused_content() {
     host.cache.remove_unused(&HashSet::new(), Duration::ZERO).unwrap();
     assert!(!host.cache.contains_hash(&reference.hash));
     assert!(host.cache.open_content(&reference.hash).is_err());
+}
+
+#[test]
+fn a_reference_does_not_import_other_content_at_its_path() {
+    let host = Host::new(&["key"]);
+    let hash = ContentHash([7; 32]);
+    let reference = ContentReference { hash, size: 3, path: host.encode_path("key") };
+    assert!(!host.cache.import_from_path(&reference));
+    assert_eq!(fs::read_dir(host.cache.get_directory()).unwrap().count(), 0);
 }

@@ -12,7 +12,7 @@ use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
-use understudy_protocol::peer::PeerMessage;
+use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
@@ -20,6 +20,7 @@ use understudy_supervisor::StepChannel;
 
 use crate::clock::read_wall_time;
 use crate::host::Host;
+use crate::match_store::QueueReservation;
 use crate::membership::Membership;
 
 /// The sending side of the sockets of a shard.
@@ -50,11 +51,12 @@ impl Outbox {
     pub fn queue_message(
         &mut self,
         destination: SocketAddr,
+        host_tag: HostTag,
         match_id: MatchId,
         message: &PeerMessage<'_>,
     ) {
         self.payload.clear();
-        encode_into(message, &mut self.payload);
+        encode_into(&(host_tag, message), &mut self.payload);
         self.sealer.seal_datagram(Some(match_id), &self.payload, &mut self.datagram);
         self.peers.send_packet(destination, &self.datagram);
     }
@@ -83,6 +85,7 @@ pub(super) struct ShardEnvironment<'a> {
     pub host: &'a Host,
     pub host_states: &'a HostStateCache,
     pub match_id: MatchId,
+    pub queue_reservation: &'a QueueReservation,
     pub outbox: &'a mut Outbox,
     /// Absent once the process has failed.
     pub steps: Option<&'a mut StepChannel>,
@@ -122,7 +125,12 @@ impl Environment for ShardEnvironment<'_> {
     }
 
     fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
-        self.outbox.queue_message(host.peer_address, self.match_id, message);
+        self.outbox.queue_message(
+            host.peer_address,
+            HostTag::from_name(&host.name),
+            self.match_id,
+            message,
+        );
     }
 
     fn submit_record(&mut self, record: &[u8]) {
@@ -133,6 +141,7 @@ impl Environment for ShardEnvironment<'_> {
 
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
         self.host.store.try_write(
+            self.queue_reservation,
             self.host.store.get_artifact_path(self.match_id, kind),
             offset,
             bytes,

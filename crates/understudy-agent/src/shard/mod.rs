@@ -20,7 +20,7 @@ use understudy_core::replica::{Action, ReplicaEvent, answer_for_missing_replica}
 use understudy_network::datagram::DatagramOpener;
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::codec::decode_value;
-use understudy_protocol::peer::PeerMessage;
+use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
 use understudy_protocol::time::HostTime;
 
@@ -275,13 +275,19 @@ impl Shard {
                 let Some((_, Some(match_id), payload)) = self.opener.open_datagram(datagram) else {
                     continue;
                 };
-                let Ok(message) = decode_value::<PeerMessage<'_>>(payload) else { continue };
+                let Ok((host_tag, message)) = decode_value::<(HostTag, PeerMessage<'_>)>(payload)
+                else {
+                    continue;
+                };
                 let reply = match self.table.schedule_replica(message.receiver) {
                     Some(slot) => slot.replica.handle_message(now, message),
-                    None => answer_for_missing_replica(&message),
+                    None if host_tag == HostTag::from_name(&self.host.identity.name) => {
+                        answer_for_missing_replica(&message)
+                    }
+                    None => None,
                 };
                 if let Some(reply) = reply {
-                    self.outbox.queue_message(source, match_id, &reply);
+                    self.outbox.queue_message(source, HostTag::ANSWER, match_id, &reply);
                 }
             }
             if packet_count < BATCH_PACKET_COUNT {

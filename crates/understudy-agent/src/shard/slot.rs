@@ -15,6 +15,7 @@ use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use crate::clock::read_host_time;
 use crate::host::Host;
 use crate::load::Usage;
+use crate::match_store::QueueReservation;
 use crate::membership::WatchGuard;
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
@@ -37,6 +38,7 @@ pub(crate) struct Slot {
     /// Told when the replica is removed, by being dropped. Closed ones are removed on each push.
     removal_waiters: Vec<oneshot::Sender<()>>,
     start_reply: Option<StartReply>,
+    queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; 3],
     pub(super) host_files: Option<Arc<OnceLock<HostFiles>>>,
     pub(super) seeding: Option<SeedingTask>,
@@ -56,11 +58,13 @@ impl Slot {
         hosted: HostedProcess,
         start_reply: Option<StartReply>,
     ) -> Self {
+        hosted.process.steps.set_memory_limit(replica.get_program().memory_limit_bytes);
         Self {
             replica,
             hosted: Some(hosted),
             removal_waiters: Vec::new(),
             start_reply,
+            queue_reservation: QueueReservation::default(),
             watched_hosts: [None, None, None],
             host_files: None,
             seeding: None,
@@ -134,7 +138,15 @@ impl Slot {
         let steps = self.hosted.as_mut().map(|hosted| &mut hosted.process.steps);
         let mut deadline = self.replica.advance(
             now,
-            &mut ShardEnvironment { host, host_states, match_id, outbox, steps, actions },
+            &mut ShardEnvironment {
+                host,
+                host_states,
+                match_id,
+                queue_reservation: &self.queue_reservation,
+                outbox,
+                steps,
+                actions,
+            },
         );
 
         if let Some((deferral, hosted)) =
@@ -222,6 +234,7 @@ impl Slot {
             }
             Completion::MatchOver => {
                 host.store.try_write(
+                    &self.queue_reservation,
                     host.store.get_end_marker_path(descriptor.id),
                     0,
                     descriptor.name.as_bytes(),

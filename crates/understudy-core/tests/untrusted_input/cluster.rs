@@ -217,7 +217,7 @@ impl Cluster {
             self.player.handle_packet(self.now, slot.host.player_address, &mut packet);
         }
         for record in effects.records {
-            let output = (self.program)(&Record::decode(&record).unwrap());
+            let output = (self.program)(&Record::decode_bytes(&record).unwrap());
             let output = self.mutator.mutate_bytes(Target::StepOutput, output);
             slot.replica.handle_step_output(self.now, &output);
         }

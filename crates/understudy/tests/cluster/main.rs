@@ -7,4 +7,5 @@ mod guests;
 mod harness;
 mod openarena;
 mod pause;
+mod peers;
 mod players;

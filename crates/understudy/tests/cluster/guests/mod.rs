@@ -4,6 +4,7 @@ mod drift;
 mod endings;
 mod files;
 mod hosts;
+mod isolation;
 mod proxied_match;
 mod redis;
 mod streams;

@@ -55,9 +55,17 @@ impl ProxiedMatch {
     /// runs `match start --record` for `program`.
     pub async fn start_match(context: TestContext, program: &ProgramSpec) -> Self {
         let testbed = context.start_testbed(3).await;
+        Self::start_on_testbed(context, testbed, program).await
+    }
+
+    pub async fn start_on_testbed(
+        context: TestContext,
+        testbed: Testbed,
+        program: &ProgramSpec,
+    ) -> Self {
         let mut command = context.create_command(&format!(
-            "match start --name {MATCH_NAME} --record --hang-timeout {}s",
-            program.hang_timeout_seconds
+            "match start --name {MATCH_NAME} --record --hang-timeout {}s --memory-limit {}",
+            program.hang_timeout_seconds, program.memory_limit_bytes
         ));
         for port in &program.ports {
             command.args(format!("--{port}").split('/'));
