@@ -194,7 +194,7 @@ mod tests {
     #[tokio::test]
     async fn a_full_queue_drops_only_writes_beyond_a_reservation() {
         let directory = tempfile::tempdir().unwrap();
-        let store = MatchStore::open(directory.path().to_owned()).unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
         let _backlog = store.queue_space.acquire_many(MAX_QUEUED_BYTES as u32).await.unwrap();
         let [flood_path, line_path] = ["flood", "line"].map(|name| directory.path().join(name));
         let flood = vec![1; RESERVED_QUEUE_BYTES];

@@ -121,7 +121,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start_match(program: Program, mutator: Mutator) -> Self {
-        let (now, host, cluster_key) = (HostTime(1 << 40), create_host(0), ClusterKey::generate());
+        let (now, host, cluster_key) =
+            (HostTime(1 << 40), create_host(0), ClusterKey::from_bytes([1; 32]));
         let descriptor = MatchDescriptor {
             id: MatchId(1),
             name: "match".to_owned(),
@@ -237,7 +238,7 @@ impl Cluster {
                 }
                 self.read_record()
             }
-            Action::ResolveFile { .. } => ReplicaEvent::FileResolved(FileResult::Error(2)),
+            Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
             Action::FetchContent { .. } => ReplicaEvent::ContentFetched { is_present: false },
             Action::StartSeeding { candidate, target, .. } => {
                 slot.seeding_target = Some(target);

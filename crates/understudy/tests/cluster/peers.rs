@@ -20,7 +20,7 @@ use crate::harness::TestContext;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn load_credentials(testbed: &Testbed) -> HostCredentials {
-    HostCredentials::load(&testbed.get_directory().join("hosts/host-2/credentials")).unwrap()
+    HostCredentials::load_files(&testbed.get_directory().join("hosts/host-2/credentials")).unwrap()
 }
 
 #[tokio::test]
