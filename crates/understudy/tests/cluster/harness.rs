@@ -6,8 +6,9 @@ use std::process::Command;
 
 use understudy_bench::report::Report;
 use understudy_bench::scenario::Environment;
-use understudy_bench::testbed::{Executables, Testbed, TestbedOptions};
+use understudy_bench::testbed::{DiskContent, Executables, Testbed, TestbedOptions};
 use understudy_operator::LocalClusterOptions;
+use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_testing::assert_success;
 
 /// The cores that one test may keep busy.
@@ -67,12 +68,37 @@ impl TestContext {
         command
     }
 
+    /// Like [`Self::create_command`], with the operator credentials of `testbed`.
+    pub fn create_operator_command(&self, testbed: &Testbed, arguments: &str) -> Command {
+        let mut command = self.create_command(arguments);
+        command.env(CONFIG_VARIABLE, testbed.get_admin_config_path());
+        command
+    }
+
     /// Runs `understudy bench`, asserts that it passes, and returns its JSON report.
     pub fn run_benchmark(&self, arguments: &str) -> serde_json::Value {
         let output =
             self.create_command(&format!("bench {arguments} --json --output-dir .")).output();
         serde_json::from_str(&assert_success(output.unwrap())).unwrap()
     }
+}
+
+/// Stops the host of the primary or of the backup of the only match, waits until the match has
+/// settled without drift, and returns the index of the host.
+pub async fn stop_member_host(testbed: &mut Testbed, fails_primary: bool) -> usize {
+    let before = testbed.wait_until_settled().await.unwrap().remove(0);
+    let host_name = if fails_primary { &before.primary } else { &before.backup };
+    let host_index = testbed.find_host(host_name.as_deref()).unwrap();
+    testbed.stop_host(host_index).unwrap();
+    let after = testbed.wait_until_settled().await.unwrap().remove(0);
+    assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
+    host_index
+}
+
+/// Kills the host `host_index`, and starts it again with an empty disk.
+pub async fn replace_host(testbed: &mut Testbed, host_index: usize) {
+    testbed.kill_host(host_index, DiskContent::Empty).unwrap();
+    testbed.restart_hosts().await.unwrap();
 }
 
 /// Asserts that the promises held.

@@ -8,12 +8,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use tokio::process::Command;
 use understudy_bench::load::starter::MatchStarter;
-use understudy_bench::testbed::DiskContent;
 use understudy_bench::wait::wait_until;
-use understudy_testing::{assert_success, enter_network_namespace};
+use understudy_testing::{enter_network_namespace, expect_success};
 
 use crate::display::Display;
-use crate::harness::TestContext;
+use crate::harness::{TestContext, replace_host, stop_member_host};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 /// Three seconds of play.
@@ -34,14 +33,12 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
     }
     let context = TestContext::acquire_context("openarena");
     let mut testbed = context.start_testbed(4).await;
-    let mut command = context.create_command(
+    let mut command = context.create_operator_command(&testbed,
         "match start --name openarena --udp 27960 --read /usr/share/games/openarena --read /etc/openarena-server \
          -- /usr/games/openarena-server",
     );
     command.args(NO_REGISTRATION_ARGUMENTS).args(SERVER_ARGUMENTS.split_whitespace());
-    assert_success(
-        command.env("UNDERSTUDY_CONFIG", testbed.get_admin_config_path()).output().unwrap(),
-    );
+    expect_success(&mut command);
     let (_proxy, addresses) =
         MatchStarter::connect_testbed(&testbed).unwrap().start_proxy(&["openarena"]).await.unwrap();
 
@@ -55,15 +52,9 @@ async fn real_client_sees_no_packet_loss_across_three_host_deaths() {
 
     // The primary, then the backup, then the primary again.
     for fails_primary in [true, false, true] {
-        let before = testbed.wait_until_settled().await.unwrap().remove(0);
-        let failing_host = if fails_primary { &before.primary } else { &before.backup };
-        let host_index = testbed.find_host(failing_host.as_deref()).unwrap();
-        testbed.stop_host(host_index).unwrap();
-        let after = testbed.wait_until_settled().await.unwrap().remove(0);
-        assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
+        let host_index = stop_member_host(&mut testbed, fails_primary).await;
         wait_for_play(&log_path).await;
-        testbed.kill_host(host_index, DiskContent::Empty).unwrap();
-        testbed.restart_hosts().await.unwrap();
+        replace_host(&mut testbed, host_index).await;
     }
 
     let log = read_log(&log_path);

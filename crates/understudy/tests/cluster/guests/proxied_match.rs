@@ -10,16 +10,15 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use understudy_bench::load::starter::{MatchStarter, retry_call};
+use understudy_bench::testbed::Testbed;
 use understudy_bench::testbed::child::ChildProcess;
-use understudy_bench::testbed::{DiskContent, Testbed};
 use understudy_bench::wait::wait_until;
 use understudy_guests::build::build_program;
 use understudy_operator::api::{LogsQuery, MatchDetails, MatchState};
-use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_testing::expect_success;
 
-use crate::harness::TestContext;
+use crate::harness::{TestContext, replace_host};
 
 /// The timeout of every wait. No test measures speed.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
@@ -63,17 +62,20 @@ impl ProxiedMatch {
         testbed: Testbed,
         program: &ProgramSpec,
     ) -> Self {
-        let mut command = context.create_command(&format!(
-            "match start --name {MATCH_NAME} --record --hang-timeout {}s --memory-limit {}",
-            program.hang_timeout_seconds, program.memory_limit_bytes
-        ));
+        let mut command = context.create_operator_command(
+            &testbed,
+            &format!(
+                "match start --name {MATCH_NAME} --record --hang-timeout {}s --memory-limit {}",
+                program.hang_timeout_seconds, program.memory_limit_bytes
+            ),
+        );
         for port in &program.ports {
             command.args(format!("--{port}").split('/'));
         }
         command.args(program.read_paths.iter().map(|path| format!("--read={path}")));
         command.args(program.environment.iter().map(|(key, value)| format!("--env={key}={value}")));
         command.arg("--").arg(&program.program).args(&program.arguments);
-        expect_success(command.env(CONFIG_VARIABLE, testbed.get_admin_config_path()));
+        expect_success(&mut command);
 
         let starter = MatchStarter::connect_testbed(&testbed).unwrap();
         let (proxy, addresses) = starter.start_proxy(&[MATCH_NAME]).await.unwrap();
@@ -82,9 +84,7 @@ impl ProxiedMatch {
 
     /// Returns the `understudy` command with `arguments`, for this cluster.
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = self.context.create_command(arguments);
-        command.env(CONFIG_VARIABLE, self.testbed.get_admin_config_path());
-        command
+        self.context.create_operator_command(&self.testbed, arguments)
     }
 
     /// Runs the `understudy` command with `arguments`, and returns its standard output.
@@ -109,8 +109,7 @@ impl ProxiedMatch {
         self.testbed.stop_host(host_index).unwrap();
         let after = self.testbed.wait_until_protected().await.unwrap().remove(0);
         assert!(after.epoch > before.epoch, "{after:?}");
-        self.testbed.kill_host(host_index, DiskContent::Empty).unwrap();
-        self.testbed.restart_hosts().await.unwrap();
+        replace_host(&mut self.testbed, host_index).await;
     }
 
     /// Asserts that no backup was replaced for drift or preemption, and that the memory digests of

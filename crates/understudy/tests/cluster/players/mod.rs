@@ -12,14 +12,14 @@ use std::time::Duration;
 use anyhow::ensure;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use understudy_bench::testbed::Testbed;
 use understudy_bench::testbed::child::ChildProcess;
-use understudy_bench::testbed::{DiskContent, Testbed};
 use understudy_bench::wait::wait_until;
 use understudy_guests::build::compile_source;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_testing::expect_success;
 
-use crate::harness::TestContext;
+use crate::harness::{TestContext, replace_host, stop_member_host};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -49,9 +49,7 @@ impl EchoCluster {
     }
 
     fn create_command(&self, arguments: &str) -> Command {
-        let mut command = self.context.create_command(arguments);
-        command.env("UNDERSTUDY_CONFIG", self.testbed.get_admin_config_path());
-        command
+        self.context.create_operator_command(&self.testbed, arguments)
     }
 
     fn run_command(&self, arguments: &str) -> String {
@@ -72,14 +70,8 @@ impl EchoCluster {
 
     /// Stops the host of the primary or the backup, waits for the repair, and restarts the host.
     async fn fail_member(&mut self, fails_primary: bool) {
-        let before = self.testbed.wait_until_settled().await.unwrap().remove(0);
-        let host_name = if fails_primary { &before.primary } else { &before.backup };
-        let host_index = self.testbed.find_host(host_name.as_deref()).unwrap();
-        self.testbed.stop_host(host_index).unwrap();
-        let after = self.testbed.wait_until_settled().await.unwrap().remove(0);
-        assert!(after.epoch > before.epoch && after.drift_count == 0, "{after:?}");
-        self.testbed.kill_host(host_index, DiskContent::Empty).unwrap();
-        self.testbed.restart_hosts().await.unwrap();
+        let host_index = stop_member_host(&mut self.testbed, fails_primary).await;
+        replace_host(&mut self.testbed, host_index).await;
     }
 }
 

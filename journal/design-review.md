@@ -1,0 +1,54 @@
+# Design review
+
+The crates were written in parallel, so the expected faults were code that exists twice, dependencies in the wrong
+direction, and public functions that nobody came to call. A model that wrote none of the code reviewed it against the
+project's style rules, at about 76,000 lines of Rust.
+
+## Method
+
+| Question | Check | Result |
+|---|---|---|
+| Repeated code | Runs of 6 equal or same-shape lines; free functions with one name in two files | 104 pairs, 10 of them literal. The names found more real duplicates than the runs did |
+| Unused public items | First a count of identifiers. Then `#[deprecated]` on every public function and constant, so that the compiler lists each use | The count found 3. The compiler found 6 more, whose names other items share |
+| Unused dependencies | Each manifest against its sources | 1 unused, 1 redundant, 8 with a version in several manifests |
+| File size | Line counts | The largest had 492 lines. Nothing was split |
+| Queues | Every channel type | Those without a capacity are bounded by a semaphore or by their callers |
+| Documentation | Links; every identifier and option in backticks against the code; timeouts against their constants | The crate table was outdated. Two API links led to private modules |
+
+Read in full: reconfiguration, arbitration, commit and failure handling of the replica; most of the agent outside its
+transfers; the proxy's workers; the test fixtures. The runtime and the virtual kernel had only the mechanical checks.
+
+## Defects
+
+| Defect | Fix |
+|---|---|
+| Once the primary's host was gone, `match logs` could report the output as complete while the backup's last bytes were still in the queue to its disk | The handler waits for that queue first |
+| A proxy that stopped while a slow TCP client had not read the last updates of an ended match closed the connection normally, so a truncated stream looked whole | It resets the connection |
+| On a host with systemd, the test script would have left etcd, Redis, Prometheus and two public game servers running, since Debian starts what it installs | It masks the service of each package that it adds |
+
+All three were found by reading, and none has been reproduced.
+
+## Changes
+
+| Finding | Change |
+|---|---|
+| The network and proxy crates depended on the core for one trait | `PacketSink` is in the protocol crate |
+| `NodeConfig` copied 15 settings of the agent, and repeated the rule for advertised addresses | The node reads `AgentConfig` |
+| The agent exported three modules that nothing imported, which hid unused code from the compiler | They are private |
+| The simulator had a copy of the agent's answer to a locate request, so it did not test the real one | One conversion from `MatchRecord` |
+| Four conversions between `WallTime` and `SystemTime`; two deletions of a status record; two lists of the file names of a match; two sets of program arguments | One of each |
+| Tests had three `wait_until`s, two command assertions, two ways to run again in a namespace, and seven compiler calls | The crate `understudy-testing`, and `compile_source` |
+| About 55 functions had a verb and no noun; "self-doubt" was a metaphor | Renamed. The detector's term is "local health" |
+| C, C++, CSS, HTML and the API documentation had no linter, and JavaScript no type check | The test script runs them. They found 7 unused parameters and 2 faults in the HTML |
+
+## Left as it is
+
+| Candidate | Reason |
+|---|---|
+| Two `PlayerTable`s, in the sessions and in the kernel | The kernel's is part of every snapshot and must not depend on its history. The other trades that for a lookup without a search |
+| The `wait_until` of the benchmarks | It ships in the product, and returns the latest error instead of panicking |
+| `TestCluster` beside `Testbed` | The first tests `cluster up` through the command line. The second is a library that injects faults |
+| The kernel's `Slab` beside the `slab` crate | Descriptors need the lowest free index |
+| Two `add_jitter`s and two `describe_root_cause`s | One to three lines each, in crates whose only common dependency holds formats |
+| Syscall tables of 111 and 286 lines | One flat table is the design |
+| `get`, `insert` and `remove` on containers; `connect` and `close` of the player library | They follow the standard library |
