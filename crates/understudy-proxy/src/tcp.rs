@@ -112,3 +112,30 @@ impl TcpPeer {
         SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use understudy_protocol::program::ExitStatus;
+
+    use super::*;
+
+    /// Returns what a client reads after its session is dropped at the end of the match.
+    fn read_after_match_end(pending_bytes: &[u8]) -> Result<usize, io::ErrorKind> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut peer = TcpPeer::new(TcpStream::from_std(listener.accept().unwrap().0));
+        peer.pending_bytes = pending_bytes.to_vec();
+        let reason = DisconnectReason::Closed(CloseReason::MatchEnded(ExitStatus::Exited(0)));
+        peer.prepare_close(Some(&reason)).unwrap();
+        drop(peer);
+        client.read(&mut [0]).map_err(|error| error.kind())
+    }
+
+    #[test]
+    fn resets_the_connection_of_an_ended_match_only_if_updates_are_unwritten() {
+        assert_eq!(read_after_match_end(b""), Ok(0));
+        assert_eq!(read_after_match_end(b"update"), Err(io::ErrorKind::ConnectionReset));
+    }
+}

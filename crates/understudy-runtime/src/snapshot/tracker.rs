@@ -162,7 +162,7 @@ fn convert_range(pages: &Range<u64>) -> uffdio_range {
 ///
 /// `request` must take a pointer to `T`, and the pointers within `argument` must be valid for it.
 unsafe fn call_ioctl<T>(file: BorrowedFd<'_>, request: u32, argument: &mut T) -> io::Result<usize> {
-    // SAFETY: the caller guarantees it.
+    // SAFETY: the caller guarantees that `request` takes a `T`, and that its pointers are valid.
     let result =
         unsafe { libc::ioctl(file.as_raw_fd(), request.into(), std::ptr::from_mut(argument)) };
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
