@@ -23,10 +23,11 @@ transfers; the proxy's workers; the test fixtures. The runtime and the virtual k
 | Defect | Fix |
 |---|---|
 | Once the primary's host was gone, `match logs` could report the output as complete while the backup's last bytes were still in the queue to its disk | The handler waits for that queue first |
+| The agent and the exporter each swapped a temporary directory into place, and each created the empty destination first. After a failed final export, or during one on the backup, `match files` succeeded with no files or with those of an earlier download | One swap, and no destination before it. A failed final export removes the earlier one, so the other member is asked |
 | A proxy that stopped while a slow TCP client had not read the last updates of an ended match closed the connection normally, so a truncated stream looked whole | It resets the connection |
 | On a host with systemd, the test script would have left etcd, Redis, Prometheus and two public game servers running, since Debian starts what it installs | It masks the service of each package that it adds |
 
-All three were found by reading, and none has been reproduced.
+All were found by reading, and none was reproduced on a cluster. The exporter and the proxy have unit tests for them.
 
 ## Changes
 

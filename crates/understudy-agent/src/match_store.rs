@@ -170,17 +170,7 @@ impl MatchStore {
         run_blocking(move || {
             let _guard = guard;
             create_private_directory(&directory)?;
-            create_private_directory(&path)?;
-            let replacement = tempfile::tempdir_in(&directory)?;
-            snapshots.export_files(replacement.path())?;
-            let cwd = rustix::fs::CWD;
-            rustix::fs::renameat_with(
-                cwd,
-                replacement.path(),
-                cwd,
-                &path,
-                rustix::fs::RenameFlags::EXCHANGE,
-            )?;
+            snapshots.export_files(&path)?;
             anyhow::Ok(path)
         })
         .await

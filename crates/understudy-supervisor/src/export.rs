@@ -16,6 +16,7 @@ use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, MAX_EXPORT_BYTES, rea
 const REPLY_OVERHEAD_BYTES: u64 = 4096;
 
 /// Fills a temporary directory, and replaces the output directory with it once it is complete.
+/// The output directory does not exist before then, so a failed export never looks like an empty one.
 ///
 /// A file error is kept until the end, so that the rest of the reply is still consumed.
 pub(crate) struct FileExporter<'a> {
@@ -29,8 +30,10 @@ pub(crate) struct FileExporter<'a> {
 
 impl<'a> FileExporter<'a> {
     pub fn new(output_directory: &'a Path) -> io::Result<Self> {
-        fs::create_dir_all(output_directory)?;
-        let temporary_directory = TempDir::new_in(output_directory.join(".."))?;
+        let absolute_path = std::path::absolute(output_directory)?;
+        let parent_directory = absolute_path.parent().unwrap_or(&absolute_path);
+        fs::create_dir_all(parent_directory)?;
+        let temporary_directory = TempDir::new_in(parent_directory)?;
         Ok(Self {
             output_directory,
             temporary_directory,
@@ -79,10 +82,18 @@ impl<'a> FileExporter<'a> {
 
     pub fn finish_export(self) -> io::Result<()> {
         self.state?;
-        // Dropping the temporary directory then removes the earlier export.
         let source = self.temporary_directory.path();
-        rustix::fs::renameat_with(CWD, source, CWD, self.output_directory, RenameFlags::EXCHANGE)?;
-        Ok(())
+        if !self.output_directory.try_exists()? {
+            return fs::rename(source, self.output_directory);
+        }
+        // Dropping the temporary directory then removes the earlier export.
+        Ok(rustix::fs::renameat_with(
+            CWD,
+            source,
+            CWD,
+            self.output_directory,
+            RenameFlags::EXCHANGE,
+        )?)
     }
 
     fn translate_path(&self, path: &[u8]) -> io::Result<PathBuf> {
@@ -111,7 +122,10 @@ mod tests {
             exporter.create_file(path, 0);
             exporter.finish_export()
         };
+        assert!(export_file(b"relative").is_err() && !output_directory.exists());
+        export_file(b"/home/earlier").unwrap();
         export_file(b"/home/score").unwrap();
+        assert!(!output_directory.join("home/earlier").exists());
         for path in [&b"/../outside"[..], b"/home/../../outside", b"relative"] {
             assert!(export_file(path).is_err());
         }

@@ -182,7 +182,11 @@ async fn read_local_artifact(
             let path = result.map_err(|it| RequestError::new(ErrorCode::HostUnavailable, it))?;
             ("files", stream_directory(path).await)
         }
-        Artifact::Files => ("files", stream_directory(store.get_files_path(descriptor.id)).await),
+        Artifact::Files => {
+            // A backup may still be saving the files when the primary has recorded the end.
+            store.wait_for_disk().await;
+            ("files", stream_directory(store.get_files_path(descriptor.id)).await)
+        }
     };
     result.map_err(|error| {
         let code = match error.kind() {
