@@ -179,7 +179,7 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
-    /// Returns the [`read_host_time`] at which the latest heartbeat of `agent` was read.
+    /// Returns the `read_host_time` at which the latest heartbeat of `agent` was read.
     pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
         self.work.shared.lock_detector().get_last_heard(agent)
     }
