@@ -190,8 +190,10 @@ async fn read_local_artifact(
     };
     result.map_err(|error| {
         let code = match error.kind() {
-            // The match may have moved since its record was read.
-            io::ErrorKind::NotFound if is_running => ErrorCode::HostUnavailable,
+            // The match may have moved since its record was read, or a paused member may return.
+            io::ErrorKind::NotFound if view.get_record().end.is_none() => {
+                ErrorCode::HostUnavailable
+            }
             io::ErrorKind::NotFound => ErrorCode::NotFound,
             _ => ErrorCode::Internal,
         };
