@@ -28,7 +28,10 @@ use crate::status_publisher::write_status;
 /// The time in which a request that found this host removed has finished recording losses.
 const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
 
-const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Longer than the repair of a match.
+const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The use of a match process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -158,7 +161,7 @@ impl Node {
                 Some(primary.has_uncommitted_signal())
             });
             match is_pending.await {
-                Some(true) => tokio::time::sleep(SIGNAL_POLL_INTERVAL).await,
+                Some(true) => tokio::time::sleep(COMMIT_POLL_INTERVAL).await,
                 Some(false) => return Ok(()),
                 // The signal may have ended the match, whose directory then has the marker.
                 None => {
@@ -210,16 +213,31 @@ impl Node {
         &self.host.store
     }
 
-    /// Saves the files that a live match has written, and returns their directory.
+    /// Saves the files that a live match has written, and returns their directory once that state is
+    /// committed.
     pub async fn export_files(&self, id: MatchId) -> Result<PathBuf, CommandError> {
-        let snapshots = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
-            slots.max_by_key(|slot| slot.replica.get_executed_step())?.get_snapshot_port()
+        let mailbox = self.host.get_mailbox(id);
+        let source = mailbox.visit_replicas(Some(id), |slots| {
+            let slot = slots.max_by_key(|slot| slot.replica.get_executed_step())?;
+            Some((slot.replica.get_id(), slot.get_snapshot_port()?))
         });
-        let snapshots = snapshots.await.ok_or(CommandError::NotHosted)?;
-        self.host
-            .store
-            .export_files(id, snapshots)
-            .await
-            .map_err(|error| CommandError::ExportFailed(format!("{error:#}")))
+        let (replica, snapshots) = source.await.ok_or(CommandError::NotHosted)?;
+        let result = self.host.store.export_files(id, snapshots).await;
+        let path = result.map_err(|error| CommandError::ExportFailed(format!("{error:#}")))?;
+        let mut exported_step = None;
+        let deadline = read_host_time() + EXPORT_COMMIT_TIMEOUT;
+        while read_host_time() < deadline {
+            let steps = mailbox.visit_replicas(Some(id), move |slots| {
+                let replica =
+                    slots.map(|slot| &slot.replica).find(|other| other.get_id() == replica)?;
+                Some((replica.get_submitted_step(), replica.get_committed_step()))
+            });
+            let (submitted_step, committed_step) = steps.await.ok_or(CommandError::NotHosted)?;
+            if committed_step >= *exported_step.get_or_insert(submitted_step) {
+                return Ok(path);
+            }
+            tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
+        }
+        Err(CommandError::ExportFailed("the match has no backup that could confirm them".into()))
     }
 }

@@ -422,6 +422,11 @@ impl Replica {
         self.execution.get_executed_step()
     }
 
+    /// Returns the latest step that the process has been given.
+    pub fn get_submitted_step(&self) -> Step {
+        self.execution.submitted_step
+    }
+
     /// Returns the latest step that is known to be committed.
     pub fn get_committed_step(&self) -> Step {
         self.execution.facts.committed_step
