@@ -54,3 +54,12 @@ A client pings a silent primary, so a quiet game is not silence. The backup need
 sessions for 1.5 s after 1 s of silence, and 7 s if there is one player. Reports stop counting after 15 s
 of silence, or players with a dead downlink would cause takeovers forever. In simulation no report fired for
 a silent game, for output held 1.5 s, or in 10 minutes of one player with 40% loss each way.
+
+## Independent check of the changed packet count (9eaa4ab)
+
+The behaviour is right. In the echoing case the interval holds 14 packets, of which 5 are one round of the search (three pings and
+two queries), sent 1 ms before the announcement arrived. The inputs of the freeze take two packets in both cases.
+
+The replacement was less strict than the original. It counted nothing in the first 5 ms, so a burst of announcements or searches
+would have passed, and it gave the whole limit of 10 to the rest. The limit now covers the whole interval again, less the client's
+packets before the announcement, which may be one round of 5. Both cases count 9. The exact count of input packets stays.

@@ -15,8 +15,13 @@ replica could differ from the one that it came from. It is kept now, and `tests/
 
 **What remains.** The first version of that test also zeroed a dirty AVX register with `vpxor`, and failed. The runtime was the
 first suspect, but the same loop varies natively on this AMD EPYC: of 800,000 saves in that state, 44,000 had the AVX in-use bit set
-and the others did not. After `vzeroupper`, or with a non-zero upper half, the bit never varied. The test now covers only those states.
+and the others did not. After `vzeroupper`, or with a non-zero upper half, the bit never varied. The test then covered only those states.
 
 A program is affected only if it makes the first call of a lazily bound function with dirty but zero upper halves, and
 compilers emit `vzeroupper` before calls. One bit of dead stack would then differ, which memory digests can see and outputs do not.
 Trapping every XSAVE would remove it; none of the tested programs needed that.
+
+**Independent check of that change.** The variation is native: in the same loop without the runtime, the bit was set in 76,000 to
+167,000 of 1,600,000 saves after `vpxor` (three runs), and in none after `vzeroupper`. So the first test was wrong. Its replacement
+was less strict than it had to be, since it dropped the whole state and not the one bit. The test has the `vpxor` phase again, and
+masks only the AVX in-use bit in it. The remaining difference was in no user document; docs/compatibility.md now names it.

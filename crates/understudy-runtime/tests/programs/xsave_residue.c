@@ -4,6 +4,8 @@
 #include <stdio.h>
 #include <time.h>
 
+#define AVX_IN_USE 4
+
 static _Alignas(64) unsigned char area[16384];
 
 int main(void) {
@@ -12,10 +14,12 @@ int main(void) {
     for (int round = 0; round < 40; round++) {
         for (int index = 0; index < 20000; index++) {
             if (index % 5000 == 1000) asm volatile("vpcmpeqd %%ymm3, %%ymm3, %%ymm3" ::: "xmm3");
+            if (index % 5000 == 2000) asm volatile("vpxor %%ymm3, %%ymm3, %%ymm3" ::: "xmm3");
             if (index % 5000 == 3000) asm volatile("vzeroupper");
             // The components that the lazy-binding resolver of glibc saves on the stack.
             asm volatile("xsave64 %0" : "+m"(area) : "a"(0xee), "d"(0));
-            digest = digest * 31 + area[512] + area[576 + 3 * 16];
+            int is_dirty_zero = index % 5000 >= 2000 && index % 5000 < 3000;
+            digest = digest * 31 + (area[512] & ~(is_dirty_zero ? AVX_IN_USE : 0)) + area[576 + 3 * 16];
         }
         product *= 1.5L;
         nanosleep(&(struct timespec){.tv_nsec = 1000000}, NULL);

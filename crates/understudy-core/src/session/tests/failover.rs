@@ -111,9 +111,16 @@ fn inputs_of_a_freeze_land_one_round_trip_after_it_in_few_packets() {
         world.run_until(Duration::from_millis(16), |world| {
             world.players[0].committed_input_count == world.players[0].sent_inputs.len()
         });
-        // Until the announcement arrives, the client's periodic search goes on.
+        // Until the announcement arrives, the client may send one round of its periodic search: a
+        // ping to each of three hosts, and a query to two.
         let announced_at = start + Conditions::PERFECT.one_way_delay;
-        assert!(world.iterate_packets(announced_at).count() <= 10);
+        let count_client_packets = |since| {
+            let packets = world.iterate_packets(since);
+            packets.filter(|packet| classify_packet(&packet.bytes).is_some()).count()
+        };
+        let search_count = count_client_packets(start) - count_client_packets(announced_at);
+        assert!(search_count <= 5, "{search_count}");
+        assert!(world.iterate_packets(start).count() - search_count <= 10);
         let input_packets = (world.iterate_packets(start)).filter(|packet| {
             packet.bytes[0] == PacketType::ClientData as u8 && packet.bytes.len() > 90
         });
