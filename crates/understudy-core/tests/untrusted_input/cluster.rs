@@ -36,7 +36,7 @@ fn get_address(index: u64) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, index as u8], 1))
 }
 
-fn create_host(index: u64) -> HostIdentity {
+pub fn create_host(index: u64) -> HostIdentity {
     let (name, address) = (format!("host-{index}"), get_address(index));
     let rack = name.clone();
     HostIdentity {

@@ -1,6 +1,7 @@
 //! No peer and no match process can panic a replica, spin it, or grow it without bound.
 
 mod cluster;
+mod heartbeats;
 mod mutator;
 
 use std::time::Duration;
