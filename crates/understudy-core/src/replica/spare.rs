@@ -121,7 +121,15 @@ impl Replica {
         };
         state.is_staging = false;
         let Some(byte_count) = byte_count else {
-            return exclude_agent(&mut state.excluded_agents, agent);
+            // A seeding on a false suspicion displaces a refresh and leaves the pages, so the host
+            // gets a second pass.
+            if std::mem::take(&mut spare.is_staged) {
+                state.next_pass_at = now + RESTAGING_DELAY;
+                self.is_status_stale = true;
+            } else {
+                exclude_agent(&mut state.excluded_agents, agent);
+            }
+            return;
         };
         // The first pass is the whole match, which says nothing about how fast it changes.
         let changed_bytes = if spare.is_staged { byte_count } else { 0 };
