@@ -24,6 +24,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A writer waits while this much is unsent, so that the order of transfers decides what the link carries.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 
+/// Bounds the bytes of a staging pass in flight. Otherwise TCP fills the queue of the narrowest
+/// link, and where switches ignore priorities the logs of all matches wait behind it.
+const STAGING_SEND_BUFFER_BYTES: usize = 128 << 10;
+
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The kernel closes a connection whose data or keepalive probes go unacknowledged for this long.
@@ -114,7 +118,10 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 fn mark_socket(socket: &TcpStream, priority: Priority) -> io::Result<()> {
     let class = match priority {
         Priority::Seeding => TrafficClass::Seeding,
-        Priority::Staging => TrafficClass::Staging,
+        Priority::Staging => {
+            SockRef::from(socket).set_send_buffer_size(STAGING_SEND_BUFFER_BYTES)?;
+            TrafficClass::Staging
+        }
     };
     class.mark_socket(SockRef::from(socket))
 }
