@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
@@ -63,6 +63,8 @@ impl TlsIdentity {
         #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange")]
         let mut provider = rustls::crypto::ring::default_provider();
         provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The default is P-384, for which `ring` has no optimized code, and failovers open links.
+        provider.kx_groups = vec![kx_group::X25519];
         let provider = Arc::new(provider);
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
