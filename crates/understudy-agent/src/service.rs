@@ -6,12 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use understudy_arbiter::Arbiter;
 use understudy_operator::AgentConfig;
 use understudy_operator::credentials::HostCredentials;
+use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
 use understudy_protocol::records::HostLiveness;
 
 use crate::api::ApiState;
@@ -22,9 +21,7 @@ use crate::node::Node;
 ///
 /// Fails if the agent cannot start, or if it still holds replicas when the drain is cut short.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
-    let hard_limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: hard_limit, maximum: hard_limit })
-        .context("cannot raise the descriptor limit")?;
+    raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     // The shards have their own threads. These serve the API, the arbiter and state transfers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((2 * config.limits.get_shard_count()).min(16))
@@ -85,23 +82,4 @@ fn lock_state_directory(path: &Path) -> Result<File> {
         format!("cannot lock state_directory {}; another agent may be using it", path.display())
     })?;
     Ok(directory)
-}
-
-struct TerminationSignals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl TerminationSignals {
-    fn install_handlers() -> std::io::Result<Self> {
-        let terminate = signal(SignalKind::terminate())?;
-        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
-    }
-
-    async fn receive_signal(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
-    }
 }

@@ -5,6 +5,7 @@ pub mod api;
 pub mod client;
 pub mod config;
 pub mod credentials;
+pub mod daemon;
 mod error;
 mod files;
 pub mod fleet;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::join_all;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::oneshot;
+use understudy_operator::daemon::raise_descriptor_limit;
 
 pub use self::link::Target;
 use self::worker::{Command, Worker};
@@ -66,9 +66,7 @@ pub struct Bots {
 impl Bots {
     /// Starts `thread_count` threads, which will run about `bot_count` bots at a time.
     pub fn start_threads(thread_count: usize, bot_count: usize, seed: u64) -> Result<Self> {
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-        let descriptor_limit = limit.maximum.unwrap_or(u64::MAX);
+        let descriptor_limit = raise_descriptor_limit()?;
         ensure!(
             bot_count as u64 + RESERVED_DESCRIPTOR_COUNT <= descriptor_limit,
             "{bot_count} bots need a socket each, but the descriptor limit is {descriptor_limit}; raise \

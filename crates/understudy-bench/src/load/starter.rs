@@ -125,17 +125,7 @@ pub async fn retry_call<T>(
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     loop {
         let result = call().await;
-        let is_transient = result.as_ref().is_err_and(|error| {
-            matches!(error, ClientError::Unreachable(_))
-                || matches!(
-                    error.get_code(),
-                    Some(
-                        ErrorCode::ArbiterUnavailable
-                            | ErrorCode::HostUnavailable
-                            | ErrorCode::Timeout
-                    )
-                )
-        });
+        let is_transient = result.as_ref().is_err_and(ClientError::is_transient);
         if !is_transient || Instant::now() > deadline {
             return result;
         }

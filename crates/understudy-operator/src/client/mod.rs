@@ -45,6 +45,13 @@ impl ClientError {
             _ => None,
         }
     }
+
+    /// Returns whether the same call may succeed once a fault has ended.
+    pub fn is_transient(&self) -> bool {
+        use ErrorCode::{ArbiterUnavailable, HostUnavailable, Timeout};
+        matches!(self, Self::Unreachable(_))
+            || matches!(self.get_code(), Some(ArbiterUnavailable | HostUnavailable | Timeout))
+    }
 }
 
 /// Returns the URL path of the match `name`, followed by `suffix`.

@@ -8,10 +8,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
 use understudy_operator::ApiClient;
 use understudy_operator::api::IssueTokensRequest;
+use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
 use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::token::ConnectToken;
@@ -115,9 +114,7 @@ impl Target {
 /// Runs the proxy until SIGINT or SIGTERM.
 pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
     initialize_logging(arguments.log_format);
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit on open files")?;
+    raise_descriptor_limit().context("cannot raise the limit on open files")?;
     let mut tokens = BTreeMap::new();
     let api_client = if arguments.token.is_empty() && arguments.token_file.is_none() {
         let api_client = (arguments.connection.create_client())
@@ -140,8 +137,7 @@ pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
         max_thread_count: arguments.threads.unwrap_or(default_thread_count),
         udp_idle_timeout: arguments.udp_idle_timeout,
     };
-    let mut interrupts = signal(SignalKind::interrupt())?;
-    let mut terminations = signal(SignalKind::terminate())?;
+    let mut signals = TerminationSignals::install_handlers()?;
     let proxy = Proxy::start_workers(forwardings.clone(), &options)?;
     for (Forwarding { token, port, .. }, address) in
         forwardings.iter().zip(proxy.get_local_addresses())
@@ -153,10 +149,8 @@ pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
     if let Some(api_client) = api_client {
         tokio::spawn(renew_tokens(api_client, tokens));
     }
-    tokio::select! {
-        _ = interrupts.recv() => Ok(()),
-        _ = terminations.recv() => Ok(()),
-    }
+    signals.receive_signal().await;
+    Ok(())
 }
 
 fn load_tokens(texts: &[String], path: Option<&Path>) -> Result<Vec<ConnectToken>> {

@@ -5,8 +5,8 @@ use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use understudy_operator::api::{ErrorCode, LogsQuery};
-use understudy_operator::{ApiClient, ClientError};
+use understudy_operator::ApiClient;
+use understudy_operator::api::LogsQuery;
 
 use crate::output::print_bytes;
 
@@ -61,7 +61,7 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
             }
             Err(error)
                 if arguments.follow
-                    && is_transient(&error)
+                    && error.is_transient()
                     && answered_at.elapsed() < FOLLOW_OUTAGE_TIMEOUT =>
             {
                 tokio::time::sleep(FOLLOW_RETRY_INTERVAL).await;
@@ -69,14 +69,6 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
             Err(error) => return Err(error.into()),
         }
     }
-}
-
-fn is_transient(error: &ClientError) -> bool {
-    matches!(error, ClientError::Unreachable(_))
-        || matches!(
-            error.get_code(),
-            Some(ErrorCode::ArbiterUnavailable | ErrorCode::HostUnavailable)
-        )
 }
 
 pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Result<()> {
