@@ -101,6 +101,7 @@ class Cluster:
         for peer, url in zip(peers, urls, strict=True):
             name, peer_url = peer.split("=")
             command = f"""etcd --name {name} --initial-cluster {",".join(peers)}
+                --heartbeat-interval 25 --election-timeout 250 --pre-vote
                 --listen-client-urls {url} --advertise-client-urls {url}
                 --listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url}""".split()
             with (self.directory / f"etcd-{name}.log").open("w") as log:
@@ -122,9 +123,9 @@ class Cluster:
                 return pid
         return None
 
-    def try_etcd_write(self, stopped_pid: int) -> bool:
-        """Whether a member other than `stopped_pid` commits a write within 0.2 s."""
-        port = ETCD_CLIENT_PORTS[self.etcd_pids.index(stopped_pid) - 1]
+    def try_etcd_write(self, excluded_pid: int) -> bool:
+        """Whether a member other than `excluded_pid` commits a write within 0.2 s."""
+        port = ETCD_CLIENT_PORTS[self.etcd_pids.index(excluded_pid) - 1]
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=0.2)
         try:
             connection.request("POST", "/v3/kv/put", '{"key": "YXVkaXQ="}')

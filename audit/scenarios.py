@@ -155,12 +155,18 @@ def fail_racks_with_etcd_leader(harness: Harness) -> None:
         rack = racks[harness.pick_members().primary]
         hosts = [host for host in cluster.hosts if racks[host] == rack]
         leader = cluster.find_etcd_leader() or cluster.etcd_pids[0]
+        failure_time = time.time()
         cluster.halt_process(leader, signal.SIGSTOP)
         cluster.stop_hosts(*hosts)
         with harness.exempt_matches(harness.list_matches_on(*hosts)):
             wait_until(partial(cluster.try_etcd_write, leader), 10, 0.01)
         cluster.log_fault("etcd commits writes")
         harness.wait_for_progress()
+        freeze = time.time() - failure_time
+        print(f"  all matches ran {freeze:.2f} s after the loss of {rack}")
+        harness.expect_true(
+            "rack.freeze", freeze <= 3, f"{rack}: {freeze:.2f} s, election included"
+        )
         cluster.resume_process(leader)
         fail_and_restart(harness, *hosts)
 
@@ -276,7 +282,7 @@ def suspend_arbiter(harness: Harness, pids: list[int]) -> None:
             for pid in pids:
                 cluster.resume_process(pid)
             if cluster.etcd_pids:
-                wait_until(cluster.find_etcd_leader, 10)
+                wait_until(partial(cluster.try_etcd_write, pids[0]), 10, 0.01)
         fail_and_restart(harness, host)
 
 
