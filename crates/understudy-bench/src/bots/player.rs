@@ -8,6 +8,7 @@ use arena::wire::{Input, extend_hash};
 use understudy_client::{CloseReason, DisconnectReason, Event};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::packet::PacketHeader;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{HostTime, WallTime};
 use zerocopy::IntoBytes;
 
@@ -81,6 +82,10 @@ impl Player {
         buffers: &mut ReceiveBuffers,
         context: &mut Context,
     ) {
+        if let Protocol::Session(connection) = &self.link.protocol {
+            // It loads during the syscall.
+            prefetch_value(&**connection);
+        }
         loop {
             let (packet_count, has_more) = buffers.receive_batch(&self.link.socket);
             for index in 0..packet_count {
