@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tokio::sync::mpsc;
-use understudy_core::replica::{Action, ReplicaEvent, answer_for_missing_replica};
+use understudy_core::replica::{
+    Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent, answer_for_missing_replica,
+};
 use understudy_network::datagram::DatagramOpener;
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::codec::decode_value;
@@ -188,7 +190,6 @@ impl Shard {
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
-            self.player_poll.expire_limits();
             self.output_buffer.clear();
             self.output_buffer.shrink_to(RETAINED_OUTPUT_BYTES);
         }
@@ -204,11 +205,13 @@ impl Shard {
                 &mut self.outbox,
                 &mut self.actions,
             );
-            self.player_poll.limit_interval(slot.replica.get_input_poll_interval());
+            let interval = slot.replica.get_input_poll_interval();
+            self.player_poll.change_interval(&mut slot.poll_interval, interval);
             let Some(completion) = slot.replica.get_completion().cloned() else {
                 self.table.set_deadline(index, deadline);
                 continue;
             };
+            self.player_poll.change_interval(&mut slot.poll_interval, MAX_INPUT_POLL_INTERVAL);
             let slot = self.table.remove_slot(index);
             if let Some(hosted) = &slot.hosted {
                 // It fails only if the descriptor was never added.

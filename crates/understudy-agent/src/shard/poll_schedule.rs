@@ -1,51 +1,76 @@
 //! Decides when a shard reads its player socket. A wake-up costs as much as tens of packets, so a
 //! busy socket is polled as seldom as its matches allow, and only a quiet one wakes the shard.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use understudy_core::replica::MAX_INPUT_POLL_INTERVAL;
 use understudy_protocol::time::HostTime;
 
-pub(super) struct PollSchedule {
-    /// The shortest interval that a replica has asked for, in the current and the preceding period.
-    limits: [Duration; 2],
-    received_at: HostTime,
-    deadline: Option<HostTime>,
+#[derive(Debug, Clone, Copy, Default)]
+enum SocketState {
+    /// The socket wakes the shard.
+    #[default]
+    Quiet,
+    Busy,
+    /// The latest read has left packets in the socket.
+    Backlogged,
 }
 
-impl Default for PollSchedule {
-    fn default() -> Self {
-        Self { limits: [MAX_INPUT_POLL_INTERVAL; 2], received_at: HostTime(0), deadline: None }
-    }
+#[derive(Default)]
+pub(super) struct PollSchedule {
+    /// The number of replicas that need each interval below `MAX_INPUT_POLL_INTERVAL`; never zero.
+    replica_counts: BTreeMap<Duration, usize>,
+    state: SocketState,
+    read_at: HostTime,
+    received_at: HostTime,
 }
 
 impl PollSchedule {
     /// Returns the time of the next read, or `None` if the socket must wake the shard.
     pub fn get_deadline(&self) -> Option<HostTime> {
-        self.deadline
+        match (self.state, self.get_interval()) {
+            (SocketState::Quiet, _) => None,
+            (SocketState::Backlogged, _) => Some(self.read_at),
+            // No step waits for this read, so the reads before ticks can postpone it for ever.
+            (SocketState::Busy, MAX_INPUT_POLL_INTERVAL) => {
+                Some(self.read_at + MAX_INPUT_POLL_INTERVAL)
+            }
+            (SocketState::Busy, interval) => Some(self.read_at.get_next_multiple(interval)),
+        }
     }
 
-    pub fn limit_interval(&mut self, interval: Duration) {
-        self.limits[0] = self.limits[0].min(interval);
+    fn get_interval(&self) -> Duration {
+        self.replica_counts.keys().next().copied().unwrap_or(MAX_INPUT_POLL_INTERVAL)
     }
 
-    /// Starts a new period. It is longer than the time between two advances of a primary.
-    pub fn expire_limits(&mut self) {
-        self.limits = [MAX_INPUT_POLL_INTERVAL, self.limits[0]];
+    /// Changes the interval of one replica from `current`, which starts and ends as
+    /// `MAX_INPUT_POLL_INTERVAL`, to `interval`.
+    pub fn change_interval(&mut self, current: &mut Duration, interval: Duration) {
+        let previous = std::mem::replace(current, interval);
+        if previous == interval {
+            return;
+        }
+        if interval < MAX_INPUT_POLL_INTERVAL {
+            *self.replica_counts.entry(interval).or_default() += 1;
+        }
+        if let Some(count) = self.replica_counts.get_mut(&previous) {
+            *count -= 1;
+            self.replica_counts.retain(|_, count| *count > 0);
+        }
     }
 
     pub fn record_read(&mut self, now: HostTime, packet_count: usize, is_drained: bool) {
-        let interval = self.limits[0].min(self.limits[1]);
-        let is_busy = packet_count > 1 || now - self.received_at < interval;
+        let is_busy = packet_count > 1 || now - self.received_at < self.get_interval();
         if packet_count > 0 {
             self.received_at = now;
         }
-        self.deadline = is_busy.then(|| match interval {
-            _ if !is_drained => now,
-            // No step waits for this read, so the reads before ticks can postpone it for ever.
-            MAX_INPUT_POLL_INTERVAL => now + interval,
-            _ => now.get_next_multiple(interval),
-        });
+        self.read_at = now;
+        self.state = match (is_busy, is_drained) {
+            (false, _) => SocketState::Quiet,
+            (true, true) => SocketState::Busy,
+            (true, false) => SocketState::Backlogged,
+        };
     }
 }
 
@@ -59,8 +84,8 @@ mod tests {
 
     #[test]
     fn polls_a_busy_socket_at_the_shortest_interval_until_it_is_quiet() {
-        let mut schedule = PollSchedule::default();
-        schedule.limit_interval(Duration::from_millis(3));
+        let (mut schedule, mut interval) = (PollSchedule::default(), MAX_INPUT_POLL_INTERVAL);
+        schedule.change_interval(&mut interval, Duration::from_millis(3));
         schedule.record_read(at_milliseconds(99), 1, true);
         assert_eq!(schedule.get_deadline(), None);
         schedule.record_read(at_milliseconds(100), 1, true);
@@ -72,12 +97,14 @@ mod tests {
     }
 
     #[test]
-    fn forgets_a_limit_after_two_periods() {
+    fn keeps_an_interval_exactly_as_long_as_a_replica_needs_it() {
         let mut schedule = PollSchedule::default();
-        schedule.limit_interval(Duration::from_millis(1));
-        for expected_deadline in [1, 12] {
-            schedule.expire_limits();
-            schedule.record_read(HostTime(0), 2, true);
+        let mut intervals = [MAX_INPUT_POLL_INTERVAL; 2];
+        schedule.record_read(at_milliseconds(1), 2, true);
+        let changes = [(0, 2, 2), (1, 2, 2), (0, 5, 2), (1, 12, 5), (0, 12, 13)];
+        for (replica_index, milliseconds, expected_deadline) in changes {
+            let interval = Duration::from_millis(milliseconds);
+            schedule.change_interval(&mut intervals[replica_index], interval);
             assert_eq!(schedule.get_deadline(), Some(at_milliseconds(expected_deadline)));
         }
     }

@@ -1,11 +1,14 @@
 //! One replica with its process and its tasks.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_core::replica::{Action, Completion, Replica, ReplicaEvent, Role, StartFailure};
+use understudy_core::replica::{
+    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, StartFailure,
+};
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::HostTime;
@@ -48,6 +51,8 @@ pub(crate) struct Slot {
     /// The key of this slot among the timers of the shard.
     pub(super) deadline: Option<HostTime>,
     pub(super) is_scheduled: bool,
+    /// The interval under which the poll schedule counts this slot.
+    pub(super) poll_interval: Duration,
     /// Whether the process may finish a step without a notification.
     is_output_deferred: bool,
 }
@@ -73,6 +78,7 @@ impl Slot {
             status_publisher: None,
             deadline: None,
             is_scheduled: false,
+            poll_interval: MAX_INPUT_POLL_INTERVAL,
             is_output_deferred: false,
         }
     }

@@ -109,8 +109,8 @@ pub(super) struct Sequencer {
     /// Until this time the program is presumed to react to inputs. After it, it collects them.
     reactive_until: HostTime,
     output_deferral: Option<OutputDeferral>,
-    /// For each trigger, one bit for each of its latest 8 steps: whether it had output for players.
-    output_history: [u8; 3],
+    /// For each trigger, one bit for each of its latest 16 steps: whether it had output for players.
+    output_history: [u16; 3],
     buffer: Vec<u8>,
 }
 
@@ -129,7 +129,7 @@ impl Sequencer {
             preceding_timer: None,
             reactive_until: now,
             output_deferral: None,
-            output_history: [u8::MAX, 0, 0],
+            output_history: [u16::MAX, 0, 0],
             buffer: Vec::new(),
         }
     }
@@ -153,7 +153,7 @@ impl Sequencer {
 
     pub fn record_step_result(&mut self, summary: &StepSummary, next_timer: Option<GuestTime>) {
         let history = &mut self.output_history[self.running_trigger as usize];
-        *history = *history << 1 | u8::from(summary.has_player_output);
+        *history = *history << 1 | u16::from(summary.has_player_output);
         // Without a timer, only inputs drive the program.
         let has_same_timer = (self.preceding_timer.zip(next_timer))
             .is_some_and(|(preceding, next)| preceding - next <= TIMER_ROUNDING);
@@ -183,9 +183,11 @@ impl Sequencer {
         })
     }
 
-    /// Returns whether at least 3 of the latest 8 steps with this trigger had output for players.
+    /// Returns whether enough of the latest 16 steps with this trigger had output for players. An
+    /// answer to one input in thirty is in one input step in five, and must stay below the threshold.
     fn is_output_likely(&self, trigger: Trigger) -> bool {
-        self.output_history[trigger as usize].count_ones() >= 3
+        let threshold = if trigger == Trigger::Input { 8 } else { 5 };
+        self.output_history[trigger as usize].count_ones() >= threshold
     }
 }
 
