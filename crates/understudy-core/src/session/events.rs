@@ -19,6 +19,9 @@ use super::schedule::round_deadline;
 /// snapshot that a reconfiguration waits for larger.
 const ACKNOWLEDGEMENT_LOGGING_DELAY: Duration = Duration::from_millis(100);
 
+/// Acknowledgements that are due wait this long for a tick, before they get a wake-up of their own.
+const ACKNOWLEDGEMENT_TIMER_SLACK: Duration = Duration::from_millis(50);
+
 /// The acknowledgement of this many bytes of a TCP stream is logged at once, because the program
 /// may be blocked on its send buffer.
 const URGENT_ACKNOWLEDGEMENT_BYTES: u64 = 16 << 10;
@@ -87,7 +90,7 @@ impl PendingEvents {
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<HostTime> {
-        self.acknowledgement_deadline
+        self.acknowledgement_deadline.map(|deadline| deadline + ACKNOWLEDGEMENT_TIMER_SLACK)
     }
 
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
@@ -114,6 +117,7 @@ impl PlayerSessions {
             writer.write_event(&Event::Join { player, port, identity: &identity.encode_bytes() });
         }
         self.write_inputs(writer);
+        self.events.handle_timeout(self.now);
         if self.events.acknowledgement_urgency.take().is_some() {
             self.write_acknowledgements(writer);
         }

@@ -17,8 +17,9 @@ mod table;
 mod tests;
 mod transmit;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use foldhash::HashMap;
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::{Epoch, PlayerIndex, Step};
 use understudy_protocol::log::Record;
@@ -127,7 +128,7 @@ impl PlayerSessions {
             last_packet_number: 0,
             now: HostTime(0),
             links: PlayerTable::default(),
-            players_by_session: HashMap::new(),
+            players_by_session: HashMap::default(),
             admission: Admission::new(keys, descriptor),
             events: PendingEvents::default(),
             schedule: Schedule::default(),
