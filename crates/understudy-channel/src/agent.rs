@@ -157,14 +157,15 @@ impl StepEnd {
 
     /// Lets the process omit the notification of an output that can wait until `horizon`. By then
     /// the caller calls [`Self::take_deferred_output`] until it returns `false`.
-    pub fn defer_outputs(&mut self, horizon: GuestTime) {
+    pub fn defer_outputs(&mut self, horizon: GuestTime, includes_effects: bool) {
+        self.shared.memory.defers_effects.store(includes_effects.into(), SeqCst);
         self.shared.memory.deferral_horizon.store(horizon.0, SeqCst);
     }
 
     /// Ends a deferral. Otherwise like [`Self::poll_output`], but it leaves the event descriptor
     /// unread, and so cannot replace that call after an event.
     pub fn take_deferred_output(&mut self, buffer: &mut Vec<u8>) -> Result<bool, ChannelError> {
-        self.defer_outputs(GuestTime(0));
+        self.shared.memory.deferral_horizon.store(0, SeqCst);
         self.latch_failure(|this| this.read_output(buffer))
     }
 

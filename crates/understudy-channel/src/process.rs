@@ -33,13 +33,12 @@ pub enum Request {
 
 /// How soon the agent must learn of a step output.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// The agent is woken at once.
-    Immediate,
-    /// The agent is woken once no further record is ready to run.
-    Batched,
-    /// Like [`Self::Batched`], unless the agent has promised to read the output by this time anyway.
-    Before(GuestTime),
+pub struct Urgency {
+    /// Whether the step has done more than consume inputs. If not, the agent is not woken while
+    /// further records are ready to run.
+    pub has_effects: bool,
+    /// The agent is not woken if it has promised to read the output by this time anyway.
+    pub deadline: GuestTime,
 }
 
 /// The process end. It reads no clock, so it works while `rdtsc` traps.
@@ -107,15 +106,13 @@ impl ProcessChannel {
         self.outputs.write_frame(ring, self.record_generation, parts).map_err(io::Error::other)?;
         self.outputs.flush_frames(ring).map_err(io::Error::other)?;
         // The agent clears the horizon before it reads the ring, so one end sees the store of the other.
-        if let Urgency::Before(deadline) = urgency
-            && (1..=deadline.0).contains(&self.memory.deferral_horizon.load(SeqCst))
+        if (1..=urgency.deadline.0).contains(&self.memory.deferral_horizon.load(SeqCst))
+            && (!urgency.has_effects || self.memory.defers_effects.load(SeqCst) != 0)
         {
             return Ok(());
         }
         self.unannounced_output_count += 1;
-        if urgency == Urgency::Immediate
-            || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT
-        {
+        if urgency.has_effects || self.unannounced_output_count == MAX_UNANNOUNCED_OUTPUT_COUNT {
             self.notify_agent()?;
         }
         Ok(())

@@ -38,6 +38,8 @@ pub(crate) struct SharedLayout {
     pub generation: AtomicU32,
     /// Unless zero, the guest time by which the agent reads the outputs without a notification.
     pub deferral_horizon: AtomicU64,
+    /// Nonzero if the deferral also covers steps that do more than consume inputs.
+    pub defers_effects: AtomicU32,
     record_positions: RingPositions,
     output_positions: RingPositions,
     record_bytes: UnsafeCell<[u8; RECORD_RING_BYTES]>,

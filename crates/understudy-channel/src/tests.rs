@@ -16,6 +16,8 @@ use crate::descriptors::receive_descriptors;
 use crate::process::{ProcessChannel, Request, Urgency};
 use crate::shared_memory::SharedMemory;
 
+const URGENT: Urgency = Urgency { has_effects: true, deadline: GuestTime(0) };
+
 fn connect_ends() -> (AgentEnd, ProcessChannel, ContentClient) {
     let (agent, descriptors) = create_channel().unwrap();
     let (process, content) = ProcessChannel::from_descriptors(descriptors).unwrap();
@@ -38,7 +40,7 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
         let mut record = Vec::new();
         while channel.receive_request(&mut record).unwrap() == Request::Record {
             let (first, second) = record.split_at(record.len() / 3);
-            let urgency = if record.len() % 4 == 0 { Urgency::Immediate } else { Urgency::Batched };
+            let urgency = Urgency { has_effects: record.len() % 4 == 0, ..URGENT };
             channel.send_output(&[first, second], urgency).unwrap();
         }
     });
@@ -79,11 +81,12 @@ fn outputs_that_are_not_urgent_share_one_notification() {
     let (AgentEnd { mut steps, .. }, mut process, _) = connect_ends();
     (0..4).for_each(|_| steps.submit_record(b"record"));
     steps.flush_records().unwrap();
-    for urgency in [Urgency::Batched, Urgency::Before(GuestTime(9)), Urgency::Immediate] {
+    for has_effects in [false, false, true] {
+        let urgency = Urgency { has_effects, ..URGENT };
         process.receive_request(&mut Vec::new()).unwrap();
         process.send_output(&[b"output"], urgency).unwrap();
         let notification_count = rustix::io::ioctl_fionread(steps.get_event_descriptor()).unwrap();
-        assert_eq!(notification_count, u64::from(urgency == Urgency::Immediate));
+        assert_eq!(notification_count, u64::from(has_effects));
     }
     assert_eq!(poll_outputs(&mut steps).unwrap().len(), 3);
 }
@@ -91,16 +94,19 @@ fn outputs_that_are_not_urgent_share_one_notification() {
 #[test]
 fn omits_the_notification_only_for_an_output_that_can_wait_until_the_horizon() {
     let cases = [
-        (Urgency::Before(GuestTime(100)), false, 0),
-        (Urgency::Before(GuestTime(100)), true, 1),
-        (Urgency::Before(GuestTime(99)), false, 1),
-        (Urgency::Batched, false, 1),
+        (100, false, false, false, 0),
+        (100, false, false, true, 1),
+        (99, false, false, false, 1),
+        (100, true, false, false, 1),
+        (100, true, true, false, 0),
+        (99, true, true, false, 1),
     ];
-    for (urgency, is_deferral_over, expected_count) in cases {
+    for (deadline, has_effects, includes_effects, is_deferral_over, expected_count) in cases {
+        let urgency = Urgency { has_effects, deadline: GuestTime(deadline) };
         let (AgentEnd { mut steps, mut control, .. }, mut process, _) = connect_ends();
         let mut buffer = Vec::new();
         steps.submit_record(b"record");
-        steps.defer_outputs(GuestTime(100));
+        steps.defer_outputs(GuestTime(100), includes_effects);
         steps.flush_records().unwrap();
         process.receive_request(&mut buffer).unwrap();
         if is_deferral_over {
@@ -124,7 +130,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     steps.submit_record(b"queued");
     steps.flush_records().unwrap();
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
-    process.send_output(&[&[7; 200_000]], Urgency::Immediate).unwrap();
+    process.send_output(&[&[7; 200_000]], URGENT).unwrap();
 
     control.discard_steps();
     control.announce_request();
@@ -133,7 +139,7 @@ fn discards_earlier_steps_even_while_an_output_is_incomplete() {
     assert_eq!(poll_outputs(&mut steps), Ok(Vec::new()));
     assert_eq!(process.receive_request(&mut record).unwrap(), Request::Record);
     assert_eq!(record, b"current");
-    process.send_output(&[b"answer"], Urgency::Immediate).unwrap();
+    process.send_output(&[b"answer"], URGENT).unwrap();
     assert_eq!(poll_outputs(&mut steps), Ok(vec![b"answer".to_vec()]));
 }
 
@@ -145,7 +151,7 @@ fn reports_the_last_output_and_the_diagnostics_of_a_dead_process() {
     steps.submit_record(b"record");
     steps.flush_records().unwrap();
     process.receive_request(&mut Vec::new()).unwrap();
-    process.send_output(&[b"last"], Urgency::Immediate).unwrap();
+    process.send_output(&[b"last"], URGENT).unwrap();
     drop(process);
     assert_eq!(steps.poll_output(&mut Vec::new()), Ok(true));
     assert_eq!(steps.poll_output(&mut Vec::new()), Err(ChannelError::Closed));
@@ -162,7 +168,7 @@ fn refuses_an_oversized_record_and_an_output_without_a_record() {
     );
 
     let (mut agent, mut process, _) = connect_ends();
-    process.send_output(&[b"unsolicited"], Urgency::Immediate).unwrap();
+    process.send_output(&[b"unsolicited"], URGENT).unwrap();
     assert_eq!(poll_outputs(&mut agent.steps), Err(ChannelError::UnexpectedOutput));
 }
 

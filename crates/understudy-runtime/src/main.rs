@@ -36,21 +36,18 @@ use crate::snapshot::Replica;
 /// The capacity that the output buffer keeps after a large step.
 const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
 
-/// A step that has only consumed inputs needs nothing from the agent before its next timer.
+/// The agent must read an output before its timer, and at once if the process cannot continue.
 fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
-    let mut needs_agent =
+    let needs_agent =
         status.file_request.is_some() || status.exit_status.is_some() || status.was_preempted;
-    for output in SequenceDecoder::new(outputs) {
-        match output {
-            Ok(Output::Update { .. }) => return Urgency::Immediate,
-            Ok(Output::InputsConsumed { .. }) => {}
-            _ => needs_agent = true,
-        }
-    }
-    if needs_agent {
-        Urgency::Batched
-    } else {
-        Urgency::Before(status.next_timer.unwrap_or(GuestTime(u64::MAX)))
+
+    Urgency {
+        has_effects: SequenceDecoder::new(outputs)
+            .any(|output| !matches!(output, Ok(Output::InputsConsumed { .. }))),
+        deadline: match needs_agent {
+            true => GuestTime(0),
+            false => status.next_timer.unwrap_or(GuestTime(u64::MAX)),
+        },
     }
 }
 

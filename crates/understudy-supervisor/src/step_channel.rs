@@ -53,8 +53,8 @@ impl StepChannel {
     }
 
     /// See [`StepEnd::defer_outputs`].
-    pub fn defer_outputs(&mut self, horizon: GuestTime) {
-        self.end.defer_outputs(horizon);
+    pub fn defer_outputs(&mut self, horizon: GuestTime, includes_effects: bool) {
+        self.end.defer_outputs(horizon, includes_effects);
     }
 
     /// See [`StepEnd::take_deferred_output`].

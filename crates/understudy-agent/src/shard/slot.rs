@@ -158,7 +158,7 @@ impl Slot {
         if let Some((deferral, hosted)) =
             self.replica.take_output_deferral().zip(self.hosted.as_mut())
         {
-            hosted.process.steps.defer_outputs(deferral.horizon);
+            hosted.process.steps.defer_outputs(deferral.horizon, deferral.includes_effects);
             self.is_output_deferred = true;
             deadline = deadline.into_iter().chain([deferral.deadline]).min();
         }

@@ -62,6 +62,9 @@ const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
 /// same deadline moves by the cost of a few syscalls.
 const DEFERRAL_TOLERANCE: Duration = Duration::from_micros(50);
 
+/// The longest time for which the output of a tick stays unread while the backup runs that tick.
+const MAX_UPDATE_DEFERRAL: Duration = Duration::from_millis(2);
+
 /// The time until which the output of a running step may stay unread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct OutputDeferral {
@@ -69,6 +72,8 @@ pub struct OutputDeferral {
     pub deadline: HostTime,
     /// An output with a timer before this time cannot wait.
     pub horizon: GuestTime,
+    /// Whether an output can wait even if it does more than consume inputs.
+    pub includes_effects: bool,
 }
 
 /// The reason for a step.
@@ -260,26 +265,31 @@ impl Replica {
         self.sequencer.output_deferral = self.plan_output_deferral();
     }
 
-    /// Returns until when the output of the step that has just been appended may stay unread, if
-    /// the step only consumes inputs and sets no earlier timer. The driver thus saves a wake-up.
+    /// Returns until when the output of the step that has just been appended may stay unread. The
+    /// driver reads it before its next call of `advance`, and thus saves a wake-up.
     pub fn take_output_deferral(&mut self) -> Option<OutputDeferral> {
         self.sequencer.output_deferral.take()
     }
 
     fn plan_output_deferral(&self) -> Option<OutputDeferral> {
         let sequencer = &self.sequencer;
-        if sequencer.running_trigger != Trigger::Input
-            || sequencer.is_output_likely(Trigger::Input)
-            || self.reconfiguration.get_candidate_id().is_some()
-        {
+        if self.backup.is_none() || self.reconfiguration.get_candidate_id().is_some() {
             return None;
         }
-        let timer_due_at = sequencer.preceding_timer.map(|timer| self.clock.get_due_time(timer));
+        let includes_effects = sequencer.is_output_likely(sequencer.running_trigger);
+        let other_deadline = match (sequencer.running_trigger, includes_effects) {
+            (Trigger::Input, false) => {
+                sequencer.preceding_timer.map(|timer| self.clock.get_due_time(timer))
+            }
+            // The backup is running the step, and no update can leave before its acknowledgement.
+            (Trigger::Timer, true) => Some(sequencer.appended_at + MAX_UPDATE_DEFERRAL),
+            _ => return None,
+        };
         let deadline =
-            timer_due_at.into_iter().fold(sequencer.get_next_input_time(), HostTime::min);
+            other_deadline.into_iter().fold(sequencer.get_next_input_time(), HostTime::min);
         let time = sequencer.running_time;
         let delay = (deadline - self.clock.get_due_time(time)).saturating_sub(DEFERRAL_TOLERANCE);
-        Some(OutputDeferral { deadline, horizon: time + delay })
+        Some(OutputDeferral { deadline, horizon: time + delay, includes_effects })
     }
 
     /// Returns whether a `ReplicaEvent::Signal` could still be lost in a failover.
