@@ -78,8 +78,6 @@ pub enum ControlRequest {
 /// A message from the process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// Data: the bytes of the pages in the chunks that follow.
-    PageBytes(u64),
     /// Data: one chunk.
     Chunk(ChunkHeader),
     /// Data: a directory with this absolute path in the match.

@@ -25,8 +25,6 @@ const SAMPLE_STRIDE_PAGES: usize = 16;
 pub struct RawChunk {
     bytes: ChunkBuffer,
     payload_offset: usize,
-    /// The bytes of the pages of a snapshot that remain with this chunk, as the process states them.
-    pub remaining_bytes: u64,
 }
 
 impl RawChunk {
@@ -40,7 +38,7 @@ impl RawChunk {
         bytes.push(UNCOMPRESSED);
         let payload_offset = bytes.len();
         read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, &mut bytes)?;
-        Ok(Self { bytes, payload_offset, remaining_bytes: 0 })
+        Ok(Self { bytes, payload_offset })
     }
 
     pub(crate) fn get_length(&self) -> usize {

@@ -147,23 +147,10 @@ impl SnapshotPort {
         manifest: &[u8],
         mut handle_chunk: impl FnMut(RawChunk),
     ) -> Result<Reply, SnapshotError> {
-        let mut remaining_bytes = None;
         let (mut byte_count, mut limit) = (0, UNCHECKED_REPLY_BYTES);
         exchange_messages(&mut self.lock_control(), request, manifest, |reply, payload| {
-            let header = match reply {
-                Reply::Chunk(header) => header,
-                Reply::PageBytes(page_bytes) if remaining_bytes.is_none() => {
-                    remaining_bytes = Some(page_bytes);
-                    return Ok(None);
-                }
-                _ => return Ok(Some(reply)),
-            };
-            let payload_bytes = payload.limit();
-            let mut chunk = RawChunk::read_chunk(&header, payload)?;
-            if let Some(remaining_bytes) = &mut remaining_bytes {
-                chunk.remaining_bytes = *remaining_bytes;
-                *remaining_bytes = remaining_bytes.saturating_sub(payload_bytes);
-            }
+            let Reply::Chunk(header) = reply else { return Ok(Some(reply)) };
+            let chunk = RawChunk::read_chunk(&header, payload)?;
             byte_count += size_of::<RawChunk>() + chunk.get_length();
             if byte_count > limit {
                 limit = UNCHECKED_REPLY_BYTES + read_private_bytes(self.process_id)?;

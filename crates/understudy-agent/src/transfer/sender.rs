@@ -121,12 +121,9 @@ pub(crate) async fn seed_candidate(
         }
         transfer.send_artifacts(&order.prerequisites).await?;
         transfer.byte_count = 0;
-        let mut turn = source.host.scheduler.create_sending_turn();
         let mut reported_at = Instant::now();
         while let Some(chunk) = chunks.recv().await {
-            let remaining_bytes = chunk.remaining_bytes;
-            let chunk = chunk.compress_chunk();
-            turn.send_in_order(remaining_bytes, transfer.send_chunk(&chunk)).await?;
+            transfer.send_chunk(&chunk.compress_chunk()).await?;
             if reported_at.elapsed() >= PROGRESS_INTERVAL {
                 reported_at = Instant::now();
                 let byte_count = transfer.byte_count;

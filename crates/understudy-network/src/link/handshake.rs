@@ -21,9 +21,6 @@ const LINK_PROTOCOL_VERSION: u32 = 1;
 /// The limit on the whole handshake. It allows for one retransmitted SYN, which takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A writer waits while this much is unsent, so that the order of transfers decides what the link carries.
-const MAX_UNSENT_BYTES: u32 = 256 << 10;
-
 /// Bounds the bytes of a staging pass in flight. Otherwise TCP fills the queue of the narrowest
 /// link, and where switches ignore priorities the logs of all matches wait behind it.
 const STAGING_SEND_BUFFER_BYTES: usize = 128 << 10;
@@ -108,7 +105,6 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         );
     }
     let socket = SockRef::from(socket);
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;

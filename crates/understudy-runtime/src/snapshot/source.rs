@@ -135,8 +135,6 @@ pub fn send_snapshot(
         }
         ControlFlow::Continue(())
     })?;
-    let page_count: u64 = delta.stored.iter().map(|pages| pages.end - pages.start).sum();
-    write_message(stream, &Reply::PageBytes(page_count * PAGE_BYTES as u64), &[])?;
     let state = SnapshotState { process, page_checksum, digest_cursor };
     send_description(stream, &encode_description(&Description::Snapshot(state)).0)?;
     delta.send_chunks(stream, &regions, ALL_PAGES.end)

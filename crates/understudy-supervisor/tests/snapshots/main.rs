@@ -249,21 +249,16 @@ fn a_process_outlives_the_thread_that_spawned_it() {
 }
 
 #[test]
-fn a_streamed_snapshot_loads_as_it_arrives_and_states_its_remaining_bytes() {
+fn a_streamed_snapshot_loads_as_it_arrives() {
     let mut runner = start_guest(WRITING_GUEST, create_options());
     run_ticks(&mut runner, 3);
     let spare = spawn_spare(&runner);
     let manifest = spare.snapshots.begin_load().unwrap();
-    let mut remaining_bytes = Vec::new();
     let load_chunk = |chunk: RawChunk| {
-        remaining_bytes.push(chunk.remaining_bytes as usize);
         spare.snapshots.load_chunk(&chunk.compress_chunk()).unwrap();
     };
     let step = get_port(&runner).stream_snapshot(&manifest, load_chunk).unwrap();
     assert_eq!(spare.snapshots.finish_load().unwrap(), step);
-    assert!(remaining_bytes[0] >= 16384 * KIB, "{remaining_bytes:?}");
-    assert!(remaining_bytes.is_sorted_by(|left, right| left >= right), "{remaining_bytes:?}");
-    assert!(remaining_bytes[remaining_bytes.len() - 1] <= 512 * KIB, "{remaining_bytes:?}");
     runner.replace_process(spare);
     assert_matches_plain_run(&mut runner, WRITING_GUEST);
 }
