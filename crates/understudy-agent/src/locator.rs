@@ -38,10 +38,11 @@ pub(crate) async fn run_locator(
             reads.spawn(async move { (arbiter.get_record::<MatchRecord>(&name).await, requests) });
         }
         while let Some(read) = reads.join_next().await {
-            let Ok((Ok(record), requests)) = read else { continue };
+            let Ok((result, requests)) = read else { continue };
             for (request, source) in requests {
-                let answer =
-                    create_answer(request.match_id, record.as_ref().map(|record| &record.value));
+                let answer = result.as_ref().map_or(LocateAnswer::ArbiterUnavailable, |record| {
+                    create_answer(request.match_id, record.as_ref().map(|record| &record.value))
+                });
                 // A reply that the socket refuses is like one that the network loses.
                 let _ = socket.send_to(&encode_locate_reply(&request, &answer), source);
             }

@@ -46,7 +46,10 @@ pub struct Connection {
     identity: SessionIdentity,
     key: SessionKey,
     port: Port,
+    join_timeout: Duration,
     join_deadline: HostTime,
+    /// The limit up to which an outage of the arbiter postpones `join_deadline`.
+    latest_join_deadline: HostTime,
     silence_timeout: Duration,
     /// The latest time that the caller has passed.
     now: HostTime,
@@ -99,7 +102,9 @@ impl Connection {
             identity: SessionIdentity { claims: token.claims, salt },
             key: SessionKey::derive_key(&token.secret, &salt),
             port,
+            join_timeout: options.join_timeout,
             join_deadline: now + options.join_timeout,
+            latest_join_deadline: now + options.silence_timeout,
             silence_timeout: options.silence_timeout,
             now,
             discovery: Discovery::new(now, &token.agents, options.route),

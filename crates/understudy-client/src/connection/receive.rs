@@ -42,6 +42,12 @@ impl Connection {
                 }
                 return;
             }
+            LocateAnswer::ArbiterUnavailable => {
+                self.join_deadline = self
+                    .join_deadline
+                    .max((self.now + self.join_timeout).min(self.latest_join_deadline));
+                return;
+            }
             LocateAnswer::Ended(status) => CloseReason::MatchEnded(status),
             LocateAnswer::Lost => CloseReason::MatchLost,
         };

@@ -34,6 +34,8 @@ pub enum LocateAnswer {
     Ended(ExitStatus),
     /// Both replicas are gone.
     Lost,
+    /// The agent cannot reach the arbiter, so a match that needs a repair is paused.
+    ArbiterUnavailable,
 }
 
 impl From<&MatchRecord> for LocateAnswer {
@@ -118,6 +120,7 @@ pub fn encode_locate_reply(request: &LocateRequest, answer: &LocateAnswer) -> Ve
             writer.write_exit_status(status);
         }
         LocateAnswer::Lost => writer.write_byte(2),
+        LocateAnswer::ArbiterUnavailable => writer.write_byte(3),
     }
     let length = append_tag(&request.secret, writer);
     packet.truncate(length);
@@ -141,6 +144,7 @@ pub fn decode_locate_reply(
         0 => reader.read_route().map(LocateAnswer::Route),
         1 => reader.read_exit_status().map(LocateAnswer::Ended),
         2 => Some(LocateAnswer::Lost),
+        3 => Some(LocateAnswer::ArbiterUnavailable),
         _ => None,
     }
 }

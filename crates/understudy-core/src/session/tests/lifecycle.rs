@@ -135,3 +135,15 @@ fn a_client_times_out_if_no_agent_answers() {
     assert_eq!(world.players[0].disconnect_reason, Some(DisconnectReason::SilenceTimeout));
     assert_eq!(world.players[1].disconnect_reason, Some(DisconnectReason::JoinTimeout));
 }
+
+#[test]
+fn a_join_waits_for_the_arbiter_as_long_as_a_session_would() {
+    let mut world = World::new(7, Conditions::PERFECT, Behavior::TICKING);
+    world.crash_primary();
+    world.locate_answer = Some(LocateAnswer::ArbiterUnavailable);
+    world.add_player(UDP_PORT);
+    world.run_for(Duration::from_secs(14 * 60));
+    assert_eq!(world.players[0].disconnect_reason, None);
+    world.run_for(Duration::from_secs(2 * 60));
+    assert_eq!(world.players[0].disconnect_reason, Some(DisconnectReason::JoinTimeout));
+}
