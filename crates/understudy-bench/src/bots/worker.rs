@@ -8,7 +8,6 @@ use std::io;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use arena::profile::TICK_INTERVAL;
 use fastrand::Rng;
 use mio::{Events, Poll, Registry, Token};
 use understudy_client::{MAX_PACKET_BYTES, PacketBuffer};
@@ -34,11 +33,6 @@ const ABSENCE_MILLISECONDS: std::ops::Range<u64> = 2_000..6_000;
 /// The number of sockets or timers that are served before the other kind gets a turn.
 const BATCH_SIZE: usize = 256;
 
-/// While packets arrive at most this far apart, a bot reads each with its next input, as a game does
-/// once a frame. That loads its state into the cache once instead of twice. After a longer gap, such
-/// as a failover, it reads at once.
-const MAX_STEADY_GAP: Duration = Duration::from_millis(45);
-
 /// Work for a worker, with its means to reply.
 pub type Command = Box<dyn FnOnce(&mut Worker) + Send>;
 
@@ -61,9 +55,6 @@ struct Bot {
     has_played: bool,
     /// The time of the one live entry in `Worker::timers`. Its other entries are obsolete.
     wakes_at: Option<HostTime>,
-    /// When the socket last became readable.
-    readable_at: HostTime,
-    is_readable: bool,
 }
 
 pub struct Worker {
@@ -109,7 +100,7 @@ impl Worker {
             let mut event_count = 0;
             for event in &events {
                 event_count += 1;
-                self.handle_readable_socket(event.token().0)?;
+                self.serve_bot(event.token().0, true)?;
             }
             let next_timer = self.run_timers()?;
             if event_count < BATCH_SIZE && !next_timer.is_zero() {
@@ -128,8 +119,6 @@ impl Worker {
                 player: None,
                 has_played: false,
                 wakes_at: None,
-                readable_at: HostTime(0),
-                is_readable: false,
             });
             let joins_at = self.read_time() + JOIN_SPREAD.mul_f32(self.random.f32());
             self.schedule_bot(self.bots.len() - 1, joins_at);
@@ -201,27 +190,13 @@ impl Worker {
             }
             self.timers.pop();
             if self.bots[index].wakes_at.take_if(|wakes_at| *wakes_at == due_at).is_some() {
-                self.serve_bot(index)?;
+                self.serve_bot(index, false)?;
             }
         }
         Ok(Duration::ZERO)
     }
 
-    fn handle_readable_socket(&mut self, index: usize) -> io::Result<()> {
-        let now = self.read_time();
-        let bot = &mut self.bots[index];
-        if bot.player.is_none() {
-            return Ok(());
-        }
-        let can_wait = bot.has_played
-            && !bot.is_readable
-            && now - bot.readable_at < MAX_STEADY_GAP
-            && bot.wakes_at.is_some_and(|wakes_at| wakes_at - now <= TICK_INTERVAL);
-        (bot.readable_at, bot.is_readable) = (now, true);
-        if can_wait { Ok(()) } else { self.serve_bot(index) }
-    }
-
-    fn serve_bot(&mut self, index: usize) -> io::Result<()> {
+    fn serve_bot(&mut self, index: usize, is_readable: bool) -> io::Result<()> {
         let now = self.read_time();
         let bot = &mut self.bots[index];
         let mut context = Context {
@@ -236,14 +211,11 @@ impl Worker {
         };
         let player = match &mut bot.player {
             Some(player) => player,
-            None if context.is_stopping => return Ok(()),
+            None if is_readable || context.is_stopping => return Ok(()),
             None => bot.player.insert(Player::join_match(&bot.plan, &mut context)?),
         };
-        if std::mem::take(&mut bot.is_readable) {
-            // The timers of the client library count from the arrival.
-            context.now = bot.readable_at;
+        if is_readable {
             player.receive_packets(&bot.plan, &mut self.receive_buffers, &mut context);
-            context.now = now;
         }
         let mut deadline = player.advance_player(&bot.plan, &mut context)?;
         bot.has_played |= player.history.get_last_update_time().is_some();
