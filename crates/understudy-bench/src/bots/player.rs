@@ -75,6 +75,13 @@ impl Player {
         Ok(player)
     }
 
+    /// Starts to load the state of the client library, which has left the cache since its last use.
+    pub fn prefetch_connection(&self) {
+        if let Protocol::Session(connection) = &self.link.protocol {
+            prefetch_value(&**connection);
+        }
+    }
+
     /// Handles all packets that wait in the socket.
     pub fn receive_packets(
         &mut self,
@@ -82,10 +89,6 @@ impl Player {
         buffers: &mut ReceiveBuffers,
         context: &mut Context,
     ) {
-        if let Protocol::Session(connection) = &self.link.protocol {
-            // It loads during the syscall.
-            prefetch_value(&**connection);
-        }
         loop {
             let (packet_count, has_more) = buffers.receive_batch(&self.link.socket);
             for index in 0..packet_count {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use mio::{Events, Poll, Registry, Token};
 use understudy_client::{MAX_PACKET_BYTES, PacketBuffer};
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{HostTime, WallTime};
 
 use super::BotPlan;
@@ -189,6 +190,9 @@ impl Worker {
                 return Ok(due_at - now);
             }
             self.timers.pop();
+            if let Some(&Reverse((_, next_index))) = self.timers.peek() {
+                prefetch_value(&self.bots[next_index]);
+            }
             if self.bots[index].wakes_at.take_if(|wakes_at| *wakes_at == due_at).is_some() {
                 self.serve_bot(index, false)?;
             }
@@ -214,6 +218,7 @@ impl Worker {
             None if is_readable || context.is_stopping => return Ok(()),
             None => bot.player.insert(Player::join_match(&bot.plan, &mut context)?),
         };
+        player.prefetch_connection();
         if is_readable {
             player.receive_packets(&bot.plan, &mut self.receive_buffers, &mut context);
         }
