@@ -39,7 +39,7 @@ All were found by reading, and none was reproduced on a cluster. The exporter an
 | The simulator had a copy of the agent's answer to a locate request, so it did not test the real one | One conversion from `MatchRecord` |
 | Four conversions between `WallTime` and `SystemTime`; two deletions of a status record; two lists of the file names of a match; two sets of program arguments; three raises of the descriptor limit; two waits for SIGTERM; two lists of transient API errors | One of each |
 | Tests had three `wait_until`s, two command assertions, two ways to run again in a namespace, and seven compiler calls | The crate `understudy-testing`, and `compile_source` |
-| About 55 functions had a verb and no noun; "self-doubt" was a metaphor | Renamed. The detector's term is "local health" |
+| About 70 functions had a verb and no noun; "self-doubt" was a metaphor | Renamed. The detector's term is "local health" |
 | C, C++, CSS, HTML and the API documentation had no linter, and JavaScript no type check | The test script runs them. They found 7 unused parameters and 2 faults in the HTML |
 
 ## Left as it is

@@ -82,7 +82,7 @@ struct SharedState {
 
 /// Creates a channel for one process.
 pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
-    let (memory, memory_file) = SharedMemory::create()?;
+    let (memory, memory_file) = SharedMemory::create_mapping()?;
     let (stream, process_stream) = UnixStream::pair()?;
     for socket in [&stream, &process_stream] {
         rustix::net::sockopt::set_socket_send_buffer_size(socket, CONTROL_BUFFER_BYTES)?;

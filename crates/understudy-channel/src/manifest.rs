@@ -55,7 +55,7 @@ impl Manifest {
     }
 
     /// Decodes and validates `bytes`. Empty `bytes` give a manifest without pages.
-    pub fn decode(bytes: &[u8]) -> Result<Self, ManifestError> {
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self, ManifestError> {
         let manifest: Self = match bytes {
             [] => Self::default(),
             _ if bytes.len() > MAX_MANIFEST_BYTES => Err(ManifestError::TooLarge(bytes.len()))?,
@@ -77,7 +77,7 @@ impl Manifest {
     }
 
     /// Returns the encoding.
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(32 + 16 * self.ranges.len() + self.fingerprints.len());
         bytes.push(SNAPSHOT_FORMAT_VERSION);
         encode_into(self, &mut bytes);
@@ -149,7 +149,9 @@ mod tests {
             let (mut actual, mut first_page) = (Vec::new(), 0);
             while first_page != u64::MAX {
                 let (slice, end_page) = manifest.extract_slice(first_page, random.usize(1..40));
-                actual.extend(Manifest::decode(&slice.encode()).unwrap().iterate_pages(0));
+                actual.extend(
+                    Manifest::decode_bytes(&slice.encode_bytes()).unwrap().iterate_pages(0),
+                );
                 first_page = end_page;
             }
             assert_eq!(actual, expected, "seed {seed}");
@@ -160,12 +162,12 @@ mod tests {
     fn a_mutated_manifest_is_rejected_or_ordered() {
         for seed in 0..20_000 {
             let mut random = fastrand::Rng::with_seed(seed);
-            let mut bytes = generate_manifest(&mut random).0.encode();
+            let mut bytes = generate_manifest(&mut random).0.encode_bytes();
             for _ in 0..random.usize(1..4) {
                 let index = random.usize(..bytes.len());
                 bytes[index] = random.u8(..);
             }
-            if let Ok(manifest) = Manifest::decode(&bytes) {
+            if let Ok(manifest) = Manifest::decode_bytes(&bytes) {
                 let pages = manifest.iterate_pages(random.u64(..300));
                 assert!(pages.is_sorted_by(|left, right| left.index < right.index), "seed {seed}");
             }

@@ -56,7 +56,7 @@ pub struct ProcessChannel {
 
 impl ProcessChannel {
     /// Connects to the agent through the standard input and error of this process.
-    pub fn connect() -> io::Result<(Self, ContentClient)> {
+    pub fn connect_agent() -> io::Result<(Self, ContentClient)> {
         Self::from_descriptors(ProcessDescriptors {
             control: rustix::stdio::stdin().try_clone_to_owned()?,
             notification: rustix::stdio::stderr().try_clone_to_owned()?,

@@ -120,7 +120,7 @@ unsafe impl Sync for SharedMemory {}
 
 impl SharedMemory {
     /// Creates the memory, sealed so that the process cannot cause SIGBUS by truncating it.
-    pub fn create() -> io::Result<(Self, OwnedFd)> {
+    pub fn create_mapping() -> io::Result<(Self, OwnedFd)> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = rustix::fs::memfd_create("understudy-channel", flags)?;
         rustix::fs::ftruncate(&file, size_of::<SharedLayout>() as u64)?;
@@ -128,7 +128,7 @@ impl SharedMemory {
         Ok((Self::map_file(file.as_fd())?, file))
     }
 
-    /// Maps a file that [`Self::create`] returned.
+    /// Maps a file that [`Self::create_mapping`] returned.
     pub fn map_file(file: BorrowedFd<'_>) -> io::Result<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         let length = size_of::<SharedLayout>();

@@ -98,7 +98,7 @@ impl Match {
         };
         let keys = cluster_key.derive_match_keys(descriptor.id);
         let mut primary = PlayerSessions::new(&keys, &descriptor);
-        primary.activate(HostTime(0), route.epoch);
+        primary.activate_epoch(HostTime(0), route.epoch);
         primary.set_route(route);
         let options = ConnectOptions { route: Some(route), ..ConnectOptions::default() };
         let connect_player = |player_id| {
@@ -186,7 +186,7 @@ impl Match {
         match (millisecond + phase) % TICK_MILLISECONDS {
             0 => self.run_tick(profile),
             1 => profile.time_call("primary: commit", || {
-                self.primary.commit(CommittedStep::create_unchecked(self.step))
+                self.primary.commit_step(CommittedStep::create_unchecked(self.step))
             }),
             _ => {}
         }

@@ -54,7 +54,7 @@ fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
 fn main() -> Result<(), Box<dyn Error>> {
     sandbox::drop_privileges()?;
     sandbox::bind_to_agent()?;
-    let (mut channel, content_client) = ProcessChannel::connect()?;
+    let (mut channel, content_client) = ProcessChannel::connect_agent()?;
     let mut content = ContentFiles::new(content_client);
     let mut replica = Replica::new()?;
     cpu::install_traps();

@@ -131,7 +131,7 @@ impl Program {
         if header.step != self.step.get_next()
             || self.next_tick_at.is_some_and(|tick_at| header.time > tick_at)
         {
-            return Err(Property::OrderedLog.describe(format!(
+            return Err(Property::OrderedLog.create_violation(format!(
                 "{header:?} follows step {} with the timer {:?}",
                 self.step, self.next_tick_at
             )));
@@ -185,7 +185,9 @@ impl Program {
                     SessionIdentity::decode_bytes(identity).expect("joins carry an identity");
                 let player = identity.claims.player_id as usize;
                 if self.find_session(player).is_some() {
-                    return Err(Property::P2.describe(format!("player {player} joined twice")));
+                    return Err(
+                        Property::P2.create_violation(format!("player {player} joined twice"))
+                    );
                 }
                 self.sessions.push(Session {
                     player,
@@ -214,7 +216,7 @@ impl Program {
                 if !(context.has_content)(content.hash) =>
             {
                 let message = format!("step {} ran without content {}", self.step, content.hash);
-                return Err(Property::OrderedLog.describe(message));
+                return Err(Property::OrderedLog.create_violation(message));
             }
             Event::DigestMemory => status.memory_digest = Some(self.state_hash),
             _ => {}
@@ -272,7 +274,7 @@ impl Program {
             }
             for sequence in session.unread_inputs.drain(..) {
                 if sequence != session.input_count {
-                    return Err(Property::P2.describe(format!(
+                    return Err(Property::P2.create_violation(format!(
                         "the program read input {sequence} of player {}, expected {}",
                         session.player, session.input_count
                     )));

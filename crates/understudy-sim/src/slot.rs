@@ -275,7 +275,7 @@ impl World {
         let mut effects = std::mem::take(&mut self.effects);
         let environment =
             &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, misjudged_agent };
-        let deadline = replica.advance(replica_time, environment);
+        let deadline = replica.advance_state(replica_time, environment);
 
         let watched_hosts = replica.list_watched_hosts();
         let watched_agents = watched_hosts.map(|host| host.map(|host| host.agent));

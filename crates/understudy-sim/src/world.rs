@@ -259,7 +259,7 @@ impl World {
     }
 
     pub fn report_violation(&mut self, property: Property, message: String) {
-        self.record_result(Err(property.describe(message)));
+        self.record_result(Err(property.create_violation(message)));
     }
 
     pub fn record_result(&mut self, result: Result<(), Violation>) {

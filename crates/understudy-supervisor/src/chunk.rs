@@ -13,9 +13,6 @@ use understudy_protocol::codec::{decode_prefix, encode_into};
 
 use crate::{ChunkBuffer, SnapshotError};
 
-/// The largest chunk.
-pub const MAX_CHUNK_BYTES: usize = 2 + MAX_HEADER_BYTES + MAX_CHUNK_PAYLOAD_BYTES;
-
 const UNCOMPRESSED: u8 = 0;
 const LZ4_BLOCK: u8 = 1;
 /// One page in this many is compressed to predict whether the chunk is worth compressing.

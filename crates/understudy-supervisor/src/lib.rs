@@ -16,7 +16,7 @@ mod snapshot_port;
 mod step_channel;
 mod visibility;
 
-pub use chunk::{MAX_CHUNK_BYTES, RawChunk};
+pub use chunk::RawChunk;
 pub use chunk_buffer::ChunkBuffer;
 pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
 pub use content_cache::{ContentCache, ContentWriter};

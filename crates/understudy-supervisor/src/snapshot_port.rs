@@ -88,7 +88,7 @@ impl SnapshotPort {
     pub fn begin_staging(&self, manifest: &[u8]) -> Result<StagingPass, SnapshotError> {
         Ok(StagingPass {
             port: self.clone(),
-            manifest: Manifest::decode(manifest)?,
+            manifest: Manifest::decode_bytes(manifest)?,
             cursor: StagingCursor::default(),
             chunks: VecDeque::new(),
         })
@@ -98,8 +98,8 @@ impl SnapshotPort {
     /// `manifest` gives a whole snapshot. Steps resume on return.
     pub fn take_snapshot(&self, manifest: &[u8]) -> Result<Snapshot, SnapshotError> {
         let mut chunks = VecDeque::new();
-        let step = self.stream_snapshot(manifest, |chunk| chunks.push_back(chunk))?;
-        Ok(Snapshot { step, chunks })
+        self.stream_snapshot(manifest, |chunk| chunks.push_back(chunk))?;
+        Ok(Snapshot { chunks })
     }
 
     /// Passes the chunks of [`Self::take_snapshot`] to `handle_chunk` as they arrive, and returns
@@ -215,13 +215,13 @@ impl StagingPass {
             let (slice, end_page) =
                 self.manifest.extract_slice(self.cursor.next_page, STAGING_MANIFEST_PAGES);
             let request = ControlRequest::StagePages { cursor: self.cursor, end_page };
-            self.cursor = match self
-                .port
-                .request_chunks(&request, &slice.encode(), |chunk| self.chunks.push_back(chunk))?
-            {
-                Reply::Staged(cursor) if cursor.next_page > self.cursor.next_page => cursor,
-                _ => return Err(create_unexpected_reply_error().into()),
-            };
+            self.cursor =
+                match self.port.request_chunks(&request, &slice.encode_bytes(), |chunk| {
+                    self.chunks.push_back(chunk)
+                })? {
+                    Reply::Staged(cursor) if cursor.next_page > self.cursor.next_page => cursor,
+                    _ => return Err(create_unexpected_reply_error().into()),
+                };
         }
         Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))
     }
@@ -229,16 +229,10 @@ impl StagingPass {
 
 /// The difference between a manifest and the state after one step, in the memory of this process.
 pub struct Snapshot {
-    step: Step,
     chunks: VecDeque<RawChunk>,
 }
 
 impl Snapshot {
-    /// Returns the latest step that the snapshot includes.
-    pub fn get_step(&self) -> Step {
-        self.step
-    }
-
     /// Returns the next chunk, or `None` after the last one.
     pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
         Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))

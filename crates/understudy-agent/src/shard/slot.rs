@@ -142,7 +142,7 @@ impl Slot {
         let now = read_host_time();
         let match_id = self.replica.get_descriptor().id;
         let steps = self.hosted.as_mut().map(|hosted| &mut hosted.process.steps);
-        let mut deadline = self.replica.advance(
+        let mut deadline = self.replica.advance_state(
             now,
             &mut ShardEnvironment {
                 host,

@@ -20,7 +20,7 @@ pub(super) struct ReplicaTable {
     scheduled_indexes: VecDeque<usize>,
 }
 
-fn schedule<'a>(
+fn schedule_slot<'a>(
     slot: &'a mut Slot,
     index: usize,
     scheduled_indexes: &mut VecDeque<usize>,
@@ -58,7 +58,7 @@ impl ReplicaTable {
 
     /// Returns the slot at `index`, which will advance.
     pub fn schedule_index(&mut self, index: usize) -> Option<&mut Slot> {
-        Some(schedule(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))
+        Some(schedule_slot(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))
     }
 
     /// Returns the slot of `replica`, which will advance.
@@ -71,7 +71,7 @@ impl ReplicaTable {
         let indexes = self.indexes_by_match.get(&match_id).map_or(&[][..], Vec::as_slice);
         for index in indexes {
             visit(
-                schedule(&mut self.slots[*index], *index, &mut self.scheduled_indexes),
+                schedule_slot(&mut self.slots[*index], *index, &mut self.scheduled_indexes),
                 indexes.last() == Some(index),
             );
         }
@@ -79,7 +79,7 @@ impl ReplicaTable {
 
     pub fn schedule_all(&mut self) {
         for (index, slot) in &mut self.slots {
-            schedule(slot, index, &mut self.scheduled_indexes);
+            schedule_slot(slot, index, &mut self.scheduled_indexes);
         }
     }
 
@@ -87,7 +87,7 @@ impl ReplicaTable {
     pub fn schedule_due(&mut self, now: HostTime) -> bool {
         let mut has_due_slot = false;
         for (_, index) in self.timers.range(..=(now, usize::MAX)) {
-            schedule(&mut self.slots[*index], *index, &mut self.scheduled_indexes);
+            schedule_slot(&mut self.slots[*index], *index, &mut self.scheduled_indexes);
             has_due_slot = true;
         }
         has_due_slot

@@ -91,7 +91,7 @@ pub(crate) async fn seed_candidate(
 ) -> anyhow::Result<u64> {
     let _seeding = source.host.scheduler.begin_seeding();
     let (mut transfer, mut manifest) =
-        Transfer::open(source, target, TransferKind::Seeding, prerequisites).await?;
+        Transfer::open_transfer(source, target, TransferKind::Seeding, prerequisites).await?;
     if should_precopy {
         transfer.send_staging_pass(manifest).await?;
         transfer.link.send_message(&Item::QueryManifest).await?;
@@ -157,7 +157,7 @@ pub(crate) async fn stage_spare(
     let _permit = source.host.scheduler.begin_staging(priority).await;
     source.host.scheduler.yield_to_seeding().await;
     let (mut transfer, manifest) =
-        Transfer::open(source, target, TransferKind::Staging, prerequisites).await?;
+        Transfer::open_transfer(source, target, TransferKind::Staging, prerequisites).await?;
     transfer.send_staging_pass(manifest).await?;
     transfer.link.send_message(&Item::EndPass).await?;
     transfer.finish_transfer().await
@@ -187,7 +187,7 @@ fn read_resident_page_count(process_id: u32) -> Option<u64> {
 impl<'a> Transfer<'a> {
     /// Gives the target the prerequisites, and returns its manifest. It takes one round trip if the
     /// target holds them already.
-    async fn open(
+    async fn open_transfer(
         source: &'a Source,
         target: &HostIdentity,
         kind: TransferKind,

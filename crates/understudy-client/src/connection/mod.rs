@@ -204,14 +204,14 @@ impl Connection {
                 });
             }
             Ok(None) => {}
-            Err(_) => self.disconnect(DisconnectReason::InvalidUpdate),
+            Err(_) => self.end_session(DisconnectReason::InvalidUpdate),
         }
         let reason = self.disconnect_reason.clone()?;
         self.has_reported_disconnection = true;
         Some(Event::Disconnected(reason))
     }
 
-    fn disconnect(&mut self, reason: DisconnectReason) {
+    fn end_session(&mut self, reason: DisconnectReason) {
         self.disconnect_reason.get_or_insert(reason);
     }
 

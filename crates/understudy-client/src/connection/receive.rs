@@ -51,7 +51,7 @@ impl Connection {
             LocateAnswer::Ended(status) => CloseReason::MatchEnded(status),
             LocateAnswer::Lost => CloseReason::MatchLost,
         };
-        self.disconnect(DisconnectReason::Closed(reason));
+        self.end_session(DisconnectReason::Closed(reason));
     }
 
     fn handle_session_packet(&mut self, source: SocketAddr, header: &PacketHeader, body: &[u8]) {
@@ -123,7 +123,7 @@ impl Connection {
     fn handle_close(&mut self, body: &[u8]) {
         let Some(close) = Close::decode_body(body) else { return };
         self.acknowledge_inputs(close.consumed_offset.min(self.input_buffer.get_end_offset()));
-        self.disconnect(DisconnectReason::Closed(close.reason));
+        self.end_session(DisconnectReason::Closed(close.reason));
     }
 
     /// Counts and discards the inputs that end at or before `consumed_offset`.

@@ -24,9 +24,9 @@ impl Connection {
     ) -> Option<(SocketAddr, usize)> {
         self.now = now;
         if !self.is_connected && self.join_deadline <= now {
-            self.disconnect(DisconnectReason::JoinTimeout);
+            self.end_session(DisconnectReason::JoinTimeout);
         } else if self.is_connected && self.discovery.get_silence(now) >= self.silence_timeout {
-            self.disconnect(DisconnectReason::SilenceTimeout);
+            self.end_session(DisconnectReason::SilenceTimeout);
         }
         let is_leaving = self.advance_closing();
         if self.disconnect_reason.is_some() {
@@ -78,7 +78,7 @@ impl Connection {
             _ => return false,
         };
         if attempt_count == MAX_LEAVE_ATTEMPT_COUNT || self.discovery.primary.is_none() {
-            self.disconnect(DisconnectReason::Closed(CloseReason::Left));
+            self.end_session(DisconnectReason::Closed(CloseReason::Left));
         }
         let next_attempt_at = self.now + self.inputs.get_timeout(attempt_count);
         self.closing = Some(Closing::Leaving { next_attempt_at, attempt_count: attempt_count + 1 });

@@ -38,7 +38,7 @@ impl Replica {
             facts.artifacts.release_bytes(committable_step, turn.environment);
             self.committed_at = turn.now;
             if self.role == Role::Primary {
-                self.sessions.commit(CommittedStep(committable_step));
+                self.sessions.commit_step(CommittedStep(committable_step));
             }
         }
         let unverified_step = self

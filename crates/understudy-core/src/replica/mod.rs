@@ -1,6 +1,6 @@
 //! One copy of a match, as a sans-I/O state machine.
 //!
-//! The driver passes every input to a `handle_*` method, then calls [`Replica::advance`], and calls it
+//! The driver passes every input to a `handle_*` method, then calls [`Replica::advance_state`], and calls it
 //! again at the returned deadline and whenever the health of a watched host changes. All effects go
 //! through the [`Environment`]. `now` never decreases.
 //!
@@ -57,7 +57,7 @@ use self::turn::Turn;
 use crate::clock::MatchClock;
 use crate::session::{PlayerSessions, SessionError};
 
-/// A call of `advance` that is this late means that the local host was paused.
+/// A call of `advance_state` that is this late means that the local host was paused.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
 
 /// The bound on the epoch of a seed: half of what the 40 bits in a player packet can count.
@@ -325,7 +325,7 @@ impl Replica {
     }
 
     /// Does all work that is due, and returns the time of the next.
-    pub fn advance(
+    pub fn advance_state(
         &mut self,
         now: HostTime,
         environment: &mut impl Environment,

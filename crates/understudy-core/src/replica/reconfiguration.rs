@@ -251,8 +251,8 @@ impl Replica {
         self.observing_since = now;
         self.sealed_step = None;
         self.upstream = None;
-        self.sessions.activate(now, epoch);
-        self.sessions.commit(CommittedStep(self.execution.facts.committed_step));
+        self.sessions.activate_epoch(now, epoch);
+        self.sessions.commit_step(CommittedStep(self.execution.facts.committed_step));
         if let Some(previous_peer) = &previous_peer {
             self.send_to_member(turn.environment, &previous_peer.member, PeerBody::Dismissed);
         }

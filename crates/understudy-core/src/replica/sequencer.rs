@@ -266,7 +266,7 @@ impl Replica {
     }
 
     /// Returns until when the output of the step that has just been appended may stay unread. The
-    /// driver reads it before its next call of `advance`, and thus saves a wake-up.
+    /// driver reads it before its next call of `advance_state`, and thus saves a wake-up.
     pub fn take_output_deferral(&mut self) -> Option<OutputDeferral> {
         self.sequencer.output_deferral.take()
     }

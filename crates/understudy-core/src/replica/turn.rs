@@ -1,4 +1,4 @@
-//! The context of one call of `Replica::advance`.
+//! The context of one call of `Replica::advance_state`.
 
 use understudy_protocol::time::HostTime;
 

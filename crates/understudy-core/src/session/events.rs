@@ -141,7 +141,7 @@ impl PlayerSessions {
                     Some(frame_length) => {
                         written_bytes += frame_length + INPUT_EVENT_OVERHEAD_BYTES
                     }
-                    None => link.leave(CloseReason::ProtocolViolation),
+                    None => link.request_leave(CloseReason::ProtocolViolation),
                 }
                 link.charge_rate_limit(self.now);
             }

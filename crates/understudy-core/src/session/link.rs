@@ -200,7 +200,7 @@ impl Link {
         }
         let backlog = progress.update_length.saturating_sub(self.updates.get_received_offset());
         if backlog > MAX_UNACKNOWLEDGED_UPDATE_BYTES {
-            self.leave(CloseReason::TooSlow);
+            self.request_leave(CloseReason::TooSlow);
         }
     }
 
@@ -209,7 +209,7 @@ impl Link {
         self.inputs.schedule_acknowledgement(now);
     }
 
-    pub(super) fn leave(&mut self, reason: CloseReason) {
+    pub(super) fn request_leave(&mut self, reason: CloseReason) {
         self.leave_reason.get_or_insert(reason);
     }
 
@@ -218,7 +218,7 @@ impl Link {
         if let Some(reason) = &self.closing_reason
             && self.updates.get_received_offset() >= self.committed.update_length
         {
-            self.leave(reason.clone());
+            self.request_leave(reason.clone());
         }
     }
 
@@ -292,9 +292,9 @@ impl Link {
             if is_stalled { self.stalled_check_count + increment } else { 0 };
         self.idle_check_count += 1;
         if self.idle_check_count > MAX_IDLE_CHECK_COUNT {
-            self.leave(CloseReason::IdleTimeout);
+            self.request_leave(CloseReason::IdleTimeout);
         } else if self.stalled_check_count >= MAX_STALLED_CHECK_COUNT {
-            self.leave(CloseReason::TooSlow);
+            self.request_leave(CloseReason::TooSlow);
         } else if is_stalled || self.idle_check_count > 1 {
             self.inputs.schedule_acknowledgement(now);
         }

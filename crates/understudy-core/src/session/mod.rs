@@ -170,13 +170,13 @@ impl PlayerSessions {
 
     /// Returns the replicated state after the last applied step.
     pub fn encode_state(&self) -> Vec<u8> {
-        self.replicated.encode()
+        self.replicated.encode_bytes()
     }
 
     /// Replaces the replicated state by `state`, which was encoded after `step`, and returns to
     /// standby. What is known about the addresses and positions of players is kept.
     pub fn restore_state(&mut self, state: &[u8], step: Step) -> Result<(), SessionError> {
-        self.replicated = ReplicatedState::decode(state)?;
+        self.replicated = ReplicatedState::decode_bytes(state)?;
         self.applied_step = step;
         self.primary = None;
         self.admission.clear_replies();
@@ -196,7 +196,7 @@ impl PlayerSessions {
 
     /// Makes this replica the primary of `epoch`. In standby, every logged record must have been
     /// applied. The next transmission after the commit of that state reaches every player.
-    pub fn activate(&mut self, now: HostTime, epoch: Epoch) {
+    pub fn activate_epoch(&mut self, now: HostTime, epoch: Epoch) {
         self.now = now;
         if let Some(primary) = &mut self.primary {
             primary.epoch = epoch;
@@ -229,7 +229,7 @@ impl PlayerSessions {
     }
 
     /// Makes the updates, input acknowledgements and join acceptances up to `committed` sendable.
-    pub fn commit(&mut self, committed: CommittedStep) {
+    pub fn commit_step(&mut self, committed: CommittedStep) {
         self.committed_step = self.committed_step.max(committed.get_step());
         self.release_committed_changes();
     }

@@ -168,7 +168,7 @@ impl PlayerSessions {
             Some((status, data)) => {
                 link.inputs.receive_data(now, &data);
                 if data.flags.is_leaving {
-                    link.leave(CloseReason::Left);
+                    link.request_leave(CloseReason::Left);
                 }
                 if is_newest {
                     let mut acknowledgement = data.acknowledgement;

@@ -220,11 +220,11 @@ pub(super) struct ReplicatedState {
 }
 
 impl ReplicatedState {
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode_bytes(&self) -> Vec<u8> {
         encode_value(&(STATE_FORMAT_VERSION, self))
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self, SessionError> {
+    pub(super) fn decode_bytes(bytes: &[u8]) -> Result<Self, SessionError> {
         let (actual, bytes) = decode_prefix(bytes)?;
         if actual != STATE_FORMAT_VERSION {
             return Err(SessionError::UnsupportedVersion {

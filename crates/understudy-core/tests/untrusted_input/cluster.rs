@@ -210,7 +210,9 @@ impl Cluster {
         let mut effects = Effects::default();
         // A deadline may be due at once, but not again and again: that would spin the shard.
         let is_idle = |_| {
-            slot.replica.advance(self.now, &mut effects).is_none_or(|deadline| deadline > self.now)
+            slot.replica
+                .advance_state(self.now, &mut effects)
+                .is_none_or(|deadline| deadline > self.now)
         };
         assert!((0..4).any(is_idle), "the deadline of a replica stays in the past");
         self.messages.extend(effects.messages);

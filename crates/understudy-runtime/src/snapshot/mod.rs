@@ -112,7 +112,7 @@ impl Replica {
                 if let Mode::Running(process) = &self.mode {
                     self.mode = Mode::Loading(Spare::new(list_regions(process)));
                 }
-                *reply_payload = self.mode.get_spare()?.begin_load(index, salt)?.encode();
+                *reply_payload = self.mode.get_spare()?.begin_load(index, salt)?.encode_bytes();
                 Ok(Reply::Manifest)
             }
             ControlRequest::LoadChunk(header) => {
@@ -168,5 +168,5 @@ fn list_regions(process: &Process) -> Vec<Region> {
 fn read_manifest(payload: &mut Take<&UnixStream>) -> io::Result<Manifest> {
     let mut bytes = Vec::new();
     read_payload(payload, MAX_MANIFEST_BYTES, &mut bytes)?;
-    Manifest::decode(&bytes).map_err(io::Error::other)
+    Manifest::decode_bytes(&bytes).map_err(io::Error::other)
 }

@@ -40,7 +40,7 @@ pub enum Property {
 }
 
 impl Property {
-    pub(crate) fn describe(self, message: String) -> Violation {
+    pub(crate) fn create_violation(self, message: String) -> Violation {
         Violation { property: self, time: 0, message }
     }
 }
@@ -61,7 +61,7 @@ pub struct Violation {
 macro_rules! check {
     ($condition:expr, $property:ident, $($argument:tt)*) => {
         if !$condition {
-            return Err($crate::checker::Property::$property.describe(format!($($argument)*)));
+            return Err($crate::checker::Property::$property.create_violation(format!($($argument)*)));
         }
     };
 }

@@ -330,8 +330,8 @@ fn a_corrupt_snapshot_is_rejected_or_harmless() {
             corrupt_state[random.usize(..state.len())] = random.u8(..);
         }
         if sessions.restore_state(&corrupt_state, Step(1)).is_ok() {
-            sessions.activate(world.now, world.epoch);
-            sessions.commit(CommittedStep(Step(1)));
+            sessions.activate_epoch(world.now, world.epoch);
+            sessions.commit_step(CommittedStep(Step(1)));
             sessions.handle_timeout(world.now);
         }
     }

@@ -255,9 +255,9 @@ impl World {
             spare: Some(get_host_address((self.backup.host + 1) % HOST_COUNT)),
         };
         self.locate_answer = Some(LocateAnswer::Route(route));
-        primary.sessions.activate(self.now, self.epoch);
+        primary.sessions.activate_epoch(self.now, self.epoch);
         primary.sessions.set_route(route);
-        primary.sessions.commit(CommittedStep(primary.step));
+        primary.sessions.commit_step(CommittedStep(primary.step));
         self.commit_steps(HostTime(u64::MAX));
     }
 
@@ -270,7 +270,7 @@ impl World {
         while let Some((_, step, facts)) =
             self.unconfirmed_steps.pop_front_if(|entry| entry.0 <= until)
         {
-            self.get_primary().sessions.commit(CommittedStep(step));
+            self.get_primary().sessions.commit_step(CommittedStep(step));
             for (salt, fact) in facts {
                 // Hand-written clients of the security tests have no entry.
                 let Some(player) = self.players.get_mut(u128::from_le_bytes(salt) as usize) else {

@@ -54,11 +54,6 @@ impl StreamReceiver {
         self.received_offset
     }
 
-    /// Returns the offset that acknowledgements report as consumed.
-    pub fn get_consumed_offset(&self) -> u64 {
-        self.consumed_offset
-    }
-
     /// Returns the time by which an acknowledgement must be sent.
     pub fn get_acknowledgement_deadline(&self) -> Option<HostTime> {
         self.acknowledgement_deadline
