@@ -53,6 +53,15 @@ None of them lost a match or showed a player a wrong update. The first 2,000 see
 
 The third and the last make the check of P5 accept more than before. Neither case is a crash of a primary.
 
+**Independent check of those two.** The third is as strict as P5: once the primary is dead, the survivor is the backup, as before.
+The last was not. Its doubled allowance also applied after a crash of the primary, and to every other match of the scenario. It is now
+kept for each match, and ends when the primary's process or agent dies. Seeds 140,000 to 179,999 pass with it.
+
+**Independent check of the stalled snapshot.** The 1.2 s now count from the latest chunk that was sent, and a stall only lets the other
+member compete. A 3 GiB match on four local hosts took 11.9 s for its first snapshot, and kept its primary through a migration of its
+backup that took 9.7 s (one run). Two phases report no progress: the comparison of pages before the first chunk, and the transfer of new
+files and console output. If one of them takes 1.2 s while the other member lives, that member may win the epoch. No state is lost.
+
 ## Mutations of the core
 
 A clean run proves little unless the same seeds fail on a broken core. Sixteen rules were disabled one at a time by a

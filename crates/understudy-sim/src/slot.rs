@@ -231,9 +231,10 @@ impl World {
         let duration = slow_duration.unwrap_or(plan.step_duration);
         let finished_at = self.now + self.random.u64(duration * 4 / 5..=duration * 6 / 5);
         if slow_duration.is_some() {
-            // The other member is allowed to take twice as long.
-            let tolerated_until = 2 * finished_at - self.now;
-            self.disturbances.excused_until = self.disturbances.excused_until.max(tolerated_until);
+            let history = &mut self.matches[self.slots[slot].match_index].history;
+            history.slow_until = history.slow_until.max(finished_at);
+            history.lag_tolerated_until =
+                history.lag_tolerated_until.max(2 * finished_at - self.now);
         }
         self.schedule_work(finished_at, self.slots[slot].host, Work::FinishStep(slot));
     }

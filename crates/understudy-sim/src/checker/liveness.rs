@@ -27,6 +27,13 @@ impl World {
         agent.is_some_and(|agent| agent.is_running(self.now) && agent.isolated_until <= self.now)
     }
 
+    fn has_primary_crashed(&self, match_index: usize) -> bool {
+        self.arbiter.get_record(match_index).is_some_and(|record| {
+            let primary = &self.slots[self.find_members(record)[0]];
+            primary.history.is_destroyed || self.hosts[primary.host].agent.is_none()
+        })
+    }
+
     /// Returns whether a running member can reach the arbiter and another host with room.
     fn is_resumption_promised(&self, match_index: usize) -> bool {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
@@ -44,13 +51,18 @@ impl World {
                 && slot.process.stopped_until <= self.now
                 && self.is_host_usable(slot.host)
         });
+        let history = &self.matches[match_index].history;
         self.disturbances.excused_until <= self.now
+            && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
             && survivor.is_some_and(|slot| has_other_host(slot.host))
     }
 
     /// Checks P5 for a match. The 3 s count from the latest fault.
     pub fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
+        if self.has_primary_crashed(match_index) {
+            self.matches[match_index].history.lag_tolerated_until = 0;
+        }
         if !self.is_resumption_promised(match_index) {
             self.matches[match_index].history.excused_at = self.now;
         }

@@ -77,6 +77,10 @@ pub(crate) struct MatchHistory {
     committed_at: Time,
     /// The latest time at which the conditions of P5 did not hold.
     excused_at: Time,
+    /// When the latest slow tick ends.
+    pub slow_until: Time,
+    /// Until when a member may lag because of that tick. A crash of the primary ends the tolerance.
+    pub lag_tolerated_until: Time,
     /// Whether the match has recovered from all faults.
     is_settled: bool,
     pub reconfiguration_count: u64,
