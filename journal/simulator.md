@@ -55,7 +55,9 @@ The third and the last make the check of P5 accept more than before. Neither cas
 
 **Independent check of those two.** The third is as strict as P5: once the primary is dead, the survivor is the backup, as before.
 The last was not. Its doubled allowance also applied after a crash of the primary, and to every other match of the scenario. It is now
-kept for each match, and ends when the primary's process or agent dies. Seeds 140,000 to 179,999 pass with it.
+kept for each match, and ends when the primary's process or agent dies. Of seeds 140,000 to 179,999, none then failed P5.
+Seed 159107 showed a needless takeover 1 s after a long pause: the first player to hear the primary again caused a count of the reports,
+which extended the stale ones by their whole lifetime. The verdict now expires with the latest report.
 
 **Independent check of the stalled snapshot.** The 1.2 s now count from the latest chunk that was sent, and a stall only lets the other
 member compete. A 3 GiB match on four local hosts took 11.9 s for its first snapshot, and kept its primary through a migration of its

@@ -66,12 +66,15 @@ impl ReachabilityMonitor {
         let session_count = reports.len();
         let duration =
             if session_count == 1 { SINGLE_PLAYER_REPORTING_DURATION } else { REPORTING_DURATION };
-        let report_count = (reports.flatten())
+        let (report_count, last_at) = (reports.flatten())
             .filter(|report| now - report.last_at < REPORT_LIFETIME)
             .filter(|report| report.last_at - report.first_at >= duration)
-            .count();
+            .fold((0, HostTime(0)), |(count, last_at), report| {
+                (count + 1, last_at.max(report.last_at))
+            });
         let has_majority = 2 * report_count > session_count;
-        self.unreachable_until = if has_majority { now + REPORT_LIFETIME } else { now };
+        // The packet that ends one series also causes a count, which must not extend the others.
+        self.unreachable_until = if has_majority { last_at + REPORT_LIFETIME } else { now };
     }
 
     pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
