@@ -53,3 +53,12 @@ All were found by reading, and none was reproduced on a cluster. The exporter an
 | Two `add_jitter`s and two `describe_root_cause`s | One to three lines each, in crates whose only common dependency holds formats |
 | Syscall tables of 111 and 286 lines | One flat table is the design |
 | `get`, `insert` and `remove` on containers; `connect` and `close` of the player library | They follow the standard library |
+
+## The test script
+
+| Run, on 32 cores that other work kept at a load average of 60 to 180 | Result |
+|---|---|
+| Before the changes, from a clean build | 477 tests passed in 13 min 50 s, of which 6 min were compilation |
+| After them, in a minimal Debian 12 from `debootstrap`, with only Git, CA certificates and Rust | The script installed the rest, and the linters passed. A full disk then ended the build, so `cargo test` was run alone: 505 tests passed in 9 min 56 s |
+
+Neither run had a flaky test. That system had no running systemd, so the masking of services did not run.
