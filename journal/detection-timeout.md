@@ -1,0 +1,42 @@
+# The detection timeout against false takeovers, with real matches
+
+## Problem
+
+[failure-detection.md](failure-detection.md) chose 100 ms from the detector alone. These runs use whole
+clusters, and measure what players get for a shorter timeout. No other code is needed: the timeout is the
+option `--failure-timeout`.
+
+## Runs
+
+`scripts/compare-alternatives timeout` and `steady` of commit `2d7b706`, edited to the sizes below, in three
+alternating rounds. The 32-core AMD EPYC VM was overloaded by compilers and other tests, with a load average
+of 60 to 180. That suits the count of false takeovers, and makes the maxima of the freeze unreliable.
+
+`bench failover --matches 6 --failures 4`: the freeze in ms, median (maximum) of 17 to 21. The checker passed
+in all, and no reconfiguration was unexplained.
+
+| Timeout | `full` | `skewed` |
+|---|---|---|
+| 50 ms | 91 (120), 120 (158), 128 (183) | 100 (235), 115 (245), 146 (419) |
+| 70 ms | 102 (141), 115 (143), 118 (186) | 109 (207), 163 (290), 174 (878) |
+| 100 ms | 129 (156), 166 (374), 160 (403) | 138 (220), 152 (1,557), 167 (273) |
+| 150 ms | 168 (180), 179 (198), 178 (216) | 185 (297), 234 (387), 218 (368) |
+
+`bench steady --matches 4 --duration 90 --cpu 0`, all eight at once, with the machine at 81% to 98% CPU:
+reconfigurations without a fault.
+
+| Timeout | `full` | `skewed` |
+|---|---|---|
+| 50 ms | 0, **2**, 0 | 0, 0, 0 |
+| 70 ms | 0, 0, 0 | aborted, 0, 0 |
+| 100 ms | 0, 0, 0 | aborted, 0, 0 |
+| 150 ms | 0, 0, 0 | 0, 0, 0 |
+
+Two runs ended with an error of the arbiter while the machine's disk was full. The checker passed in all
+others, the one with false takeovers included.
+
+## Choice
+
+100 ms stays. 50 ms shortens the median freeze by about 35 ms, and had false takeovers within 9 minutes.
+70 ms had none here and would gain up to 50 ms on `full`, but a 50 ms stall, which must not cause a takeover,
+already makes 75 ms of silence. These runs had no such stalls and no packet loss.
