@@ -19,6 +19,7 @@ Address = tuple[str, int]
 CLIENT_DATA, JOIN, LOCATE = 0x10, 0x11, 0x12
 AGENT_DATA, CHALLENGE, CLOSE, LOCATE_REPLY = 0x18, 0x19, 0x1A, 0x1B
 PING = 1
+ARBITER_UNREACHABLE = 3
 AGENT_HEADER_LENGTH = 20
 INPUT_FRAME_LENGTH = 2 + INPUT_FORMAT.size
 SEGMENT_LENGTH = 1000
@@ -236,8 +237,10 @@ class ProtocolPlayer(Player):
             raise ValueError("a locate reply is not authentic")
         reader = Reader(packet[9:-TAG_LENGTH])
         result = reader.read_integer(1)
+        if result == ARBITER_UNREACHABLE:
+            return
         if result != 0:
-            self.session.close_reason = "ended" if result == 1 else "lost"
+            self.session.close_reason = {1: "ended", 2: "lost"}[result]
         elif (route := reader.read_route()).epoch > self.route.epoch and route.epoch >= self.epoch:
             self.store_route(route)
 
