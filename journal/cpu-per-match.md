@@ -88,3 +88,12 @@ With `bench failover --concentrate --matches 300`, half of each style, the agent
 used 3.4 cores on 8 shards and its processes 2.1: 27 protected matches per core. All agents used 8.9 cores, all processes
 4.9 and the bots 8.7, which is 75 ms per match-second. The machine was shared and the bots were 40 ms late at the
 median, so this run does not show full traffic, and the costs are lower bounds. Every promise held.
+
+A second run gave 3.0 to 3.4 and 1.9 to 2.1 cores, with about 100 runnable threads on the machine. Each shard got
+0.4 cores, full UDP receive buffers dropped 150,000 to 190,000 packets a second machine-wide, and an input took 6 s
+at p99. Which sockets dropped them was not established. The capacity of one agent still needs a run on a quiet machine.
+
+## Latency
+
+In one 3 s run of `bench latency` after the changes, protected tick updates took 2.1 ms at p99 and replies 4.6 ms. The
+medians were 0.64 and 2.5 ms above the unprotected game, whose own p99 was too noisy to subtract.
