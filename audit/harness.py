@@ -16,6 +16,8 @@ from record import GAME_PORT, KIND_FINAL, Interval, Members, Outcome, Record
 
 # The arena in MiB and the inputs per second of each player, in rotation over the matches.
 MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
+# The documented 3 s after the exit, and 1 s for the exit itself and the arbiter write.
+END_LIMIT_SECONDS = 4
 
 
 class Harness:
@@ -129,6 +131,23 @@ class Harness:
         for interval in intervals:
             interval.end = time.time()
 
+    def exempt_until_etcd_quorum(self, names: list[str], excluded_pid: int) -> None:
+        """Suspends P5 for `names` until the start of the last etcd write that fails."""
+        start_time = last_failure_time = time.time()
+
+        def try_write() -> bool:
+            nonlocal last_failure_time
+            attempt_time = time.time()
+            is_committed = self.cluster.try_etcd_write(excluded_pid)
+            if not is_committed:
+                last_failure_time = attempt_time
+            return is_committed
+
+        if not wait_until(try_write, 10, 0.01):
+            raise RuntimeError("etcd committed no write within 10 s")
+        self.record.exemptions += [Interval(start_time, last_failure_time, match=n) for n in names]
+        self.cluster.log_fault("etcd commits writes")
+
     def wait_for_progress(self, timeout: float = 10) -> None:
         """Waits until each player has seen the effect of an input that it sends from now on."""
         names = self.list_live_matches()
@@ -154,6 +173,17 @@ class Harness:
         if not wait_until(lambda: not list_unprotected(), 30, 0.2):
             raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
 
+    def expect_matches_ended(self) -> None:
+        """Requires the state `ended` of every match that is not lost within END_LIMIT_SECONDS."""
+        names = [name for name, o in self.record.outcomes.items() if o.loss_time is None]
+
+        def have_all_ended() -> bool:
+            matches = self.cluster.list_matches()
+            return all(matches[name]["state"] == "ended" for name in names)
+
+        detail = f"a match is not `ended` {END_LIMIT_SECONDS} s after `match stop`"
+        self.expect_true("end.delay", wait_until(have_all_ended, END_LIMIT_SECONDS, 0.1), detail)
+
     def finish_scenario(self) -> None:
         """Waits for all inputs, stops the matches and collects what the commands report."""
         self.wait_for_progress()
@@ -171,6 +201,7 @@ class Harness:
         self.cluster.log_fault("stop all matches")
         for result in self.pool.map(lambda n: self.cluster.try_command("match", "stop", n), names):
             self.expect_true("cli.stop", result.returncode == 0, result.stderr)
+        self.expect_matches_ended()
         wait_until(lambda: all(s.updates and s.updates[-1].kind == KIND_FINAL for s in sessions), 3)
         closing = [s for s in self.record.sessions if s.kind != "proxy-udp" and not s.has_left]
         wait_until(lambda: all(session.close_reason for session in closing), 8)
@@ -179,8 +210,8 @@ class Harness:
 
     def collect_outcome(self, name: str) -> None:
         outcome = self.record.outcomes[name]
-        # A match stays `protected` for up to 3 s after its exit, or after a later failover.
-        wait_until(lambda: self.cluster.query_json("match", "show", name)["ended_at"], 5, 0.3)
+        if outcome.loss_time is not None:  # The docs set no limit for recording a loss.
+            wait_until(lambda: self.cluster.query_json("match", "show", name)["ended_at"], 5, 0.3)
         match = self.cluster.query_json("match", "show", name)
         (self.directory / f"{name}.json").write_text(json.dumps(match, indent=1))
         outcome.state, outcome.drift_count = match["state"], match["drift_count"]

@@ -16,6 +16,7 @@ from typing import Any
 from record import Interval, Record
 
 ETCD_CLIENT_PORTS = (2379, 2381, 2383)
+RECOMMENDED_ETCD_FLAGS = "--heartbeat-interval 25 --election-timeout 250 --pre-vote"
 # Each agent runs with a group id of its own, by which nftables attributes its TCP connections.
 BASE_GROUP_ID = 5000
 RULESET = """
@@ -68,6 +69,7 @@ class Cluster:
         self.state_directory = directory / "cluster"
         self.hosts: list[str] = []
         self.options: list[str] = []
+        self.etcd_flags = RECOMMENDED_ETCD_FLAGS
         self.etcd_pids: list[int] = []
         self.open_outages: dict[int, Interval] = {}
         self.link_outages: list[Interval] = []
@@ -101,7 +103,7 @@ class Cluster:
         for peer, url in zip(peers, urls, strict=True):
             name, peer_url = peer.split("=")
             command = f"""etcd --name {name} --initial-cluster {",".join(peers)}
-                --heartbeat-interval 25 --election-timeout 250 --pre-vote
+                {self.etcd_flags}
                 --listen-client-urls {url} --advertise-client-urls {url}
                 --listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url}""".split()
             with (self.directory / f"etcd-{name}.log").open("w") as log:

@@ -154,13 +154,12 @@ def fail_racks_with_etcd_leader(harness: Harness) -> None:
             harness.expect_true("placement", len(match_racks) == 3, f"shares a rack: {match}")
         rack = racks[harness.pick_members().primary]
         hosts = [host for host in cluster.hosts if racks[host] == rack]
-        leader = cluster.find_etcd_leader() or cluster.etcd_pids[0]
+        if (leader := cluster.find_etcd_leader()) is None:
+            raise RuntimeError(f"etcd has no leader to stop with {rack}")
         failure_time = time.time()
         cluster.halt_process(leader, signal.SIGSTOP)
         cluster.stop_hosts(*hosts)
-        with harness.exempt_matches(harness.list_matches_on(*hosts)):
-            wait_until(partial(cluster.try_etcd_write, leader), 10, 0.01)
-        cluster.log_fault("etcd commits writes")
+        harness.exempt_until_etcd_quorum(harness.list_matches_on(*hosts), leader)
         harness.wait_for_progress()
         freeze = time.time() - failure_time
         print(f"  all matches ran {freeze:.2f} s after the loss of {rack}")
@@ -169,6 +168,13 @@ def fail_racks_with_etcd_leader(harness: Harness) -> None:
         )
         cluster.resume_process(leader)
         fail_and_restart(harness, *hosts)
+
+
+@register_scenario
+def fail_racks_with_default_etcd_timeouts(harness: Harness) -> None:
+    """The 3 s limit for a rack has no condition on etcd's configuration."""
+    harness.cluster.etcd_flags = ""
+    fail_racks_with_etcd_leader(harness)
 
 
 @register_scenario
@@ -278,11 +284,12 @@ def suspend_arbiter(harness: Harness, pids: list[int]) -> None:
         cluster.stop_hosts(host)
         with harness.exempt_matches(harness.list_matches_on(host), is_held=True):
             time.sleep(4)
-        with harness.exempt_matches(harness.list_matches_on(host)):
+        names = harness.list_matches_on(host)
+        with harness.exempt_matches(names):
             for pid in pids:
                 cluster.resume_process(pid)
-            if cluster.etcd_pids:
-                wait_until(partial(cluster.try_etcd_write, pids[0]), 10, 0.01)
+        if cluster.etcd_pids:
+            harness.exempt_until_etcd_quorum(names, pids[0])
         fail_and_restart(harness, host)
 
 
@@ -634,8 +641,8 @@ def resume_removed_hosts(harness: Harness) -> None:
         count = sum(update.time > deadline for s in sessions for update in s.updates)
         harness.expect_true("lost.output", count == 0, f"{name} sent {count} updates while lost")
     for host in hosts:
-        result = cluster.try_command("host", "replicas", host, "--json")
-        running = [name for name in names if f'"{name}"' in result.stdout]
+        replicas = cluster.query_json("host", "replicas", host)
+        running = [replica["name"] for replica in replicas if replica["name"] in names]
         harness.expect_true("lost.replicas", not running, f"{host} still runs {running}")
 
 
