@@ -25,3 +25,8 @@ Trapping every XSAVE would remove it; none of the tested programs needed that.
 167,000 of 1,600,000 saves after `vpxor` (three runs), and in none after `vzeroupper`. So the first test was wrong. Its replacement
 was less strict than it had to be, since it dropped the whole state and not the one bit. The test has the `vpxor` phase again, and
 masks only the AVX in-use bit in it. The remaining difference was in no user document; docs/compatibility.md now names it.
+
+**The same effect at the entry of a signal handler.** `signal_restart` then failed once in a full test run, with unequal memory
+digests, and in 22 of 600 runs under load. Its handler makes the first call of `write`, so the dynamic linker runs XSAVE while all
+XMM registers are zero, as Linux leaves them for a handler. The guess was that the SSE in-use bit then varies like the AVX bit. The
+bytes were not compared, but with one XMM register nonzero at every entry, which the ABI allows, 600 of 600 runs passed.

@@ -82,6 +82,11 @@ impl Context {
             rflags: FIXED_FLAGS,
             ..Registers::default()
         };
-        Self { registers, fs_base: 0, gs_base: 0, extended_state: ExtendedState::new() }
+        Self {
+            registers,
+            fs_base: 0,
+            gs_base: 0,
+            extended_state: ExtendedState::create_for_entry(),
+        }
     }
 }

@@ -30,7 +30,7 @@ const HEADER_END: usize = 576;
 pub struct ExtendedState([u8; EXTENDED_STATE_BYTES]);
 
 impl ExtendedState {
-    /// Creates the state of a new program and of a signal handler.
+    /// Creates the initial state.
     pub fn new() -> Self {
         let mut area = [0; EXTENDED_STATE_BYTES];
         area[..2].copy_from_slice(&0x037f_u16.to_le_bytes());
@@ -38,6 +38,15 @@ impl ExtendedState {
         area[MXCSR_MASK].copy_from_slice(&0xffff_u32.to_le_bytes());
         area[COMPONENT_BITS].copy_from_slice(&LEGACY_COMPONENTS.to_le_bytes());
         Self(area)
+    }
+
+    /// Creates the state at the entry of a program or a signal handler, where the ABI leaves the vector
+    /// registers unspecified. One is nonzero: with all zero, the SSE in-use bit depends on when the host
+    /// last switched contexts, and the XSAVE of the dynamic linker would copy it to the guest's stack.
+    pub fn create_for_entry() -> Self {
+        let mut state = Self::new();
+        state.0[XMM_REGISTERS.start + 14 * 16] = 1;
+        state
     }
 
     /// Creates the canonical state with the register values in `area`, which may hold any bytes.

@@ -170,7 +170,7 @@ pub(super) fn push_frame(
     if stack.flags & SS_AUTODISARM != 0 {
         thread.signals.alternate_stack = AlternateStack::default();
     }
-    thread.context.extended_state = ExtendedState::new();
+    thread.context.extended_state = ExtendedState::create_for_entry();
     thread.context.registers = Registers {
         rdi: record.number as u64,
         rsi: frame_address + offset_of!(Frame, information) as u64,
