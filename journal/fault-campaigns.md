@@ -23,8 +23,8 @@ Of 920 faults on `5cb859f` (`bench faults --faults 115`, seeds 316 to 319 and 31
 player with that reason. Both came within 25 ms of a takeover from a primary that was still alive, so probably a `player-partition`,
 and both in a match that has the impaired players and the slow reader. About 780 faults on earlier commits had none.
 
-The guess, not confirmed: the old primary had ended the session for a valid reason (`TooSlow` or `Left`), and its close packet was lost.
-`Event::Leave` carries no reason, and ended sessions are remembered only by the primary, so a successor answers `UnknownSession`. The
-fix would log the reason and make the ended sessions part of the replicated state. The recording format is released, so that needs a
-new event variant. If the guess is wrong, a live session was lost, which is serious. Reproduce it first, with
-`bench faults --kinds player-partition`.
+`bench faults --kinds player-partition --faults 22 --matches 16` reproduced it in one of five seeds (seed 2), and that player was the
+slow reader, whose session is meant to end with `TooSlow`. So the session was ended rightly and the reason was lost: `Event::Leave`
+carries no reason, and only the primary remembers ended sessions, so a successor answers `UnknownSession`. The players of the first two
+cases were not identified. The fix is to log the reason and to make ended sessions part of the replicated state. Recordings of format
+version 1 must still open, so that needs a new event variant. The checker is unchanged, and the fix is not written.

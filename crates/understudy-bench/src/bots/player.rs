@@ -214,8 +214,12 @@ impl Player {
             }
             _ if has_last_update => Departure::Left,
             _ => {
-                let detail =
-                    format!("player {} was disconnected: {reason}", self.history.get_player_id());
+                let detail = format!(
+                    "player {} (is_slow_reader={}, is_impaired={}) was disconnected: {reason}",
+                    self.history.get_player_id(),
+                    plan.is_slow_reader,
+                    plan.is_impaired
+                );
                 context.checker.report_violation(ViolationKind::Disconnection, now, detail);
                 context.checker.abandon_player(&self.history);
                 Departure::Final
