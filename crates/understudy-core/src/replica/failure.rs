@@ -74,6 +74,12 @@ impl Peer {
         }
     }
 
+    fn get_replacement_request<E>(&self, turn: &mut Turn<'_, E>) -> Option<&ReplacementRequest> {
+        self.replacement_request
+            .as_ref()
+            .filter(|request| !turn.is_due(request.received_at + REPLACEMENT_REQUEST_LIFETIME))
+    }
+
     /// Makes the next notice due at once.
     pub fn reset_notice_timer(&mut self) {
         self.notified_at = None;
@@ -113,21 +119,7 @@ impl Replica {
             Role::Backup => ReconfigurationCause::PrimaryLost,
             Role::Candidate => return None,
         };
-        let health = turn.environment.get_health(peer.member.host.agent);
-        let request = peer
-            .replacement_request
-            .as_ref()
-            .filter(|request| !turn.is_due(request.received_at + REPLACEMENT_REQUEST_LIFETIME));
-        if peer.is_gone
-            || health == PeerHealth::Failed
-            || request.is_some_and(|request| request.is_stalled)
-            || peer.sealed_at.is_some_and(|sealed_at| turn.is_due(sealed_at + SEALED_PEER_TIMEOUT))
-            || turn.is_due(peer.heard_at.max(self.observing_since) + REPLICA_TIMEOUT)
-            || self.get_backup_lag_deadline().is_some_and(|deadline| turn.is_due(deadline))
-            || (self.role == Role::Backup
-                && self.sessions.is_primary_unreachable(turn.now)
-                && turn.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY))
-        {
+        if self.find_loss_evidence(turn).is_some() {
             return decide(loss_cause);
         }
         if self.preempted_step.is_some()
@@ -141,11 +133,44 @@ impl Replica {
             return decide(ReconfigurationCause::Drift);
         }
         // If both members ask to leave, the primary replaces the backup first.
-        if request.is_some() && (self.role == Role::Primary || self.migration.is_none()) {
+        if peer.get_replacement_request(turn).is_some()
+            && (self.role == Role::Primary || self.migration.is_none())
+        {
             return decide(ReconfigurationCause::Migration);
         }
-        (health == PeerHealth::Suspected)
+        (turn.environment.get_health(peer.member.host.agent) == PeerHealth::Suspected)
             .then_some(Verdict { cause: loss_cause, is_decided: false })
+    }
+
+    /// Returns why the other member counts as lost, in the words of the log.
+    pub(super) fn find_loss_evidence<E: Environment>(
+        &self,
+        turn: &mut Turn<'_, E>,
+    ) -> Option<&'static str> {
+        let peer = self.peer.as_ref()?;
+        if peer.is_gone {
+            Some("replica_gone")
+        } else if turn.environment.get_health(peer.member.host.agent) == PeerHealth::Failed {
+            Some("host_failed")
+        } else if peer.get_replacement_request(turn).is_some_and(|request| request.is_stalled) {
+            Some("replica_stalled")
+        } else if peer
+            .sealed_at
+            .is_some_and(|sealed_at| turn.is_due(sealed_at + SEALED_PEER_TIMEOUT))
+        {
+            Some("replica_sealed")
+        } else if turn.is_due(peer.heard_at.max(self.observing_since) + REPLICA_TIMEOUT) {
+            Some("replica_silent")
+        } else if self.get_backup_lag_deadline().is_some_and(|deadline| turn.is_due(deadline)) {
+            Some("backup_lagging")
+        } else if self.role == Role::Backup
+            && self.sessions.is_primary_unreachable(turn.now)
+            && turn.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY)
+        {
+            Some("unreachable_for_players")
+        } else {
+            None
+        }
     }
 
     fn get_backup_lag_deadline(&self) -> Option<HostTime> {

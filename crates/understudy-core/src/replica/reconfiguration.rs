@@ -119,7 +119,7 @@ impl Replica {
             }
             return;
         };
-        self.record_verdict(turn.now, verdict);
+        self.record_verdict(turn, verdict);
         self.advance_seeding(turn, verdict);
 
         let has_caught_up =
@@ -134,7 +134,8 @@ impl Replica {
         self.claim_next_epoch(turn.now);
     }
 
-    fn record_verdict(&mut self, now: HostTime, verdict: Verdict) {
+    fn record_verdict<E: Environment>(&mut self, turn: &mut Turn<'_, E>, verdict: Verdict) {
+        let now = turn.now;
         let is_loss = matches!(
             verdict.cause,
             ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
@@ -149,7 +150,9 @@ impl Replica {
         if timeline.decided_at.is_none() && verdict.is_decided {
             timeline.cause = verdict.cause;
             timeline.decided_at = Some(now);
-            tracing::info!(name = self.descriptor.name, epoch = %self.epoch, cause = ?verdict.cause, "reconfiguring");
+            let peer_host = self.peer.as_ref().map(|peer| peer.member.host.name.as_str());
+            let evidence = self.find_loss_evidence(turn);
+            tracing::info!(name = self.descriptor.name, epoch = %self.epoch, cause = ?verdict.cause, peer_host, evidence, "reconfiguring");
         }
         if matches!(verdict.cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption) {
             self.reconfiguration.should_hold_steps = true;
