@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
 use crate::files::FileResult;
 use crate::ids::{PlayerIndex, Step};
+use crate::player::CloseReason;
 use crate::program::{Port, ProgramSpec};
 use crate::time::{GuestTime, WallTime};
 
@@ -27,7 +28,8 @@ pub struct RecordHeader {
     pub is_late: bool,
 }
 
-/// One nondeterministic fact that enters a match.
+/// One nondeterministic fact that enters a match. Recordings store the index of the variant, so new
+/// variants go last.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event<'a> {
     /// Loads and starts the program. It is the only event of step 1.
@@ -83,6 +85,14 @@ pub enum Event<'a> {
     FileResult(FileResult),
     /// Asks for a digest of the next bounded slice of memory at the end of this step.
     DigestMemory,
+    /// Ends a session in the replicated session state. The match process ignores it, and acts on the
+    /// [`Self::Leave`] in the same record.
+    SessionEnd {
+        /// The session.
+        player: PlayerIndex,
+        /// What this and any later primary tells the player.
+        reason: CloseReason,
+    },
 }
 
 /// A borrowed, encoded record with its decoded header.

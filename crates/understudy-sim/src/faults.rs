@@ -175,6 +175,12 @@ impl World {
                 let player = self.random.choice(&self.matches[match_index].players).copied();
                 return player.into_iter().for_each(|player| self.close_player(player));
             }
+            (Fault::StopReading, _) => {
+                let player = self.random.choice(&self.matches[match_index].players).copied();
+                return player
+                    .into_iter()
+                    .for_each(|player| self.players[player].has_stopped_reading = true);
+            }
             (Fault::StartMatch, _) => {
                 let next_index = (self.matches.iter())
                     .position(|state| state.plan.start_at.is_none() && state.descriptor.is_none());

@@ -66,6 +66,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     for _ in faults.iter().filter(|planned| planned.fault == Fault::StartMatch).take(2) {
         matches.push(MatchPlan { start_at: None, ..generate_match(random) });
     }
+    if random.u8(..24) == 0 {
+        faults.extend(generate_missed_close(random));
+    }
     Scenario { seed, cluster, matches, faults, defect: None }
 }
 
@@ -172,6 +175,28 @@ fn generate_late_claim(random: &mut Rng, time: Time, match_index: usize) -> [Pla
             duration: random.u64(SECOND..3 * SECOND),
         },
     )
+}
+
+/// Returns a player that stops reading, and a takeover while the players cannot hear the primary that
+/// ends its session.
+fn generate_missed_close(random: &mut Rng) -> [PlannedFault; 3] {
+    let stopped_at = random.u64(400 * MILLISECOND..SECOND);
+    let partitioned_at = stopped_at + random.u64(13 * SECOND..16 * SECOND);
+    let partition = Fault::Network(Remote::Players, Direction::Outbound, Impairment::PARTITION);
+    let migration = Fault::Migrate { destination: None };
+    let primary_fault = choose_item(random, [migration, Fault::Crash, Fault::Pause]);
+    [
+        (stopped_at, Fault::StopReading),
+        (partitioned_at, partition),
+        (partitioned_at + random.u64(..3 * SECOND), primary_fault),
+    ]
+    .map(|(time, fault)| PlannedFault {
+        trigger: Trigger::At(time),
+        match_index: 0,
+        target: Target::Primary,
+        fault,
+        duration: 3 * SECOND,
+    })
 }
 
 fn generate_impairment(random: &mut Rng) -> Impairment {

@@ -26,6 +26,8 @@ pub(crate) struct Player {
     pub key: SessionKey,
     pub input_count: u32,
     pub is_leaving: bool,
+    /// Whether the player takes no events until its session has ended.
+    pub has_stopped_reading: bool,
     pub history: PlayerHistory,
     next_input_at: Time,
     timer: Timer,
@@ -56,6 +58,7 @@ impl World {
             key,
             input_count: 0,
             is_leaving: false,
+            has_stopped_reading: false,
             history: PlayerHistory::new(self.now),
             next_input_at: self.now,
             timer: Timer::default(),
@@ -95,7 +98,9 @@ impl World {
     fn drive_player(&mut self, player: usize) {
         let (now, state) = (self.now, &mut self.players[player]);
         let (mut result, mut disconnect_reason) = (Ok(()), None);
-        while let Some(event) = state.connection.poll_event() {
+        let is_reading =
+            !state.has_stopped_reading || state.connection.get_disconnect_reason().is_some();
+        while is_reading && let Some(event) = state.connection.poll_event() {
             match event {
                 ClientEvent::Update(payload) => {
                     result = result.and(state.history.check_update(now, player, payload));

@@ -6,6 +6,7 @@ use understudy_protocol::files::{FileRequest, FileResult};
 use understudy_protocol::ids::{ContentHash, PlayerIndex, Step};
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
+use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::player::stream::{Frame, StreamBuffer};
 use understudy_protocol::program::{ExitStatus, Port, Transport};
@@ -66,6 +67,8 @@ pub(crate) struct Session {
     player: usize,
     index: PlayerIndex,
     has_left: bool,
+    /// The logged reason for the end of the session.
+    pub close_reason: Option<CloseReason>,
     unread_inputs: Vec<u32>,
     input_count: u32,
     /// The length of the consumed prefix of the input stream.
@@ -193,6 +196,7 @@ impl Program {
                     player,
                     index,
                     has_left: false,
+                    close_reason: None,
                     unread_inputs: Vec::new(),
                     input_count: 0,
                     consumed_offset: 0,
@@ -208,6 +212,11 @@ impl Program {
                 self.get_session_mut(player).unread_inputs.extend(copies);
             }
             Event::Leave { player } => self.get_session_mut(player).has_left = true,
+            Event::SessionEnd { player, reason } => {
+                let is_altered = context.defect == Some(Defect::AlteredCloseReason);
+                self.get_session_mut(player).close_reason =
+                    Some(if is_altered { CloseReason::IdleTimeout } else { reason });
+            }
             Event::Signal(TICK_SIGNAL) => {
                 self.next_tick_at = self.next_tick_at.xor(Some(first_tick_at))
             }

@@ -294,6 +294,8 @@ pub enum Fault {
     Join,
     /// A player leaves.
     Leave,
+    /// A player stops reading its updates, so the match ends its session about 15 s later.
+    StopReading,
     /// The next match without a start time starts on the host.
     StartMatch,
 }
@@ -327,4 +329,6 @@ pub enum Defect {
     MissingContent,
     /// An agent tells players that a running match is lost.
     FalseLocateAnswer,
+    /// A process has another reason for the end of a session than the one that was logged.
+    AlteredCloseReason,
 }

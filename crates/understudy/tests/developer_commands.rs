@@ -130,6 +130,15 @@ fn replay_reproduces_a_crash_and_finds_moved_files() {
 }
 
 #[test]
+fn replay_runs_a_recording_of_release_0_1_0_in_which_a_player_leaves() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("server"), include_bytes!("format_1/server")).unwrap();
+    fs::write(directory.path().join("recording"), include_bytes!("format_1/recording")).unwrap();
+    run_understudy(&directory, "replay recording --content-dir .")
+        .assert_result(true, &["first input", "signal 13"]);
+}
+
+#[test]
 fn replay_rejects_truncated_corrupt_and_foreign_files() {
     let directory = compile_server("return 0;");
     run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);

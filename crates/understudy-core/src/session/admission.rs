@@ -2,8 +2,8 @@
 //!
 //! A join is admitted only with a cookie that was sent, encrypted, to its source address. The cookie
 //! names the epoch and the number of sessions that had ended. It is valid while all sessions that
-//! ended later are remembered, so a replayed join never creates a session again, and this needs
-//! neither a clock nor replicated state.
+//! ended later are remembered, so a replayed join never creates a session again, and this needs no
+//! clock.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -18,9 +18,7 @@ use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{MatchKeys, TokenClaims};
 
-/// The number of ended sessions that are remembered. The oldest is forgotten, which invalidates the
-/// cookies from before its end.
-const MAX_ENDED_SESSION_COUNT: usize = 1024;
+use super::ended::EndedSessions;
 
 /// Further requests are dropped while this many replies wait for a lease; clients repeat them.
 const MAX_REPLY_COUNT: usize = 1024;
@@ -50,10 +48,6 @@ pub(super) struct Admission {
     ports: Vec<Port>,
     session_count: usize,
     session_counts_by_player_id: HashMap<u64, u32>,
-    ended_sessions: HashMap<SessionId, Close>,
-    /// The keys of `ended_sessions`, oldest first.
-    ended_order: VecDeque<SessionId>,
-    forgotten_session_count: u64,
     replies: VecDeque<Reply>,
 }
 
@@ -74,9 +68,6 @@ impl Admission {
             ports: descriptor.ports.clone(),
             session_count: 0,
             session_counts_by_player_id: HashMap::new(),
-            ended_sessions: HashMap::new(),
-            ended_order: VecDeque::new(),
-            forgotten_session_count: 0,
             replies: VecDeque::new(),
         }
     }
@@ -110,15 +101,16 @@ impl Admission {
         ip: IpAddr,
         epoch: Epoch,
         cookie: JoinCookie,
+        ended_sessions: &EndedSessions,
     ) -> Option<Challenge> {
         let address_cookie = self.compute_address_cookie(session_id, ip);
         let [ended_count, _] = cookie.0;
-        if ended_count >= self.forgotten_session_count
+        if ended_count >= ended_sessions.get_evicted_count()
             && cookie == self.compute_join_cookie(address_cookie, epoch, ended_count)
         {
             return None;
         }
-        let ended_count = self.forgotten_session_count + self.ended_order.len() as u64;
+        let ended_count = ended_sessions.get_total_count();
         let join_cookie = Some(self.compute_join_cookie(address_cookie, epoch, ended_count));
         Some(Challenge { address_cookie, join_cookie })
     }
@@ -158,30 +150,15 @@ impl Admission {
         }
     }
 
-    /// Remembers the end of a session, and queues `close` for its validated `address`.
-    pub(super) fn record_end(
+    /// Queues the close packet of a session. These are bounded by the number of sessions, so none is
+    /// dropped.
+    pub(super) fn queue_close(
         &mut self,
-        session_id: SessionId,
+        destination: SocketAddr,
         identity: SessionIdentity,
-        address: Option<SocketAddr>,
         close: Close,
     ) {
-        if self.ended_order.len() == MAX_ENDED_SESSION_COUNT
-            && let Some(oldest_session) = self.ended_order.pop_front()
-        {
-            self.ended_sessions.remove(&oldest_session);
-            self.forgotten_session_count += 1;
-        }
-        self.ended_order.push_back(session_id);
-        self.ended_sessions.insert(session_id, close.clone());
-        // These replies are bounded by the number of sessions, so none is dropped.
-        if let Some(destination) = address {
-            self.replies.push_back(Reply { destination, identity, body: ReplyBody::Close(close) });
-        }
-    }
-
-    pub(super) fn get_ended_session(&self, session_id: SessionId) -> Option<&Close> {
-        self.ended_sessions.get(&session_id)
+        self.replies.push_back(Reply { destination, identity, body: ReplyBody::Close(close) });
     }
 
     pub(super) fn queue_reply(&mut self, reply: Reply) {

@@ -53,7 +53,7 @@ pub(super) struct PendingEvents {
     acknowledgement_deadline: Option<HostTime>,
     /// `None` while the acknowledgements are being collected.
     acknowledgement_urgency: Option<Urgency>,
-    leaving_players: Vec<PlayerIndex>,
+    leaving_players: Vec<(PlayerIndex, CloseReason)>,
 }
 
 impl PendingEvents {
@@ -63,9 +63,9 @@ impl PendingEvents {
 
     /// Adds `link` to the queues of the events that it has.
     pub(super) fn update_link(&mut self, now: HostTime, player: PlayerIndex, link: &mut Link) {
-        if link.leave_reason.is_some() {
+        if let Some(reason) = &link.leave_reason {
             if !std::mem::replace(&mut link.queues.has_leave, true) {
-                self.leaving_players.push(player);
+                self.leaving_players.push((player, reason.clone()));
             }
             return;
         }
@@ -121,7 +121,8 @@ impl PlayerSessions {
         if self.events.acknowledgement_urgency.take().is_some() {
             self.write_acknowledgements(writer);
         }
-        for player in self.events.leaving_players.drain(..) {
+        for (player, reason) in self.events.leaving_players.drain(..) {
+            writer.write_event(&Event::SessionEnd { player, reason });
             writer.write_event(&Event::Leave { player });
         }
     }

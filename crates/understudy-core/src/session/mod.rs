@@ -6,6 +6,7 @@
 //! their inputs, and sends what is committed.
 
 mod admission;
+mod ended;
 mod events;
 mod link;
 mod reachability;
@@ -34,6 +35,7 @@ use understudy_protocol::time::HostTime;
 use understudy_protocol::token::MatchKeys;
 
 use self::admission::Admission;
+use self::ended::EndedSessions;
 use self::events::PendingEvents;
 pub use self::events::Urgency;
 use self::link::Link;
@@ -84,10 +86,12 @@ struct PrimaryState {
     activation_step: Step,
     /// Changes that await their commit, in step order. The replica bounds them by pausing a match
     /// whose held output is too large.
-    held_changes: VecDeque<(Step, Change)>,
+    held_changes: VecDeque<(Step, PlayerIndex, Change)>,
     next_player: PlayerIndex,
     /// Whether the exit of the program has been applied to the links.
     has_ended: bool,
+    /// No record follows the exit, so these ends are not logged. A successor ends the sessions again.
+    sessions_ended_after_exit: EndedSessions,
 }
 
 /// The player sessions of one replica. It starts in standby. `now` must not decrease between calls.
@@ -147,18 +151,18 @@ impl PlayerSessions {
         self.applied_step = step;
         if let Some(primary) = &mut self.primary {
             let held_changes = &mut primary.held_changes;
-            return self.replicated.apply_step(record, output, |change| {
-                held_changes.pop_back_if(|(last_step, last_change)| {
-                    *last_step == step && last_change.player == change.player
+            return self.replicated.apply_step(record, output, |player, change| {
+                held_changes.pop_back_if(|(last_step, last_player, _)| {
+                    (*last_step, *last_player) == (step, player)
                 });
-                held_changes.push_back((step, change));
+                held_changes.push_back((step, player, change));
             });
         }
         let first_new_player = self.replicated.get_next_player();
         let mut departed_players = Vec::new();
-        let effects = self.replicated.apply_step(record, output, |change| {
-            if change.progress.is_none() {
-                departed_players.push(change.player);
+        let effects = self.replicated.apply_step(record, output, |player, change| {
+            if let Change::End(_) = change {
+                departed_players.push(player);
             }
         })?;
         for player in departed_players {
@@ -206,8 +210,8 @@ impl PlayerSessions {
                 let state =
                     self.replicated.get_player(player).expect("standby links are replicated");
                 link.take_over(now, state);
-                let change = Change { player, progress: Some(state.get_progress()) };
-                held_changes.push_back((self.applied_step, change));
+                let change = Change::Progress(state.get_progress());
+                held_changes.push_back((self.applied_step, player, change));
             }
             self.primary = Some(PrimaryState {
                 epoch,
@@ -215,6 +219,7 @@ impl PlayerSessions {
                 held_changes,
                 next_player: self.replicated.get_next_player(),
                 has_ended: false,
+                sessions_ended_after_exit: EndedSessions::default(),
             });
         }
         self.start_announcement();
@@ -277,22 +282,22 @@ impl PlayerSessions {
 
     fn release_committed_changes(&mut self) {
         if let Some(primary) = &self.primary
-            && let Some((step, _)) = primary.held_changes.get(self.links.get_values().len() / 2)
+            && let Some((step, ..)) = primary.held_changes.get(self.links.get_values().len() / 2)
             && *step <= self.committed_step
         {
             self.prefetch_links();
         }
         while let Some(primary) = &mut self.primary
-            && let Some((_, change)) =
-                primary.held_changes.pop_front_if(|(step, _)| *step <= self.committed_step)
+            && let Some((_, player, change)) =
+                primary.held_changes.pop_front_if(|(step, ..)| *step <= self.committed_step)
         {
-            let Some(link) = self.links.get_mut(change.player) else { continue };
-            match change.progress {
-                Some(progress) => {
+            let Some(link) = self.links.get_mut(player) else { continue };
+            match change {
+                Change::Progress(progress) => {
                     link.release_progress(self.now, progress);
-                    self.advance_link(change.player);
+                    self.advance_link(player);
                 }
-                None => self.finish_session(change.player),
+                Change::End(close) => self.finish_session(player, *close),
             }
         }
         if let (Some(primary), Some(status)) = (&mut self.primary, &self.exit_status)
@@ -313,26 +318,25 @@ impl PlayerSessions {
 
     /// Queues the events, the transmission and the timer that the link of `player` now needs.
     fn advance_link(&mut self, player: PlayerIndex) {
-        let (Some(primary), Some(link)) = (&self.primary, self.links.get_mut(player)) else {
+        let (Some(primary), Some(link)) = (&mut self.primary, self.links.get_mut(player)) else {
             return;
         };
         link.check_completion();
         if !primary.has_ended {
             self.events.update_link(self.now, player, link);
-        } else if link.leave_reason.is_some() {
-            return self.finish_session(player);
+        } else if let Some(reason) = link.leave_reason.clone() {
+            let close = Close { consumed_offset: link.committed.consumed_offset, reason };
+            primary.sessions_ended_after_exit.add_session(link.identity, close.clone());
+            return self.finish_session(player, close);
         }
         self.schedule.update_link(self.now, player, link);
     }
 
-    /// Removes a session whose end is committed, and tells the player the reason.
-    fn finish_session(&mut self, player: PlayerIndex) {
-        let Some(link) = self.remove_link(player) else { return };
-        let close = Close {
-            consumed_offset: link.committed.consumed_offset,
-            reason: link.leave_reason.unwrap_or(CloseReason::UnknownSession),
-        };
-        self.admission.record_end(link.key.get_session_id(), link.identity, link.address, close);
+    /// Removes a session whose end is committed, and sends `close` to the player.
+    fn finish_session(&mut self, player: PlayerIndex, close: Close) {
+        if let Some(Link { identity, address: Some(address), .. }) = self.remove_link(player) {
+            self.admission.queue_close(address, identity, close);
+        }
     }
 
     fn add_link(&mut self, player: PlayerIndex, identity: SessionIdentity, transport: Transport) {

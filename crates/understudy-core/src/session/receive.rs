@@ -74,7 +74,13 @@ impl PlayerSessions {
     ) -> Option<ReplyBody> {
         let primary = self.primary.as_mut()?;
         let refuse_join = |reason| Some(ReplyBody::Close(Close { consumed_offset: 0, reason }));
-        if let Some(close) = self.admission.get_ended_session(header.session_id) {
+        let ended_sessions = self.replicated.get_ended_sessions();
+        if let Some(close) = ended_sessions.find_close(&identity) {
+            // An earlier primary may have logged the end without committing it.
+            let is_committed = primary.activation_step <= self.committed_step;
+            return is_committed.then(|| ReplyBody::Close(close.clone()));
+        }
+        if let Some(close) = primary.sessions_ended_after_exit.find_close(&identity) {
             return Some(ReplyBody::Close(close.clone()));
         }
         if let Some(status) = &self.exit_status {
@@ -89,9 +95,13 @@ impl PlayerSessions {
         if primary.next_player.0 == u32::MAX {
             return refuse_join(CloseReason::MatchFull);
         }
-        if let Some(challenge) =
-            self.admission.check_join_cookie(header.session_id, source.ip(), primary.epoch, cookie)
-        {
+        if let Some(challenge) = self.admission.check_join_cookie(
+            header.session_id,
+            source.ip(),
+            primary.epoch,
+            cookie,
+            ended_sessions,
+        ) {
             return Some(ReplyBody::Challenge(challenge));
         }
         let player = primary.next_player;

@@ -7,17 +7,19 @@ use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{Output, StepOutput};
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
+use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::player::stream::{
     FRAME_PREFIX_BYTES, Frame, StreamBuffer, WINDOW_UPDATE_BYTES,
 };
 use understudy_protocol::program::Transport;
 
+use super::ended::EndedSessions;
 use super::link::MAX_UNCONSUMED_INPUT_COUNT;
 use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
 
-const STATE_FORMAT_VERSION: u8 = 1;
+const STATE_FORMAT_VERSION: u8 = 2;
 
 /// No real offset or count reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
@@ -42,11 +44,11 @@ pub(super) struct Progress {
 }
 
 /// The effect of a step on one session.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Change {
-    pub(super) player: PlayerIndex,
-    /// `None` if the player has left.
-    pub(super) progress: Option<Progress>,
+#[derive(Debug, Clone)]
+pub(super) enum Change {
+    Progress(Progress),
+    /// Boxed, because it is rare and every update queues a change.
+    End(Box<Close>),
 }
 
 /// A prefix of an update stream that ends after a whole update.
@@ -217,6 +219,7 @@ impl PlayerState {
 pub(super) struct ReplicatedState {
     next_player: PlayerIndex,
     players: PlayerTable<PlayerState>,
+    ended_sessions: EndedSessions,
 }
 
 impl ReplicatedState {
@@ -254,6 +257,10 @@ impl ReplicatedState {
         self.players.get(player)
     }
 
+    pub(super) fn get_ended_sessions(&self) -> &EndedSessions {
+        &self.ended_sessions
+    }
+
     pub(super) fn iterate_players(
         &self,
         first_player: PlayerIndex,
@@ -286,14 +293,14 @@ impl ReplicatedState {
         &mut self,
         record: &Record<'_>,
         output: &StepOutput<'_>,
-        mut report_change: impl FnMut(Change),
+        mut report_change: impl FnMut(PlayerIndex, Change),
     ) -> Result<StepEffects, SessionError> {
         self.prefetch_states(output.encoded_outputs.len());
         let mut effects = StepEffects::default();
         for event in record.iterate_events() {
-            if let Some(change) = self.apply_event(&event?)? {
+            if let Some((player, change)) = self.apply_event(event?)? {
                 effects.has_player_output = true;
-                report_change(change);
+                report_change(player, change);
             }
         }
         for output in output.iterate_outputs() {
@@ -312,13 +319,16 @@ impl ReplicatedState {
             if let Output::Update { payload, .. } = output {
                 effects.update_bytes += payload.len();
             }
-            report_change(Change { player, progress: Some(state.get_progress()) });
+            report_change(player, Change::Progress(state.get_progress()));
         }
         Ok(effects)
     }
 
-    fn apply_event(&mut self, event: &Event<'_>) -> Result<Option<Change>, SessionError> {
-        match *event {
+    fn apply_event(
+        &mut self,
+        event: Event<'_>,
+    ) -> Result<Option<(PlayerIndex, Change)>, SessionError> {
+        match event {
             Event::Join { player, port, identity } => {
                 let is_next = player == self.next_player && player.0 < u32::MAX;
                 let identity = SessionIdentity::decode_bytes(identity).filter(|_| is_next).ok_or(
@@ -329,11 +339,15 @@ impl ReplicatedState {
                 )?;
                 self.next_player = player.get_next();
                 self.players.insert(player, PlayerState::new(identity, port.transport));
-                return Ok(Some(Change { player, progress: Some(Progress::default()) }));
+                return Ok(Some((player, Change::Progress(Progress::default()))));
             }
-            Event::Leave { player } => {
+            Event::SessionEnd { player, reason } => {
+                let PlayerState { identity, consumed_offset, .. } =
+                    *self.get_joined_player(player)?;
+                let close = Close { consumed_offset, reason };
                 self.players.remove(player);
-                return Ok(Some(Change { player, progress: None }));
+                self.ended_sessions.add_session(identity, close.clone());
+                return Ok(Some((player, Change::End(Box::new(close)))));
             }
             Event::Input { player, payload } => {
                 self.get_joined_player(player)?.add_input(Frame::Message(payload));

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::packet::{PacketBuilder, TAG_BYTES};
 use super::wire::{Reader, Writer};
 use super::{CloseReason, MAX_PACKET_BYTES, Route};
@@ -200,7 +202,7 @@ impl Challenge {
 }
 
 /// The body of a close packet.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Close {
     /// The length of the prefix of the input stream whose consumption is known to be committed.
     pub consumed_offset: u64,

@@ -13,6 +13,8 @@ mod wire;
 use std::fmt;
 use std::net::SocketAddr;
 
+use serde::{Deserialize, Serialize};
+
 pub use self::locate::{LocateAnswer, LocateRequest, decode_locate_request, encode_locate_reply};
 use self::packet::PacketType;
 use self::wire::Reader;
@@ -48,8 +50,8 @@ pub struct Route {
     pub spare: Option<SocketAddr>,
 }
 
-/// Why an agent ended or refused a session.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// Why an agent ended or refused a session. Recordings store the index of the variant.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CloseReason {
     /// The player asked to leave.
     Left,

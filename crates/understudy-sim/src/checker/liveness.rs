@@ -77,7 +77,9 @@ impl World {
         );
         for (index, player) in state.players.iter().map(|index| (index, &self.players[*index])) {
             check!(
-                player.is_leaving || is_timely(player.history.updated_at),
+                player.is_leaving
+                    || player.has_stopped_reading
+                    || is_timely(player.history.updated_at),
                 P5,
                 "player {index} has received no update since {} ns",
                 player.history.updated_at
@@ -143,6 +145,11 @@ impl World {
             let acknowledged_count = player.connection.get_acknowledged_input_count() as u32;
             let is_served = player.history.updated_at > calm_since
                 && Some(acknowledged_count) >= player.history.input_count_at_calm;
+            if player.has_stopped_reading {
+                let is_told = player.connection.get_disconnect_reason().is_some();
+                check!(is_told, Recovery, "player {index} has not learned that it is too slow");
+                continue;
+            }
             check!(player.is_leaving || is_served, Recovery, "player {index} is not served");
         }
         Ok(())

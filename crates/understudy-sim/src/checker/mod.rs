@@ -27,8 +27,10 @@ pub enum Property {
     OrderedLog,
     /// A member disappears only through a fault, and a match is lost only with both members.
     NoLoss,
-    /// A session ends only with its match or at the request of its player.
+    /// A session ends only with its match, at the request of its player, or if that stops reading.
     NoDisconnection,
+    /// A close packet has the reason that both members have logged for the session.
+    TrueCloseReason,
     /// Once the faults stop, every match is protected and staged, and every input is acknowledged.
     Recovery,
     /// Once the faults stop, no replica remains that is not a member.

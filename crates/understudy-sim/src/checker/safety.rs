@@ -99,8 +99,7 @@ impl World {
         self.check_sender(slot, header.epoch)?;
 
         let mut packet = packet.to_vec();
-        let state = &mut self.players[player];
-        let body = state.key.open_packet(&header, header_length, &mut packet);
+        let body = self.players[player].key.open_packet(&header, header_length, &mut packet);
         let body = body.expect("a packet goes to the player of its session");
         let (consumed_offset, offset, bytes) = match header.packet_type {
             PacketType::ServerData => {
@@ -109,11 +108,12 @@ impl World {
             }
             PacketType::Close => {
                 let close = Close::decode_body(body).expect("close packets are well-formed");
+                self.check_close_reason(player, &close.reason)?;
                 (close.consumed_offset, 0, &[][..])
             }
             _ => return Ok(()),
         };
-        let history = &mut state.history;
+        let history = &mut self.players[player].history;
         history.acknowledged_offset = history.acknowledged_offset.max(consumed_offset);
         check!(
             extend_stream(&mut history.released_stream, offset, bytes),
@@ -123,6 +123,25 @@ impl World {
         let record = self.arbiter.get_record(self.slots[slot].match_index);
         let members = self.find_members(record.expect("the sender has been checked"));
         members.into_iter().try_for_each(|member| self.check_member_holds(member, player, offset))
+    }
+
+    /// Checks the `reason` of a close packet against the log of each member.
+    fn check_close_reason(&self, player: usize, reason: &CloseReason) -> Result<(), Violation> {
+        let record = self.arbiter.get_record(self.players[player].match_index);
+        for member in self.find_members(record.expect("the sender has been checked")) {
+            let program = &self.slots[member].process.program;
+            let logged_reason =
+                program.find_session(player).and_then(|session| session.close_reason.as_ref());
+            // No record follows the exit, so a later end is not logged.
+            let is_after_exit =
+                program.exit_status.is_some() && *reason != CloseReason::UnknownSession;
+            check!(
+                logged_reason.map_or(is_after_exit, |logged_reason| logged_reason == reason),
+                TrueCloseReason,
+                "player {player} is told {reason:?}, but slot {member} has logged {logged_reason:?}"
+            );
+        }
+        Ok(())
     }
 
     fn check_sender(&mut self, slot: usize, epoch: Epoch) -> Result<(), Violation> {
@@ -321,7 +340,8 @@ impl World {
         let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some());
         let is_lost = members.iter().all(|slot| slot.history.is_destroyed);
         let is_justified = match reason {
-            _ if state.is_leaving => true,
+            DisconnectReason::Closed(CloseReason::Left) => state.is_leaving,
+            DisconnectReason::Closed(CloseReason::TooSlow) => state.has_stopped_reading,
             DisconnectReason::Closed(CloseReason::MatchEnded(_)) => has_exited,
             DisconnectReason::Closed(CloseReason::MatchLost) | DisconnectReason::JoinTimeout => {
                 is_lost

@@ -93,3 +93,9 @@ fn detects_a_step_without_its_content() {
 fn detects_a_false_disconnection() {
     assert_detection(Defect::FalseLocateAnswer, &[], Property::NoDisconnection);
 }
+
+#[test]
+fn detects_a_close_reason_that_was_not_logged() {
+    let faults = [plan_fault(START, Target::Primary, Fault::Leave, 0)];
+    assert_detection(Defect::AlteredCloseReason, &faults, Property::TrueCloseReason);
+}

@@ -226,3 +226,20 @@ fn backup_that_gets_its_records_late_does_not_delay_the_detection_of_a_stopped_p
     let faults = [plan_fault(START, Backup, ISOLATION, 4_000), stop];
     run_variants(2, &faults, |scenario| scenario.matches[0].step_duration = 10 * MILLISECOND);
 }
+
+#[test]
+fn slow_reader_learns_its_reason_from_the_successor_of_an_unreachable_primary() {
+    let partition = Fault::Network(Remote::Players, Direction::Outbound, Impairment::PARTITION);
+    // The session ends about 15 s after the first fault, so some of the partitions cover its end.
+    for partitioned_at in (13_500..17_000).step_by(500) {
+        let faults = [
+            plan_fault(START, Primary, Fault::StopReading, 0),
+            plan_fault(partitioned_at, Primary, partition, 4_000),
+            plan_fault(partitioned_at + 1_500, Primary, Fault::Migrate { destination: None }, 500),
+        ];
+        for seed in 0..SEED_COUNT {
+            let outcome = run_scenario(Scenario::new(seed, 4, faults.to_vec())).unwrap();
+            assert!(outcome.reconfiguration_count > 0);
+        }
+    }
+}

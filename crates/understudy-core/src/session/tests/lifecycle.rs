@@ -65,6 +65,45 @@ fn a_player_that_sends_but_does_not_receive_is_disconnected() {
 }
 
 #[test]
+fn a_player_learns_the_close_reason_from_any_later_primary() {
+    // The second successor has never run the step of the leave, and has the reason from its seed.
+    for takeover_count in 1..=2 {
+        let mut world = World::new(8, Conditions::PERFECT, Behavior::TICKING);
+        world.connect_players(UDP_PORT, 2);
+        world.players[0].is_deaf = true;
+        world.players[1].is_running = false;
+        world.players[0].send_input(Some(vec![1])).unwrap();
+        world.run_for(Duration::from_secs(35));
+        assert_eq!(world.backup.sessions.get_player_count(), 0);
+        for _ in 0..takeover_count {
+            world.crash_primary();
+            world.take_over();
+        }
+        world.players[0].is_deaf = false;
+        world.players[1].is_running = true;
+        expect_close(&mut world, 0, CloseReason::TooSlow);
+        expect_close(&mut world, 1, CloseReason::IdleTimeout);
+        assert!(world.players[0].are_inputs_acknowledged());
+    }
+}
+
+#[test]
+fn a_successor_does_not_admit_an_ended_session_again() {
+    let mut world = World::new(9, Conditions::PERFECT, Behavior::ECHOING);
+    world.join_timeout = Duration::from_secs(60);
+    world.add_player(UDP_PORT);
+    // The player never receives the acceptance, so it still repeats its join after the session's end.
+    world.run_until(Duration::from_secs(1), |world| world.players[0].is_join_committed);
+    world.players[0].is_running = false;
+    world.run_for(Duration::from_secs(35));
+    assert!(!world.players[0].connection.is_connected());
+    world.crash_primary();
+    world.take_over();
+    world.players[0].is_running = true;
+    expect_close(&mut world, 0, CloseReason::IdleTimeout);
+}
+
+#[test]
 fn a_player_that_cannot_take_the_rate_of_updates_is_disconnected() {
     // The link carries about 430 kB/s. The first rate reaches the absolute limit of the backlog, and
     // the second the sustained one.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use understudy_client::{CloseReason, DisconnectReason, MAX_PACKET_BYTES, Port};
 use understudy_protocol::ids::{MatchId, Step};
-use understudy_protocol::player::classify_packet;
 use understudy_protocol::player::message::{ClientStatus, DataFlags};
 use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketType, SessionKey};
+use understudy_protocol::player::{MAX_SESSION_COUNT, classify_packet};
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::{ConnectToken, TokenClaims};
 
@@ -164,8 +164,9 @@ fn a_replayed_join_never_creates_a_session_again() {
     connect_and_leave(&mut world, 1);
     let packets = list_client_packets(&world);
     replay_packets(&mut world, &packets);
-    // The primary forgets the first session.
-    connect_and_leave(&mut world, 1100);
+    // The first session is evicted.
+    connect_and_leave(&mut world, MAX_SESSION_COUNT);
+    assert_eq!(world.backup.sessions.replicated.get_ended_sessions().get_evicted_count(), 1);
     replay_packets(&mut world, &packets);
     let packets = list_client_packets(&world);
     world.crash_primary();
@@ -317,8 +318,8 @@ fn a_corrupt_snapshot_is_rejected_or_harmless() {
     let state = world.backup.sessions.encode_state();
     let sessions = &mut world.backup.sessions;
     let mut future_state = state.clone();
-    future_state[0] = 2;
-    let error = SessionError::UnsupportedVersion { expected: 1, actual: 2 };
+    future_state[0] = 3;
+    let error = SessionError::UnsupportedVersion { expected: 2, actual: 3 };
     assert_eq!(sessions.restore_state(&future_state, Step(1)), Err(error));
     for length in 0..state.len() {
         assert!(sessions.restore_state(&state[..length], Step(1)).is_err());

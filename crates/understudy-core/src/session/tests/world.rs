@@ -126,6 +126,8 @@ pub struct World {
     /// While false, nothing is committed and there is no lease.
     pub is_backup_responsive: bool,
     pub locate_answer: Option<LocateAnswer>,
+    /// The join timeout of the players that are added from now on.
+    pub join_timeout: Duration,
     pub cluster_key: ClusterKey,
     pub descriptor: MatchDescriptor,
     unreplicated_records: VecDeque<(HostTime, Vec<u8>)>,
@@ -158,6 +160,7 @@ impl World {
             backup: Replica { host: 0, sessions, game: Game::new(behavior), step: Step(0) },
             is_backup_responsive: true,
             locate_answer: None,
+            join_timeout: ConnectOptions::default().join_timeout,
             cluster_key,
             descriptor,
             unreplicated_records: VecDeque::new(),
@@ -182,7 +185,11 @@ impl World {
 
     pub fn add_player_with_token(&mut self, port: Port, token: ConnectToken) -> usize {
         let index = self.players.len();
-        let options = ConnectOptions { port: Some(port), ..ConnectOptions::default() };
+        let options = ConnectOptions {
+            port: Some(port),
+            join_timeout: self.join_timeout,
+            ..ConnectOptions::default()
+        };
         let salt = (index as u128).to_le_bytes();
         self.players.push(Player {
             connection: Connection::new(self.now, token, &options, salt).unwrap(),

@@ -1,0 +1,44 @@
+//! The sessions whose end is logged. They are replicated, so any primary can repeat a close packet.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::player::MAX_SESSION_COUNT;
+use understudy_protocol::player::message::Close;
+use understudy_protocol::player::packet::SessionIdentity;
+
+/// The oldest session is evicted beyond this count, which invalidates the join cookies from before
+/// its end. All sessions of a full match fit, because one outage can end them all. Each takes about
+/// 35 bytes of a seed.
+const MAX_ENDED_SESSION_COUNT: usize = MAX_SESSION_COUNT;
+
+/// The latest ended sessions.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct EndedSessions {
+    /// Oldest first. Only an authentic join or query of an absent session searches it.
+    sessions: VecDeque<(SessionIdentity, Close)>,
+    evicted_count: u32,
+}
+
+impl EndedSessions {
+    pub(super) fn add_session(&mut self, identity: SessionIdentity, close: Close) {
+        if self.sessions.len() >= MAX_ENDED_SESSION_COUNT {
+            self.sessions.pop_front();
+            self.evicted_count = self.evicted_count.saturating_add(1);
+        }
+        self.sessions.push_back((identity, close));
+    }
+
+    pub(super) fn find_close(&self, identity: &SessionIdentity) -> Option<&Close> {
+        self.sessions.iter().rfind(|(candidate, _)| candidate == identity).map(|(_, close)| close)
+    }
+
+    pub(super) fn get_evicted_count(&self) -> u64 {
+        self.evicted_count.into()
+    }
+
+    /// Returns the number of sessions that have ended, including the evicted ones.
+    pub(super) fn get_total_count(&self) -> u64 {
+        self.get_evicted_count() + self.sessions.len() as u64
+    }
+}
