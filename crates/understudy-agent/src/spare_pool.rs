@@ -225,6 +225,16 @@ impl SpareWriter {
         }
     }
 
+    /// Applies `chunk` on this thread, while it is in the CPU cache. Returns false if that needs a
+    /// blocking call.
+    pub fn try_load_chunk(&self, chunk: &[u8]) -> bool {
+        let find_process = || find_process(&self.host, self.match_id, self.writer);
+        find_process().is_ok_and(|(snapshots, call_lock)| {
+            let guard = call_lock.try_lock();
+            guard.is_some() && find_process().is_ok() && snapshots.try_load_chunk(chunk)
+        })
+    }
+
     /// Starts a blocking call on the process at once, and returns the wait for its result. If the
     /// call fails, the spare is dropped, so that the next attempt starts with a sound one.
     pub fn start_call<T: Send + 'static, E: Into<anyhow::Error>>(
@@ -234,15 +244,9 @@ impl SpareWriter {
     ) -> impl Future<Output = anyhow::Result<T>> {
         let (host, match_id, writer) = (self.host.clone(), self.match_id, self.writer);
         let task = tokio::task::spawn_blocking(move || {
-            let find_process = || {
-                let spares = host.spares.spares.lock();
-                let spare = spares.get(&match_id).filter(|spare| spare.writer == Some(writer));
-                let spare = spare.context("another transfer has taken the spare")?;
-                anyhow::Ok((spare.hosted.process.snapshots.clone(), spare.call_lock.clone()))
-            };
-            let (snapshots, call_lock) = find_process()?;
+            let (snapshots, call_lock) = find_process(&host, match_id, writer)?;
             let _guard = call_lock.lock();
-            find_process()?;
+            find_process(&host, match_id, writer)?;
             call(&snapshots).map_err(|error| {
                 drop(take_spare(&host, match_id, writer));
                 error.into()
@@ -279,6 +283,18 @@ impl SpareWriter {
     pub fn take_process(&self) -> anyhow::Result<HostedProcess> {
         take_spare(&self.host, self.match_id, self.writer)
     }
+}
+
+/// Returns the port and the call lock of the spare, unless `writer` was displaced.
+fn find_process(
+    host: &Host,
+    match_id: MatchId,
+    writer: Writer,
+) -> anyhow::Result<(SnapshotPort, Arc<Mutex<()>>)> {
+    let spares = host.spares.spares.lock();
+    let spare = spares.get(&match_id).filter(|spare| spare.writer == Some(writer));
+    let spare = spare.context("another transfer has taken the spare")?;
+    Ok((spare.hosted.process.snapshots.clone(), spare.call_lock.clone()))
 }
 
 fn take_spare(host: &Host, match_id: MatchId, writer: Writer) -> anyhow::Result<HostedProcess> {

@@ -14,6 +14,10 @@ use understudy_protocol::ids::Step;
 
 /// The size of a page. Pages are identified by their index: the address divided by this.
 pub const PAGE_BYTES: usize = 4096;
+/// The pages that can belong to the program. The runtime lies above them.
+pub const GUEST_PAGES: Range<u64> = 0x10..0x2_0000_0000;
+/// The largest number of pages in a [`Reply::ChangedPages`]. Their copies stay in the CPU cache.
+pub const MAX_CHUNK_PAGES: u64 = 64;
 /// The largest payload of a [`Reply::Chunk`] or [`Reply::FileData`].
 pub const MAX_CHUNK_PAYLOAD_BYTES: usize = 512 << 10;
 /// The largest total length of the files of one export. A larger export is refused.
@@ -59,6 +63,9 @@ pub enum ControlRequest {
     },
     /// Applies the payload. The final reply is [`Reply::Done`].
     LoadChunk(ChunkHeader),
+    /// Hashes and write-protects pages that the agent has written to the memory of the loading
+    /// process. The final reply is [`Reply::Done`].
+    IndexPages(Range<u64>),
     /// Verifies the loaded state and leaves the loading state. The final reply is [`Reply::Step`].
     FinishLoad,
     /// Compares a bounded number of pages with the manifest in the payload, and sends chunks. The
@@ -71,6 +78,9 @@ pub enum ControlRequest {
     },
     /// Sends all that differs from the manifest in the payload. The final reply is [`Reply::Step`].
     TakeSnapshot,
+    /// Sends one chunk with those of these pages that are mapped, whatever their protection. The
+    /// final reply is [`Reply::Done`].
+    ReadPages(Vec<Range<u64>>),
     /// Sends the files that the program wrote. The final reply is [`Reply::Done`].
     ExportFiles,
 }
@@ -80,6 +90,8 @@ pub enum ControlRequest {
 pub enum Reply {
     /// Data: one chunk.
     Chunk(ChunkHeader),
+    /// Data: the pages of one chunk, which the agent copies from the memory of the process.
+    ChangedPages(Vec<Range<u64>>),
     /// Data: a directory with this absolute path in the match.
     Directory(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Data: a regular file, which holds zeros wherever no [`Reply::FileData`] follows.
@@ -105,6 +117,11 @@ pub enum Reply {
     Done,
     /// Final: the request failed for this reason, and the process accepts further requests.
     Failed(String),
+}
+
+/// Returns the total length of `ranges`, or `u64::MAX` if that overflows.
+pub fn count_pages(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end.saturating_sub(range.start)).fold(0, u64::saturating_add)
 }
 
 /// Writes one message whose payload is the concatenation of `payload`.

@@ -1,12 +1,10 @@
 //! The form of a snapshot chunk between hosts: version, header, compression flag and payload.
 
 use std::borrow::Cow;
-use std::io::{self, Take};
-use std::os::unix::net::UnixStream;
 
 use lz4_flex::block;
 use understudy_channel::control::{
-    ChunkHeader, MAX_CHUNK_PAYLOAD_BYTES, MAX_HEADER_BYTES, PAGE_BYTES, read_payload,
+    ChunkHeader, MAX_CHUNK_PAYLOAD_BYTES, MAX_HEADER_BYTES, PAGE_BYTES,
 };
 use understudy_channel::manifest::SNAPSHOT_FORMAT_VERSION;
 use understudy_protocol::codec::{decode_prefix, encode_into};
@@ -19,22 +17,23 @@ const LZ4_BLOCK: u8 = 1;
 const SAMPLE_STRIDE_PAGES: usize = 16;
 
 /// An encoded chunk whose payload is not compressed yet.
-pub struct RawChunk {
+pub(crate) struct RawChunk {
     bytes: ChunkBuffer,
     payload_offset: usize,
 }
 
 impl RawChunk {
-    pub(crate) fn read_chunk(
+    /// Encodes `header`, and lets `append_payload` complete the chunk.
+    pub(crate) fn build_chunk<E>(
         header: &ChunkHeader,
-        payload: &mut Take<&UnixStream>,
-    ) -> io::Result<Self> {
+        append_payload: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
+    ) -> Result<Self, E> {
         let mut bytes = ChunkBuffer::default();
         bytes.push(SNAPSHOT_FORMAT_VERSION);
         encode_into(header, &mut bytes);
         bytes.push(UNCOMPRESSED);
         let payload_offset = bytes.len();
-        read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, &mut bytes)?;
+        append_payload(&mut bytes)?;
         Ok(Self { bytes, payload_offset })
     }
 
@@ -43,7 +42,7 @@ impl RawChunk {
     }
 
     /// Returns the chunk to send, compressed if that saves a fifth of the payload.
-    pub fn compress_chunk(mut self) -> ChunkBuffer {
+    pub(crate) fn compress_chunk(mut self) -> ChunkBuffer {
         let payload = &self.bytes[self.payload_offset..];
         let (mut sampled_bytes, mut compressed_bytes) = (0, 0);
         for page in payload.chunks(PAGE_BYTES).step_by(SAMPLE_STRIDE_PAGES) {

@@ -76,7 +76,7 @@ impl Launcher {
             .stderr(descriptors.notification);
         self.services.serve_content(agent_end.content, self.cache.clone())?;
         let child = self.services.spawn_child(command)?;
-        let snapshots = SnapshotPort::new(agent_end.control, child.id());
+        let snapshots = SnapshotPort::new(agent_end.control, child.clone());
         Ok(MatchProcess {
             steps: StepChannel::new(agent_end.steps, child, self.services),
             snapshots,

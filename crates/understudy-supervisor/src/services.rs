@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use rustix::event::epoll;
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal};
 use understudy_channel::content::ContentServer;
 
 use crate::ContentCache;
@@ -71,18 +71,18 @@ impl Services {
         Ok(Self { spawn_requests, killed_children, content, memory_monitor })
     }
 
-    pub fn spawn_child(&self, command: Command) -> io::Result<Child> {
+    pub fn spawn_child(&'static self, command: Command) -> io::Result<Arc<ChildHandle>> {
         let (reply, result) = mpsc::channel();
         self.spawn_requests.send((command, reply)).expect("the spawner thread never ends");
-        result.recv().expect("the spawner thread answers every request")
+        let child = result.recv().expect("the spawner thread answers every request")?;
+        Ok(Arc::new(ChildHandle { child: Some(child), services: self }))
     }
 
-    /// Kills `child` now and reaps it in the background.
-    pub fn kill_child(&self, mut child: Child) {
-        self.memory_monitor.remove_limit(Pid::from_child(&child));
+    /// Kills `child` now. It is reaped in the background once its last handle is dropped.
+    pub fn kill_child(&self, child: &ChildHandle) {
+        self.memory_monitor.remove_limit(child.get_id());
         // An unreaped child always accepts a signal.
-        let _ = child.kill();
-        self.killed_children.send(child).expect("the reaper thread never ends");
+        let _ = rustix::process::kill_process(child.get_id(), Signal::KILL);
     }
 
     /// Answers the requests on `server` from `cache` until the process exits or misbehaves.
@@ -93,6 +93,31 @@ impl Services {
         epoll::add(&self.content.epoll, &server, data, epoll::EventFlags::IN)?;
         sessions.insert(token, Arc::new((server, cache)));
         Ok(())
+    }
+}
+
+/// A child that is not reaped, so that its id cannot pass to another process.
+pub(crate) struct ChildHandle {
+    /// Present until the handle is dropped.
+    child: Option<Child>,
+    services: &'static Services,
+}
+
+impl ChildHandle {
+    pub fn get_id(&self) -> Pid {
+        Pid::from_child(self.child.as_ref().expect("only `drop` takes the child"))
+    }
+
+    pub fn get_raw_id(&self) -> u32 {
+        self.get_id().as_raw_pid().cast_unsigned()
+    }
+}
+
+impl Drop for ChildHandle {
+    fn drop(&mut self) {
+        if let Some(child) = self.child.take() {
+            self.services.killed_children.send(child).expect("the reaper thread never ends");
+        }
     }
 }
 

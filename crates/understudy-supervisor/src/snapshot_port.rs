@@ -1,15 +1,17 @@
-//! Snapshots, staging and loading, through the control socket of a match process.
+//! Snapshots, staging and loading, through the control socket and the memory of a match process.
 
 use std::collections::VecDeque;
 use std::io::{self, Take};
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
-    ControlRequest, Reply, StagingCursor, read_message, read_payload, write_message,
+    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, Reply, count_pages,
+    read_message, read_payload, write_message,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
@@ -17,26 +19,42 @@ use understudy_protocol::ids::Step;
 use crate::chunk::{RawChunk, decode_chunk};
 use crate::export::FileExporter;
 use crate::memory_monitor::read_private_bytes;
-use crate::{ChunkBuffer, SnapshotError};
+use crate::services::ChildHandle;
+use crate::snapshot::PendingChunk;
+use crate::{Snapshot, SnapshotError, StagingPass, process_memory};
 
-/// The number of manifest pages that accompany one staging request.
-const STAGING_MANIFEST_PAGES: usize = 2048;
+/// The bytes that are written to a loading process before it hashes them. A usual delta is below it.
+const MAX_UNINDEXED_BYTES: usize = 4 << 20;
 /// The bytes of one reply that are buffered before the memory use of the process is consulted.
 const UNCHECKED_REPLY_BYTES: usize = 64 << 20;
 
 /// Moves the state of a match process.
 ///
-/// Every call blocks until the process is between two steps, without a timeout. Dropping the
-/// [`crate::StepChannel`] kills the process, which fails all blocked calls.
+/// Every call but [`Self::try_load_chunk`] blocks until the process is between two steps, without a
+/// timeout. Dropping the [`crate::StepChannel`] kills the process, which fails all blocked calls.
 #[derive(Clone)]
 pub struct SnapshotPort {
-    control: Arc<Mutex<ControlEnd>>,
-    process_id: u32,
+    control: Arc<Mutex<Control>>,
+    child: Arc<ChildHandle>,
+}
+
+struct Control {
+    end: ControlEnd,
+    /// Present while the process is loading, and only then may its memory be written.
+    unindexed: Option<UnindexedPages>,
+}
+
+/// The pages that were written to a process since it last hashed any.
+#[derive(Default)]
+struct UnindexedPages {
+    /// A range that covers them.
+    bounds: Option<Range<u64>>,
+    byte_count: usize,
 }
 
 impl SnapshotPort {
-    pub(crate) fn new(control: ControlEnd, process_id: u32) -> Self {
-        Self { control: Arc::new(Mutex::new(control)), process_id }
+    pub(crate) fn new(end: ControlEnd, child: Arc<ChildHandle>) -> Self {
+        Self { control: Arc::new(Mutex::new(Control { end, unindexed: None })), child }
     }
 
     /// Makes the process a spare, and returns the manifest of the pages that it holds.
@@ -45,32 +63,52 @@ impl SnapshotPort {
     /// that are submitted before [`Self::finish_load`] succeeds.
     pub fn begin_load(&self) -> Result<Vec<u8>, SnapshotError> {
         let mut control = self.lock_control();
-        control.discard_steps();
+        control.end.discard_steps();
         let request = ControlRequest::BeginLoad { salt: fastrand::u64(..) };
-        exchange_messages(&mut control, &request, &[], |reply, payload| match reply {
-            Reply::Manifest => {
-                let mut manifest = Vec::new();
-                read_payload(payload, MAX_MANIFEST_BYTES, &mut manifest)?;
-                Ok(Some(manifest))
-            }
-            _ => Err(create_unexpected_reply_error()),
-        })
+        let manifest =
+            exchange_messages(&mut control, &request, &[], |reply, payload| match reply {
+                Reply::Manifest => {
+                    let mut manifest = Vec::new();
+                    read_payload(payload, MAX_MANIFEST_BYTES, &mut manifest)?;
+                    Ok(Some(manifest))
+                }
+                _ => Err(create_unexpected_reply_error()),
+            })?;
+        control.unindexed = Some(UnindexedPages::default());
+        Ok(manifest)
     }
 
     /// Applies one chunk of a staging pass or snapshot. Chunks must keep their order.
     pub fn load_chunk(&self, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let mut control = self.lock_control();
+        if control.unindexed.as_ref().is_some_and(|pages| pages.byte_count >= MAX_UNINDEXED_BYTES) {
+            index_written_pages(&mut control)?;
+        }
+        if self.write_stored_pages(&mut control, chunk) {
+            return Ok(());
+        }
         let (header, payload) = decode_chunk(chunk)?;
-        let request = ControlRequest::LoadChunk(header);
-        exchange_messages(&mut self.lock_control(), &request, &payload, |reply, _| match reply {
-            Reply::Done => Ok(Some(())),
-            _ => Err(create_unexpected_reply_error()),
-        })
+        send_request(&mut control, &ControlRequest::LoadChunk(header), &payload)
+    }
+
+    /// Applies `chunk` if that needs no answer of the process. If it returns false, the caller must
+    /// pass `chunk` to [`Self::load_chunk`].
+    pub fn try_load_chunk(&self, chunk: &[u8]) -> bool {
+        self.control
+            .try_lock()
+            .is_ok_and(|mut control| self.write_stored_pages(&mut control, chunk))
+    }
+
+    /// Ends a staging pass. The process hashes its new pages now, and so need not in a failover.
+    pub fn finish_staging(&self) -> Result<(), SnapshotError> {
+        index_written_pages(&mut self.lock_control())
     }
 
     /// Verifies all loaded state against the snapshot, and returns its step. The process then
     /// accepts the record after that step.
     pub fn finish_load(&self) -> Result<Step, SnapshotError> {
         let mut control = self.lock_control();
+        control.unindexed = None;
         let step = exchange_messages(
             &mut control,
             &ControlRequest::FinishLoad,
@@ -80,37 +118,20 @@ impl SnapshotPort {
                 _ => Err(create_unexpected_reply_error()),
             },
         )?;
-        control.discard_steps();
+        control.end.discard_steps();
         Ok(step)
     }
 
     /// Starts an inconsistent copy of the pages that differ from `manifest`, while steps go on.
     pub fn begin_staging(&self, manifest: &[u8]) -> Result<StagingPass, SnapshotError> {
-        Ok(StagingPass {
-            port: self.clone(),
-            manifest: Manifest::decode_bytes(manifest)?,
-            cursor: StagingCursor::default(),
-            chunks: VecDeque::new(),
-        })
+        Ok(StagingPass::new(self.clone(), Manifest::decode_bytes(manifest)?))
     }
 
-    /// Copies out all that differs from `manifest` at the current step boundary. An empty
-    /// `manifest` gives a whole snapshot. Steps resume on return.
+    /// Lists all that differs from `manifest` at the current step boundary. An empty `manifest`
+    /// gives a whole snapshot.
     pub fn take_snapshot(&self, manifest: &[u8]) -> Result<Snapshot, SnapshotError> {
-        let mut chunks = VecDeque::new();
-        self.stream_snapshot(manifest, |chunk| chunks.push_back(chunk))?;
-        Ok(Snapshot { chunks })
-    }
-
-    /// Passes the chunks of [`Self::take_snapshot`] to `handle_chunk` as they arrive, and returns
-    /// the step. The process waits while `handle_chunk` blocks.
-    pub fn stream_snapshot(
-        &self,
-        manifest: &[u8],
-        handle_chunk: impl FnMut(RawChunk),
-    ) -> Result<Step, SnapshotError> {
-        match self.request_chunks(&ControlRequest::TakeSnapshot, manifest, handle_chunk)? {
-            Reply::Step(step) => Ok(step),
+        match self.request_chunks(&ControlRequest::TakeSnapshot, manifest)? {
+            (Reply::Step(step), chunks) => Ok(Snapshot::new(self.clone(), step, chunks)),
             _ => Err(create_unexpected_reply_error().into()),
         }
     }
@@ -136,42 +157,116 @@ impl SnapshotPort {
         exporter.finish_export().map_err(SnapshotError::Export)
     }
 
-    fn lock_control(&self) -> MutexGuard<'_, ControlEnd> {
-        self.control.lock().expect("lock is not poisoned")
+    /// Copies `pages` into a chunk, unless that needs the help of the process.
+    pub(crate) fn try_read_pages(&self, pages: &[Range<u64>]) -> Option<RawChunk> {
+        let header = ChunkHeader::Pages { discarded: Vec::new(), stored: pages.to_vec() };
+        let append_pages = |bytes: &mut Vec<u8>| {
+            process_memory::read_pages(&self.child, pages, bytes).then_some(()).ok_or(())
+        };
+        RawChunk::build_chunk(&header, append_pages).ok()
     }
 
-    /// Sends `request`, passes each chunk of the answer to `handle_chunk`, and returns the final reply.
-    fn request_chunks(
+    /// Copies those of `pages` that are still mapped into a chunk.
+    pub(crate) fn read_pages(&self, pages: Vec<Range<u64>>) -> Result<RawChunk, SnapshotError> {
+        if let Some(chunk) = self.try_read_pages(&pages) {
+            return Ok(chunk);
+        }
+        let (reply, mut chunks) = self.request_chunks(&ControlRequest::ReadPages(pages), &[])?;
+        match (reply, chunks.pop_front()) {
+            (Reply::Done, Some(PendingChunk::Copied(chunk))) => Ok(chunk),
+            _ => Err(create_unexpected_reply_error().into()),
+        }
+    }
+
+    /// Sends `request`, and returns the final reply and the chunks that precede it.
+    pub(crate) fn request_chunks(
         &self,
         request: &ControlRequest,
         manifest: &[u8],
-        mut handle_chunk: impl FnMut(RawChunk),
-    ) -> Result<Reply, SnapshotError> {
-        let (mut byte_count, mut limit) = (0, UNCHECKED_REPLY_BYTES);
-        exchange_messages(&mut self.lock_control(), request, manifest, |reply, payload| {
-            let Reply::Chunk(header) = reply else { return Ok(Some(reply)) };
-            let chunk = RawChunk::read_chunk(&header, payload)?;
-            byte_count += size_of::<RawChunk>() + chunk.get_length();
-            if byte_count > limit {
-                limit = UNCHECKED_REPLY_BYTES + read_private_bytes(self.process_id)?;
-            }
-            if byte_count > limit {
-                return Err(io::Error::other("the snapshot is larger than the process"));
-            }
-            handle_chunk(chunk);
-            Ok(None)
-        })
+    ) -> Result<(Reply, VecDeque<PendingChunk>), SnapshotError> {
+        let (mut chunks, mut byte_count, mut limit) = (VecDeque::new(), 0, UNCHECKED_REPLY_BYTES);
+        let reply =
+            exchange_messages(&mut self.lock_control(), request, manifest, |reply, payload| {
+                let chunk = match reply {
+                    Reply::Chunk(header) => {
+                        let chunk = RawChunk::build_chunk(&header, |bytes| {
+                            read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, bytes)
+                        })?;
+                        byte_count += chunk.get_length();
+                        PendingChunk::Copied(chunk)
+                    }
+                    Reply::ChangedPages(pages)
+                        if count_pages(&pages) <= MAX_CHUNK_PAGES
+                            && !pages.iter().any(Range::is_empty) =>
+                    {
+                        PendingChunk::Listed(pages)
+                    }
+                    Reply::ChangedPages(_) => return Err(create_unexpected_reply_error()),
+                    reply => return Ok(Some(reply)),
+                };
+                byte_count += size_of::<PendingChunk>() + chunk.get_listed_bytes();
+                if byte_count > limit {
+                    limit = UNCHECKED_REPLY_BYTES + read_private_bytes(self.child.get_raw_id())?;
+                }
+                if byte_count > limit {
+                    return Err(io::Error::other("the snapshot is larger than the process"));
+                }
+                chunks.push_back(chunk);
+                Ok(None)
+            })?;
+        Ok((reply, chunks))
     }
+
+    /// Writes the pages of `chunk` to the memory of the process. Returns false for any other chunk,
+    /// and if the process must first hash what it was given.
+    fn write_stored_pages(&self, control: &mut Control, chunk: &[u8]) -> bool {
+        let unindexed = control.unindexed.as_mut();
+        let Some(unindexed) = unindexed.filter(|pages| pages.byte_count < MAX_UNINDEXED_BYTES)
+        else {
+            return false;
+        };
+        let Ok((ChunkHeader::Pages { discarded, stored }, payload)) = decode_chunk(chunk) else {
+            return false;
+        };
+        if !discarded.is_empty() || !process_memory::write_pages(&self.child, &stored, &payload) {
+            return false;
+        }
+        unindexed.byte_count += payload.len();
+        unindexed.bounds = (stored.into_iter().chain(unindexed.bounds.take()))
+            .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        true
+    }
+
+    fn lock_control(&self) -> MutexGuard<'_, Control> {
+        self.control.lock().expect("lock is not poisoned")
+    }
+}
+
+fn index_written_pages(control: &mut Control) -> Result<(), SnapshotError> {
+    let bounds = control.unindexed.as_mut().and_then(|pages| std::mem::take(pages).bounds);
+    send_request(control, &ControlRequest::IndexPages(bounds.unwrap_or(0..0)), &[])
+}
+
+/// Sends a request whose only reply is [`Reply::Done`].
+fn send_request(
+    control: &mut Control,
+    request: &ControlRequest,
+    payload: &[u8],
+) -> Result<(), SnapshotError> {
+    exchange_messages(control, request, payload, |reply, _| match reply {
+        Reply::Done => Ok(Some(())),
+        _ => Err(create_unexpected_reply_error()),
+    })
 }
 
 /// Sends one request and passes each reply to `handle_reply` until that returns a result.
 fn exchange_messages<T>(
-    control: &mut ControlEnd,
+    control: &mut Control,
     request: &ControlRequest,
     payload: &[u8],
     mut handle_reply: impl FnMut(Reply, &mut Take<&UnixStream>) -> io::Result<Option<T>>,
 ) -> Result<T, SnapshotError> {
-    let stream = control.announce_request();
+    let stream = control.end.announce_request();
     let mut exchange = || {
         write_message(stream, request, &[payload])?;
         loop {
@@ -192,49 +287,6 @@ fn exchange_messages<T>(
     exchange().inspect_err(|_| drop(stream.shutdown(Shutdown::Both)))?
 }
 
-fn create_unexpected_reply_error() -> io::Error {
+pub(crate) fn create_unexpected_reply_error() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the reply does not match the request")
-}
-
-/// One pass over the memory of a running process.
-///
-/// Each request holds the process for 32 copied or 256 hashed pages at most. A page that changes
-/// between all passes is sent only while the target lacks it.
-pub struct StagingPass {
-    port: SnapshotPort,
-    manifest: Manifest,
-    cursor: StagingCursor,
-    /// The chunks of one request.
-    chunks: VecDeque<RawChunk>,
-}
-
-impl StagingPass {
-    /// Returns the next chunk, or `None` at the end of the pass.
-    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
-        while self.chunks.is_empty() && self.cursor.next_page != u64::MAX {
-            let (slice, end_page) =
-                self.manifest.extract_slice(self.cursor.next_page, STAGING_MANIFEST_PAGES);
-            let request = ControlRequest::StagePages { cursor: self.cursor, end_page };
-            self.cursor =
-                match self.port.request_chunks(&request, &slice.encode_bytes(), |chunk| {
-                    self.chunks.push_back(chunk)
-                })? {
-                    Reply::Staged(cursor) if cursor.next_page > self.cursor.next_page => cursor,
-                    _ => return Err(create_unexpected_reply_error().into()),
-                };
-        }
-        Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))
-    }
-}
-
-/// The difference between a manifest and the state after one step, in the memory of this process.
-pub struct Snapshot {
-    chunks: VecDeque<RawChunk>,
-}
-
-impl Snapshot {
-    /// Returns the next chunk, or `None` after the last one.
-    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
-        Ok(self.chunks.pop_front().map(RawChunk::compress_chunk))
-    }
 }

@@ -1,15 +1,15 @@
 //! The event-loop side of a match process.
 
 use std::os::fd::BorrowedFd;
-use std::process::Child;
+use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags};
-use rustix::process::{Pid, WaitId, WaitIdOptions};
+use rustix::process::{WaitId, WaitIdOptions};
 use understudy_channel::agent::{ChannelError, StepEnd};
 use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
-use crate::services::Services;
+use crate::services::{ChildHandle, Services};
 
 /// The number of bytes of diagnostics that an error quotes.
 const QUOTED_DIAGNOSTIC_BYTES: usize = 1000;
@@ -19,14 +19,13 @@ const QUOTED_DIAGNOSTIC_BYTES: usize = 1000;
 /// Only [`Self::run_record`] blocks. Dropping the channel kills the process.
 pub struct StepChannel {
     end: StepEnd,
-    /// Present until the channel is dropped.
-    child: Option<Child>,
+    child: Arc<ChildHandle>,
     services: &'static Services,
 }
 
 impl StepChannel {
-    pub(crate) fn new(end: StepEnd, child: Child, services: &'static Services) -> Self {
-        Self { end, child: Some(child), services }
+    pub(crate) fn new(end: StepEnd, child: Arc<ChildHandle>, services: &'static Services) -> Self {
+        Self { end, child, services }
     }
 
     /// Queues an encoded record. A failure is reported by the next flush or poll.
@@ -81,16 +80,12 @@ impl StepChannel {
 
     /// Makes the process subject to being killed if it uses far more than `limit_bytes`.
     pub fn set_memory_limit(&self, limit_bytes: u64) {
-        self.services.memory_monitor.set_limit(Pid::from_child(self.get_child()), limit_bytes);
+        self.services.memory_monitor.set_limit(self.child.get_id(), limit_bytes);
     }
 
     /// Returns the id of the process on this host.
     pub fn get_process_id(&self) -> u32 {
-        self.get_child().id()
-    }
-
-    fn get_child(&self) -> &Child {
-        self.child.as_ref().expect("only `drop` takes the child")
+        self.child.get_raw_id()
     }
 
     fn describe_failure(&mut self, error: ChannelError) -> ProcessError {
@@ -99,8 +94,7 @@ impl StepChannel {
         }
         // The pipe closes just before the status is available, so the status may be missing.
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let status =
-            rustix::process::waitid(WaitId::Pid(Pid::from_child(self.get_child())), options);
+        let status = rustix::process::waitid(WaitId::Pid(self.child.get_id()), options);
         let status = status.ok().flatten();
         let mut description =
             match status.map(|status| (status.terminating_signal(), status.exit_status())) {
@@ -120,8 +114,6 @@ impl StepChannel {
 
 impl Drop for StepChannel {
     fn drop(&mut self) {
-        if let Some(child) = self.child.take() {
-            self.services.kill_child(child);
-        }
+        self.services.kill_child(&self.child);
     }
 }

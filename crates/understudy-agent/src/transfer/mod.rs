@@ -3,9 +3,11 @@
 
 mod content;
 mod messages;
+mod pacer;
 mod receiver;
 mod scheduler;
 mod sender;
+mod snapshot_reader;
 
 pub(crate) use self::content::fetch_content;
 pub(crate) use self::messages::TransferKind;

@@ -100,20 +100,9 @@ async fn receive_transfer(
         host.metrics.add_traffic(kind.get_traffic_class(), &traffic);
         anyhow::Ok(frame)
     };
-    // The process loads one chunk while the next is received.
-    let mut pending_load = None;
     let mut replica_state = None;
     loop {
         let item = link.receive_message().await?;
-        let chunk =
-            if matches!(item, Item::Chunk) { Some(receive_frame(link).await?) } else { None };
-        if let Some(load) = pending_load.take() {
-            load.await?;
-        }
-        if let Some(chunk) = chunk {
-            let load_chunk = move |snapshots: &SnapshotPort| snapshots.load_chunk(&chunk);
-            pending_load = Some(spare.start_call(PROCESS_TIMEOUT, load_chunk));
-        }
         match item {
             Item::QueryInventory(contents) => {
                 spare.retain_contents(contents.clone());
@@ -138,13 +127,16 @@ async fn receive_transfer(
             }
             Item::QueryManifest => {
                 let manifest = spare.start_call(PROCESS_TIMEOUT, SnapshotPort::begin_load).await?;
-                link.send_message(&Reply::Ok(())).await?;
-                link.send_frame(&manifest).await?;
+                link.send_message_with_frame(&Reply::Ok(()), &manifest).await?;
             }
-            Item::Chunk if kind == TransferKind::Staging => host.scheduler.yield_to_seeding().await,
-            // The claims of other matches share this thread.
-            Item::Chunk => tokio::task::yield_now().await,
-            Item::EndPass => break spare.mark_staged(),
+            Item::Chunk => {
+                load_chunk(&spare, receive_frame(link).await?).await?;
+                host.scheduler.yield_after_chunk(kind).await;
+            }
+            Item::EndPass => {
+                spare.start_call(PROCESS_TIMEOUT, SnapshotPort::finish_staging).await?;
+                break spare.mark_staged();
+            }
             Item::EndSnapshot => {
                 let verification =
                     spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::finish_load);
@@ -178,6 +170,13 @@ async fn receive_transfer(
         }
     }
     Ok(link.send_message(&Reply::Ok(())).await?)
+}
+
+async fn load_chunk(spare: &SpareWriter, chunk: ChunkBuffer) -> anyhow::Result<()> {
+    if spare.try_load_chunk(&chunk) {
+        return Ok(());
+    }
+    spare.start_call(PROCESS_TIMEOUT, move |snapshots| snapshots.load_chunk(&chunk)).await
 }
 
 fn read_artifact_lengths(host: &Host, match_id: MatchId) -> [u64; 2] {

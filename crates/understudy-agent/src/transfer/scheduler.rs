@@ -6,6 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use super::TransferKind;
+
 /// The number of concurrent outgoing staging passes. More would only share the same link, and delay
 /// the largest matches.
 const STAGING_CONCURRENCY: usize = 3;
@@ -46,6 +48,15 @@ impl TransferScheduler {
         let mut seeding_count = self.seeding_count.subscribe();
         let _ =
             tokio::time::timeout(MAX_YIELD_TIME, seeding_count.wait_for(|count| *count == 0)).await;
+    }
+
+    /// Lets more urgent work go first, between two chunks of a transfer.
+    pub(super) async fn yield_after_chunk(&self, kind: TransferKind) {
+        if kind == TransferKind::Staging {
+            self.yield_to_seeding().await;
+        }
+        // The claims of other matches share this thread.
+        tokio::task::yield_now().await;
     }
 
     /// Waits for a turn. A larger `priority` goes first.

@@ -7,26 +7,26 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress, Verdict};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, ReconfigurationCause};
-use understudy_supervisor::{RawChunk, SnapshotPort};
+use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, Snapshot, SnapshotPort};
 
 use super::content::send_content;
 use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, TransferKind};
+use super::pacer::StagingPacer;
+use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
 use crate::metrics::{Traffic, TrafficClass};
 
 /// The longest wait for the local disk before an artifact is sent as it is.
 const DISK_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The chunks that may wait for the link. The reader of the process blocks on overflow.
-const QUEUED_CHUNK_COUNT: usize = 2;
-
-/// The same while the other member is only suspected: 16 MiB, so that a usual delta delays no tick.
-const SPECULATIVE_QUEUED_CHUNK_COUNT: usize = 32;
+/// The pages that are copied aside for a slow link while the backup is only suspected. A usual delta
+/// is below it, and so delays no tick.
+const MAX_SPECULATIVE_COPY_BYTES: usize = 16 << 20;
 
 /// The interval between reports that a snapshot advances.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -49,15 +49,17 @@ pub(crate) struct SnapshotOrder {
 }
 
 impl SnapshotOrder {
-    /// A match that is frozen anyway waits for the link, which saves filling fresh memory with its
-    /// snapshot. In a migration it plays on, and only the size of the process bounds the queue.
-    fn get_queue_capacity(&self) -> usize {
+    /// Returns the bytes that may be copied aside so that the process need not wait for the link.
+    ///
+    /// A match that is frozen anyway waits, which saves filling fresh memory with its snapshot. In a
+    /// migration it plays on, and only the size of the process bounds the copy.
+    fn get_copy_limit(&self) -> usize {
         match self.verdict {
-            Some(Verdict { cause: ReconfigurationCause::Migration, .. }) => {
-                tokio::sync::Semaphore::MAX_PERMITS
+            Some(Verdict { cause: ReconfigurationCause::Migration, .. }) => usize::MAX,
+            Some(Verdict { cause: ReconfigurationCause::BackupLost, is_decided: false }) => {
+                MAX_SPECULATIVE_COPY_BYTES
             }
-            Some(Verdict { is_decided: true, .. }) => QUEUED_CHUNK_COUNT,
-            _ => SPECULATIVE_QUEUED_CHUNK_COUNT,
+            _ => 0,
         }
     }
 }
@@ -102,37 +104,10 @@ pub(crate) async fn seed_candidate(
     // The sender of an order is dropped only together with this task.
     let Ok(order) = orders.snapshot.await else { return pending().await };
     let snapshots = source.snapshots.clone();
-    let (queue, mut chunks) = mpsc::channel::<RawChunk>(order.get_queue_capacity());
-    let read_snapshot = async {
-        // After a cancellation the remaining chunks are discarded, so that the process can go on.
-        let step = run_blocking(move || {
-            snapshots.stream_snapshot(&manifest, |chunk| drop(queue.blocking_send(chunk)))
-        })
-        .await?;
-        ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
-        report_progress(SeedingProgress::SnapshotTaken).await;
-        Ok(())
-    };
-    let send_snapshot = async {
-        if order.prerequisites.contents.len() > transfer.content_count {
-            transfer.query_inventory(&order.prerequisites).await?;
-            let inventory = transfer.receive_reply().await?;
-            transfer.send_missing_contents(inventory).await?;
-        }
-        transfer.send_artifacts(&order.prerequisites).await?;
-        transfer.byte_count = 0;
-        let mut reported_at = Instant::now();
-        while let Some(chunk) = chunks.recv().await {
-            transfer.send_chunk(&chunk.compress_chunk()).await?;
-            if reported_at.elapsed() >= PROGRESS_INTERVAL {
-                reported_at = Instant::now();
-                let byte_count = transfer.byte_count;
-                report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
-            }
-        }
-        anyhow::Ok(())
-    };
-    tokio::try_join!(read_snapshot, send_snapshot)?;
+    let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
+    let step = snapshot.get_step();
+    ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
+    transfer.send_snapshot(snapshot, &order, &report_progress).await?;
     transfer.send_item(Item::EndSnapshot, &order.state).await?;
     // The claim may be won before the reply arrives, and its report needs the bytes.
     report_progress(SeedingProgress::SnapshotAdvanced { byte_count: transfer.byte_count }).await;
@@ -268,38 +243,61 @@ impl<'a> Transfer<'a> {
         Ok(())
     }
 
-    async fn send_staging_pass(&mut self, manifest: Vec<u8>) -> anyhow::Result<()> {
-        let snapshots = self.source.snapshots.clone();
-        let (queue, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
-        let read_pass = run_blocking(move || {
-            let mut pass = snapshots.begin_staging(&manifest)?;
-            while let Some(chunk) = pass.read_chunk()?
-                && queue.blocking_send(chunk).is_ok()
-            {}
-            anyhow::Ok(())
-        });
-        let send_pass = async {
-            while let Some(chunk) = chunks.recv().await {
-                self.send_chunk(&chunk).await?;
+    /// Sends the prerequisites of `order` and the chunks of `snapshot`.
+    async fn send_snapshot(
+        &mut self,
+        snapshot: Snapshot,
+        order: &SnapshotOrder,
+        report_progress: &impl AsyncFn(SeedingProgress),
+    ) -> anyhow::Result<()> {
+        let mut reader = SnapshotReader::new(snapshot, order.get_copy_limit(), report_progress);
+        reader.wait_for_link(self.send_new_prerequisites(&order.prerequisites)).await?;
+        self.byte_count = 0;
+        let mut reported_at = Instant::now();
+        while let Some(chunk) = reader.read_chunk().await? {
+            reader.wait_for_link(self.send_chunk(chunk)).await?;
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                reported_at = Instant::now();
+                let byte_count = self.byte_count;
+                report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
             }
-            Ok(())
-        };
-        tokio::try_join!(read_pass, send_pass).map(drop)
-    }
-
-    async fn send_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
-        self.send_item(Item::Chunk, chunk).await?;
-        match self.kind {
-            TransferKind::Staging => self.source.host.scheduler.yield_to_seeding().await,
-            // The claims of other matches share this thread.
-            TransferKind::Seeding => tokio::task::yield_now().await,
+            self.source.host.scheduler.yield_after_chunk(self.kind).await;
         }
         Ok(())
     }
 
+    async fn send_new_prerequisites(
+        &mut self,
+        prerequisites: &Prerequisites,
+    ) -> anyhow::Result<()> {
+        if prerequisites.contents.len() > self.content_count {
+            self.query_inventory(prerequisites).await?;
+            let inventory = self.receive_reply().await?;
+            self.send_missing_contents(inventory).await?;
+        }
+        self.send_artifacts(prerequisites).await
+    }
+
+    async fn send_staging_pass(&mut self, manifest: Vec<u8>) -> anyhow::Result<()> {
+        let mut pass = self.source.snapshots.begin_staging(&manifest)?;
+        let page_count = read_resident_page_count(self.source.process_id).unwrap_or(0);
+        let mut pacer = StagingPacer::new(page_count / MAX_CHUNK_PAGES);
+        loop {
+            let chunk;
+            (chunk, pass) = pacer.run_paced(move || Ok((pass.read_chunk()?, pass))).await?;
+            let Some(chunk) = chunk else { return Ok(()) };
+            self.send_chunk(chunk).await?;
+            self.source.host.scheduler.yield_after_chunk(self.kind).await;
+        }
+    }
+
+    /// Takes `chunk` by value, so that its memory serves the next chunk of any transfer.
+    async fn send_chunk(&mut self, chunk: ChunkBuffer) -> anyhow::Result<()> {
+        self.send_item(Item::Chunk, &chunk).await
+    }
+
     async fn send_item(&mut self, item: Item, frame: &[u8]) -> anyhow::Result<()> {
-        self.link.send_message(&item).await?;
-        self.link.send_frame(frame).await?;
+        self.link.send_message_with_frame(&item, frame).await?;
         self.byte_count += frame.len() as u64;
         let traffic =
             Traffic { sent_packets: 1, sent_bytes: frame.len() as u64, ..Traffic::default() };

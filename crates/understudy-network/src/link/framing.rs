@@ -30,8 +30,8 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 /// The bytes that one syscall reads. Without this buffer rustls reads 4 KiB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-/// The encrypted bytes that one syscall writes. A writer waits on overflow.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// The encrypted bytes that one syscall writes: a chunk of pages. A writer waits on overflow.
+const WRITE_BUFFER_BYTES: usize = 264 << 10;
 
 /// The socket beneath TLS.
 pub(super) type BufferedSocket = BufReader<TcpStream>;
@@ -69,14 +69,23 @@ impl FrameStream {
     }
 
     pub(super) async fn send_frame(&mut self, frame: &[u8]) -> Result<(), LinkError> {
-        if frame.len() > MAX_FRAME_BYTES {
+        self.send_frames([frame]).await
+    }
+
+    async fn send_frames<const COUNT: usize>(
+        &mut self,
+        frames: [&[u8]; COUNT],
+    ) -> Result<(), LinkError> {
+        if let Some(frame) = frames.iter().find(|frame| frame.len() > MAX_FRAME_BYTES) {
             return Err(LinkError::FrameTooLarge(frame.len()));
         }
         if std::mem::replace(&mut self.has_incomplete_send, true) {
             return Err(LinkError::IncompleteSend);
         }
-        let length = (frame.len() as u32).to_be_bytes();
-        let mut slices = &mut [IoSlice::new(&length), IoSlice::new(frame)][..];
+        let lengths = frames.map(|frame| (frame.len() as u32).to_be_bytes());
+        let mut slices: [_; COUNT] =
+            std::array::from_fn(|index| [&lengths[index], frames[index]].map(IoSlice::new));
+        let mut slices = slices.as_flattened_mut();
         while !slices.is_empty() {
             match run_with_timeout(PROGRESS_TIMEOUT, self.stream.write_vectored(slices)).await? {
                 0 => return Err(LinkError::Closed),
@@ -174,6 +183,15 @@ impl Link {
     /// Sends the encoding of `message` as one frame.
     pub async fn send_message(&mut self, message: &impl Serialize) -> Result<(), LinkError> {
         self.send_frame(&encode_value(message)).await
+    }
+
+    /// Sends the encoding of `message` and then `frame`, as two frames that share their syscalls.
+    pub async fn send_message_with_frame(
+        &mut self,
+        message: &impl Serialize,
+        frame: &[u8],
+    ) -> Result<(), LinkError> {
+        self.frames.send_frames([&encode_value(message), frame]).await
     }
 
     /// Receives one frame and decodes it.

@@ -18,7 +18,7 @@ use understudy_protocol::ids::ContentHash;
 /// The size of a page.
 pub const PAGE_BYTES: u64 = 4096;
 /// The lowest guest address.
-pub const GUEST_START: u64 = 0x1_0000;
+pub const GUEST_START: u64 = understudy_channel::control::GUEST_PAGES.start * PAGE_BYTES;
 /// The load address of a position-independent executable.
 pub const EXECUTABLE_BASE: u64 = 0x0555_5555_4000;
 /// Mappings without a usable hint are placed downwards from this address.
@@ -33,7 +33,7 @@ pub const VDSO_START: u64 = USER_END;
 pub const STORE_START: u64 = 0x1f10_0000_0000;
 /// The end of the guest range. Linux places a static-pie executable, its heap, its stack and its
 /// mappings above 0x2aaa_aaaa_a000 in every layout, given a moderate `RLIMIT_STACK`.
-pub const GUEST_END: u64 = 0x2000_0000_0000;
+pub const GUEST_END: u64 = understudy_channel::control::GUEST_PAGES.end * PAGE_BYTES;
 
 /// The read-only file content that the log refers to.
 pub trait ContentSource {

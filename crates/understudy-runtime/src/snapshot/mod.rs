@@ -42,13 +42,15 @@ pub struct Replica {
     mode: Mode,
     index: PageIndex,
     digest_cursor: u64,
+    /// Whether a transfer has freed memory that the allocator still keeps resident.
+    should_trim_heap: bool,
 }
 
 impl Replica {
     /// Creates the state before step 1. Call it before the traps and the sandbox are installed.
     pub fn new() -> io::Result<Self> {
         let mode = Mode::Running(Box::new(Process::new()));
-        Ok(Self { mode, index: PageIndex::new()?, digest_cursor: 0 })
+        Ok(Self { mode, index: PageIndex::new()?, digest_cursor: 0, should_trim_heap: false })
     }
 
     /// Returns the process, unless a load is in progress.
@@ -58,6 +60,7 @@ impl Replica {
 
     /// Returns a digest of the next stored pages. It depends only on the replicated state.
     pub fn digest_memory(&mut self) -> io::Result<u64> {
+        self.trim_heap();
         let regions = list_regions(self.mode.get_process()?);
         let (mut digest, mut page_count) = (0_u64, 0);
         let pages = self.digest_cursor..ALL_PAGES.end;
@@ -83,6 +86,7 @@ impl Replica {
     ) -> io::Result<()> {
         let (request, mut payload) = read_message(stream)?;
         let mut reply_payload = Vec::new();
+        let is_indexing = matches!(request, ControlRequest::IndexPages(_));
         let reply = self
             .handle_request(request, &mut payload, content, &mut reply_payload)
             .unwrap_or_else(|error| Reply::Failed(error.to_string()));
@@ -90,13 +94,20 @@ impl Replica {
             read_payload(&mut payload, usize::MAX, &mut Vec::new())?;
         }
         write_message(stream, &reply, &[&reply_payload])?;
-        if matches!(reply, Reply::Manifest | Reply::Step(_)) {
-            // The allocator would keep the space of manifests and descriptions resident.
-            drop(reply_payload);
+        self.should_trim_heap |= matches!(reply, Reply::Manifest | Reply::Step(_));
+        if is_indexing {
+            self.trim_heap();
+        }
+        Ok(())
+    }
+
+    /// Frees the space of manifests and descriptions. It runs with the next memory digest or the end
+    /// of a staging pass, which keeps its syscalls out of a failover.
+    fn trim_heap(&mut self) {
+        if std::mem::take(&mut self.should_trim_heap) {
             // SAFETY: `malloc_trim` has no precondition.
             unsafe { libc::malloc_trim(0) };
         }
-        Ok(())
     }
 
     fn handle_request(
@@ -119,6 +130,10 @@ impl Replica {
                 self.mode.get_spare()?.load_chunk(index, content, header, payload)?;
                 Ok(Reply::Done)
             }
+            ControlRequest::IndexPages(pages) => {
+                self.mode.get_spare()?.index_pages(index, pages)?;
+                Ok(Reply::Done)
+            }
             ControlRequest::FinishLoad => {
                 let mut snapshot = self.mode.get_spare()?.finish_load(index)?;
                 snapshot.process.resume_after_restore().map_err(io::Error::other)?;
@@ -136,6 +151,10 @@ impl Replica {
                 let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
                 source::send_snapshot(stream, index, process, self.digest_cursor, &manifest)?;
                 Ok(Reply::Step(process.get_step()))
+            }
+            ControlRequest::ReadPages(pages) => {
+                source::send_pages(stream, self.mode.get_process()?, &pages)?;
+                Ok(Reply::Done)
             }
             ControlRequest::ExportFiles => {
                 export::send_written_files(stream, self.mode.get_process()?, content)?;

@@ -1,4 +1,4 @@
-//! Sending the pages that a manifest lacks.
+//! Listing the pages that a manifest lacks. The agent copies them from the memory of this process.
 
 use std::io;
 use std::iter::Peekable;
@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, Range};
 use std::os::unix::net::UnixStream;
 
 use understudy_channel::control::{
-    ChunkHeader, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply, StagingCursor, write_message,
+    ChunkHeader, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, Reply, StagingCursor, write_message,
 };
 use understudy_channel::manifest::{HeldPage, Manifest, push_page_index};
 
@@ -14,19 +14,16 @@ use super::description::{Description, SnapshotState, encode_description};
 use super::list_regions;
 use super::page_index::{ALL_PAGES, PageIndex, Tracking};
 use super::pages::{PageAccess, iterate_overlaps};
-use crate::memory::Region;
 use crate::process::Process;
 
-const MAX_CHUNK_PAGES: u64 = (MAX_CHUNK_PAYLOAD_BYTES / PAGE_BYTES) as u64;
 /// Keeps the header of a chunk below its limit, at 12 bytes a range.
 const MAX_CHUNK_DISCARDED_RANGES: usize = 4096;
 
-/// The work of one staging request, and the cost of a clean, a hashed and a sent page in the same
-/// unit of about 25 ns. The sent pages fit the socket buffer, so the process does not wait for the agent.
+/// The work of one staging request, and the cost of a clean and of a hashed page in the same unit of
+/// about 25 ns.
 const STAGING_BUDGET: u32 = 4096;
 const VISIT_COST: u32 = 1;
 const HASH_COST: u32 = 16;
-const SEND_COST: u32 = 128;
 
 /// The changes that turn the pages of a manifest into the visited pages.
 struct Delta<'a, I: Iterator<Item = HeldPage>> {
@@ -42,10 +39,10 @@ fn begin_delta(manifest: &Manifest) -> Delta<'_, impl Iterator<Item = HeldPage>>
 }
 
 impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
-    /// Compares the next stored page, and returns whether it is to be sent. A page that
-    /// `may_stay_stale` is sent only if the target does not hold it at all.
+    /// Compares the next stored page. A page that `may_stay_stale` is sent only if the target does
+    /// not hold it at all.
     #[inline]
-    fn compare_page(&mut self, index: u64, hash: u64, may_stay_stale: bool) -> bool {
+    fn compare_page(&mut self, index: u64, hash: u64, may_stay_stale: bool) {
         self.discard_pages_before(index);
         let is_sent = self.held_pages.next_if(|held| held.index == index).is_none_or(|held| {
             !may_stay_stale && held.fingerprint != self.manifest.compute_fingerprint(hash)
@@ -53,7 +50,6 @@ impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
         if is_sent {
             push_page_index(&mut self.stored, index);
         }
-        is_sent
     }
 
     #[inline]
@@ -64,12 +60,7 @@ impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
     }
 
     /// Sends the changes, given that all pages before `end_page` were compared.
-    fn send_chunks(
-        mut self,
-        stream: &UnixStream,
-        regions: &[Region],
-        end_page: u64,
-    ) -> io::Result<()> {
+    fn send_chunks(mut self, stream: &UnixStream, end_page: u64) -> io::Result<()> {
         self.discard_pages_before(end_page);
         for ranges in self.discarded.chunks(MAX_CHUNK_DISCARDED_RANGES) {
             let header = ChunkHeader::Pages { discarded: ranges.to_vec(), stored: Vec::new() };
@@ -83,22 +74,27 @@ impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
                 batch_page_count += end - pages.start;
                 pages.start = end;
                 if batch_page_count == MAX_CHUNK_PAGES {
-                    send_pages(stream, regions, std::mem::take(&mut batch))?;
+                    write_message(stream, &Reply::ChangedPages(std::mem::take(&mut batch)), &[])?;
                     batch_page_count = 0;
                 }
             }
         }
-        if batch.is_empty() { Ok(()) } else { send_pages(stream, regions, batch) }
+        if batch.is_empty() {
+            Ok(())
+        } else {
+            write_message(stream, &Reply::ChangedPages(batch), &[])
+        }
     }
 }
 
-/// Writes one chunk straight from guest memory.
-fn send_pages(stream: &UnixStream, regions: &[Region], stored: Vec<Range<u64>>) -> io::Result<()> {
-    let accesses: Vec<_> = stored
+/// Writes one chunk straight from guest memory, with those of `pages` that are mapped.
+pub fn send_pages(stream: &UnixStream, process: &Process, pages: &[Range<u64>]) -> io::Result<()> {
+    let regions = list_regions(process);
+    let (accesses, stored): (Vec<_>, Vec<_>) = pages
         .iter()
-        .flat_map(|pages| iterate_overlaps(regions, pages.clone()))
-        .map(|(region, pages)| PageAccess::open_readable(region, &pages))
-        .collect();
+        .flat_map(|pages| iterate_overlaps(&regions, pages.clone()))
+        .map(|(region, pages)| (PageAccess::open_readable(region, &pages), pages))
+        .unzip();
     let payload: Vec<_> = accesses.iter().map(PageAccess::get_bytes).collect();
     write_message(
         stream,
@@ -118,7 +114,7 @@ fn send_description(stream: &UnixStream, description: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// Sends the state of `process` and every page that differs from `manifest`.
+/// Sends the state of `process`, and lists every page that differs from `manifest`.
 pub fn send_snapshot(
     stream: &UnixStream,
     index: &mut PageIndex,
@@ -137,7 +133,7 @@ pub fn send_snapshot(
     })?;
     let state = SnapshotState { process, page_checksum, digest_cursor };
     send_description(stream, &encode_description(&Description::Snapshot(state)).0)?;
-    delta.send_chunks(stream, &regions, ALL_PAGES.end)
+    delta.send_chunks(stream, ALL_PAGES.end)
 }
 
 /// Does a bounded part of a staging pass. `manifest` describes the pages from `cursor` to `end_page`.
@@ -154,8 +150,8 @@ pub fn send_staged_pages(
     let pages = cursor.next_page..end_page;
     let next_page = index.visit_pages(&regions, pages, Tracking::ProtectStable, |page| {
         cost += if page.was_read { HASH_COST } else { VISIT_COST };
-        if page.hash.is_some_and(|hash| delta.compare_page(page.index, hash, page.is_hot)) {
-            cost += SEND_COST;
+        if let Some(hash) = page.hash {
+            delta.compare_page(page.index, hash, page.is_hot);
         }
         if cost < STAGING_BUDGET { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
@@ -166,6 +162,6 @@ pub fn send_staged_pages(
             send_description(stream, &layout)?;
         }
     }
-    delta.send_chunks(stream, &regions, next_page)?;
+    delta.send_chunks(stream, next_page)?;
     Ok(StagingCursor { next_page, layout_hash })
 }

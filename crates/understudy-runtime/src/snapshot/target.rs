@@ -76,6 +76,13 @@ impl Spare {
         }
     }
 
+    /// Hashes the new and changed ones of `pages`. Doing so while they are in the CPU cache takes
+    /// that work off later requests.
+    pub fn index_pages(&self, index: &mut PageIndex, pages: Range<u64>) -> io::Result<()> {
+        let visitor = |_| ControlFlow::Continue(());
+        index.visit_pages(&self.regions, pages, Tracking::ProtectStable, visitor).map(drop)
+    }
+
     /// Returns the snapshot if the pages are exactly those that its source had.
     pub fn finish_load(
         &mut self,
@@ -158,11 +165,6 @@ impl Spare {
                 "pages {range:x?} exceed the layout or the payload"
             )));
         }
-        if has_new_pages {
-            // Hashing them while they are in the CPU cache takes that work off later requests.
-            let visitor = |_| ControlFlow::Continue(());
-            index.visit_pages(&self.regions, range, Tracking::ProtectStable, visitor)?;
-        }
-        Ok(())
+        if has_new_pages { self.index_pages(index, range) } else { Ok(()) }
     }
 }

@@ -5,7 +5,9 @@ use crate::{ChunkBuffer, SnapshotError, SnapshotPort};
 /// Runs one staging pass from `source` to `target`, and returns the bytes of its chunks.
 pub fn stage_pages(source: &SnapshotPort, target: &SnapshotPort) -> Result<usize, SnapshotError> {
     let mut pass = source.begin_staging(&target.begin_load()?)?;
-    load_chunks(target, || pass.read_chunk())
+    let byte_count = load_chunks(target, || pass.read_chunk())?;
+    target.finish_staging()?;
+    Ok(byte_count)
 }
 
 /// Makes `target` a live copy of `source`, and returns the bytes of the chunks that this took.

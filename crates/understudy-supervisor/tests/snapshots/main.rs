@@ -10,7 +10,7 @@ use understudy_protocol::program::{ExitStatus, ProgramSpec};
 use understudy_supervisor::runner::{
     LocalHost, LocalRunner, RunnerError, RunnerOptions, stage_pages, transfer_snapshot,
 };
-use understudy_supervisor::{MatchProcess, ProcessError, RawChunk, SnapshotError, SnapshotPort};
+use understudy_supervisor::{MatchProcess, ProcessError, SnapshotError, SnapshotPort};
 
 use self::fixture::{run_ticks, start_guest};
 
@@ -249,16 +249,61 @@ fn a_process_outlives_the_thread_that_spawned_it() {
 }
 
 #[test]
-fn a_streamed_snapshot_loads_as_it_arrives() {
+fn a_snapshot_survives_steps_only_once_its_pages_are_copied() {
+    for should_copy in [false, true] {
+        let mut runner = start_guest(WRITING_GUEST, create_options());
+        let spare = spawn_spare(&runner);
+        let manifest = spare.snapshots.begin_load().unwrap();
+        let mut snapshot = get_port(&runner).take_snapshot(&manifest).unwrap();
+        assert!(snapshot.get_uncopied_bytes() > 16384 * KIB);
+        if should_copy {
+            snapshot.copy_pages().unwrap();
+            assert_eq!(snapshot.get_uncopied_bytes(), 0);
+        }
+        run_ticks(&mut runner, 3);
+        while let Some(chunk) = snapshot.read_chunk().unwrap() {
+            spare.snapshots.load_chunk(&chunk).unwrap();
+        }
+        match spare.snapshots.finish_load() {
+            Ok(step) => assert!(should_copy && step == snapshot.get_step()),
+            Err(error) => assert!(!should_copy && matches!(error, SnapshotError::Refused(_))),
+        }
+    }
+}
+
+#[test]
+fn most_chunks_move_without_the_help_of_either_process() {
     let mut runner = start_guest(WRITING_GUEST, create_options());
-    run_ticks(&mut runner, 3);
     let spare = spawn_spare(&runner);
     let manifest = spare.snapshots.begin_load().unwrap();
-    let load_chunk = |chunk: RawChunk| {
-        spare.snapshots.load_chunk(&chunk.compress_chunk()).unwrap();
-    };
-    let step = get_port(&runner).stream_snapshot(&manifest, load_chunk).unwrap();
-    assert_eq!(spare.snapshots.finish_load().unwrap(), step);
+    let mut snapshot = get_port(&runner).take_snapshot(&manifest).unwrap();
+    let (mut chunk_count, mut call_count) = (0, 0);
+    while !snapshot.is_finished() {
+        let chunk = snapshot.try_read_chunk().unwrap_or_else(|| {
+            call_count += 1;
+            snapshot.read_chunk().unwrap().unwrap()
+        });
+        if !spare.snapshots.try_load_chunk(&chunk) {
+            call_count += 1;
+            spare.snapshots.load_chunk(&chunk).unwrap();
+        }
+        chunk_count += 1;
+    }
+    assert!(4 * call_count < chunk_count, "{call_count} calls for {chunk_count} chunks");
+    spare.snapshots.finish_load().unwrap();
     runner.replace_process(spare);
+    assert_matches_plain_run(&mut runner, WRITING_GUEST);
+}
+
+#[test]
+fn a_running_process_refuses_chunks() {
+    let mut runner = start_guest(WRITING_GUEST, create_options());
+    let chunks = read_snapshot_chunks(get_port(&runner), &[]);
+    runner.restore_in_fresh_process().unwrap();
+    run_ticks(&mut runner, 3);
+    for chunk in chunks {
+        let result = get_port(&runner).load_chunk(&chunk);
+        assert!(matches!(result, Err(SnapshotError::Refused(_))), "{result:?}");
+    }
     assert_matches_plain_run(&mut runner, WRITING_GUEST);
 }

@@ -1,0 +1,80 @@
+//! Reads a snapshot as fast as its link takes it, and decides how long the process waits for that.
+
+use std::pin::pin;
+
+use futures_util::FutureExt;
+use understudy_core::replica::SeedingProgress;
+use understudy_supervisor::{ChunkBuffer, Snapshot, SnapshotError};
+
+use crate::host::run_blocking;
+
+/// The process runs no step until this has reported [`SeedingProgress::SnapshotTaken`].
+pub(super) struct SnapshotReader<'a, F> {
+    /// Absent only during a blocking call, and after one has failed.
+    snapshot: Option<Snapshot>,
+    copy_limit: usize,
+    /// Present until the report.
+    report_progress: Option<&'a F>,
+}
+
+impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
+    /// At most `copy_limit` bytes are copied aside so that the process need not wait for the link.
+    pub fn new(snapshot: Snapshot, copy_limit: usize, report_progress: &'a F) -> Self {
+        Self { snapshot: Some(snapshot), copy_limit, report_progress: Some(report_progress) }
+    }
+
+    /// Returns the next chunk, or `None` after the last one.
+    pub async fn read_chunk(&mut self) -> anyhow::Result<Option<ChunkBuffer>> {
+        let chunk = match self.get_snapshot().try_read_chunk() {
+            None if !self.get_snapshot().is_finished() => {
+                self.run_call(Snapshot::read_chunk).await?
+            }
+            chunk => chunk,
+        };
+        self.release_process().await;
+        Ok(chunk)
+    }
+
+    /// Runs `operation`. If that has to wait, the remaining pages are copied aside meanwhile. While
+    /// the link keeps up, no fresh memory is filled, which would take as long as sending.
+    pub async fn wait_for_link(
+        &mut self,
+        operation: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let mut operation = pin!(operation);
+        if let Some(result) = operation.as_mut().now_or_never() {
+            return result;
+        }
+        let copy_pages = async {
+            if (1..=self.copy_limit).contains(&self.get_snapshot().get_uncopied_bytes()) {
+                self.run_call(Snapshot::copy_pages).await?;
+            }
+            self.release_process().await;
+            Ok(())
+        };
+        tokio::try_join!(operation, copy_pages).map(drop)
+    }
+
+    async fn release_process(&mut self) {
+        if self.get_snapshot().get_uncopied_bytes() == 0
+            && let Some(report_progress) = self.report_progress.take()
+        {
+            report_progress(SeedingProgress::SnapshotTaken).await;
+        }
+    }
+
+    fn get_snapshot(&mut self) -> &mut Snapshot {
+        self.snapshot.as_mut().expect("a failed call ends the seeding")
+    }
+
+    async fn run_call<T: Send + 'static>(
+        &mut self,
+        call: fn(&mut Snapshot) -> Result<T, SnapshotError>,
+    ) -> anyhow::Result<T> {
+        let mut snapshot = self.snapshot.take().expect("a failed call ends the seeding");
+        let (value, snapshot) =
+            run_blocking(move || call(&mut snapshot).map(|value| (value, snapshot))).await?;
+        self.snapshot = Some(snapshot);
+        Ok(value)
+    }
+}

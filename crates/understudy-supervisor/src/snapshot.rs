@@ -1,0 +1,142 @@
+//! The chunks of snapshots and staging passes. Pages stay in the process until their chunk is read.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use understudy_channel::control::{ControlRequest, PAGE_BYTES, Reply, StagingCursor, count_pages};
+use understudy_channel::manifest::Manifest;
+use understudy_protocol::ids::Step;
+
+use crate::chunk::RawChunk;
+use crate::snapshot_port::create_unexpected_reply_error;
+use crate::{ChunkBuffer, SnapshotError, SnapshotPort};
+
+/// The number of manifest pages that accompany one staging request.
+const STAGING_MANIFEST_PAGES: usize = 2048;
+
+/// A chunk that has not been read.
+pub(crate) enum PendingChunk {
+    Copied(RawChunk),
+    /// These pages are still in the process.
+    Listed(Vec<Range<u64>>),
+}
+
+impl PendingChunk {
+    pub fn get_listed_bytes(&self) -> usize {
+        match self {
+            Self::Copied(_) => 0,
+            Self::Listed(pages) => count_pages(pages) as usize * PAGE_BYTES,
+        }
+    }
+
+    fn copy_chunk(self, port: &SnapshotPort) -> Result<RawChunk, SnapshotError> {
+        match self {
+            Self::Copied(chunk) => Ok(chunk),
+            Self::Listed(pages) => port.read_pages(pages),
+        }
+    }
+
+    fn read_chunk(self, port: &SnapshotPort) -> Result<ChunkBuffer, SnapshotError> {
+        self.copy_chunk(port).map(RawChunk::compress_chunk)
+    }
+}
+
+/// The difference between a manifest and the state after one step.
+///
+/// The process must run no step until [`Self::get_uncopied_bytes`] is zero. Otherwise the target
+/// refuses the snapshot.
+pub struct Snapshot {
+    port: SnapshotPort,
+    step: Step,
+    chunks: VecDeque<PendingChunk>,
+    uncopied_bytes: usize,
+}
+
+impl Snapshot {
+    pub(crate) fn new(port: SnapshotPort, step: Step, chunks: VecDeque<PendingChunk>) -> Self {
+        let uncopied_bytes = chunks.iter().map(PendingChunk::get_listed_bytes).sum();
+        Self { port, step, chunks, uncopied_bytes }
+    }
+
+    /// Returns the latest step that the state includes.
+    pub fn get_step(&self) -> Step {
+        self.step
+    }
+
+    /// Returns the bytes of the pages that are still in the process.
+    pub fn get_uncopied_bytes(&self) -> usize {
+        self.uncopied_bytes
+    }
+
+    /// Returns whether all chunks have been read.
+    pub fn is_finished(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    /// Copies the remaining pages to the memory of this process, so that steps can resume.
+    pub fn copy_pages(&mut self) -> Result<(), SnapshotError> {
+        let chunks = self.chunks.drain(..).map(|chunk| chunk.copy_chunk(&self.port));
+        self.chunks =
+            chunks.map(|chunk| chunk.map(PendingChunk::Copied)).collect::<Result<_, _>>()?;
+        self.uncopied_bytes = 0;
+        Ok(())
+    }
+
+    /// Returns the next chunk, or `None` after the last one.
+    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
+        self.pop_chunk().map(|chunk| chunk.read_chunk(&self.port)).transpose()
+    }
+
+    /// Like [`Self::read_chunk`], but also returns `None` where that would wait for the process.
+    pub fn try_read_chunk(&mut self) -> Option<ChunkBuffer> {
+        let copy = match self.chunks.front()? {
+            PendingChunk::Copied(_) => None,
+            PendingChunk::Listed(pages) => Some(self.port.try_read_pages(pages)?),
+        };
+        match self.pop_chunk()? {
+            PendingChunk::Copied(chunk) => Some(chunk.compress_chunk()),
+            PendingChunk::Listed(_) => copy.map(RawChunk::compress_chunk),
+        }
+    }
+
+    fn pop_chunk(&mut self) -> Option<PendingChunk> {
+        let chunk = self.chunks.pop_front()?;
+        self.uncopied_bytes -= chunk.get_listed_bytes();
+        Some(chunk)
+    }
+}
+
+/// One pass over the memory of a running process.
+///
+/// Each request holds the process for 256 hashed pages at most, and the pages are copied while it
+/// runs. A page that changes between all passes is sent only while the target lacks it.
+pub struct StagingPass {
+    port: SnapshotPort,
+    manifest: Manifest,
+    cursor: StagingCursor,
+    /// The chunks of one request.
+    chunks: VecDeque<PendingChunk>,
+}
+
+impl StagingPass {
+    pub(crate) fn new(port: SnapshotPort, manifest: Manifest) -> Self {
+        Self { port, manifest, cursor: StagingCursor::default(), chunks: VecDeque::new() }
+    }
+
+    /// Returns the next chunk, or `None` at the end of the pass.
+    pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
+        while self.chunks.is_empty() && self.cursor.next_page != u64::MAX {
+            let (slice, end_page) =
+                self.manifest.extract_slice(self.cursor.next_page, STAGING_MANIFEST_PAGES);
+            let request = ControlRequest::StagePages { cursor: self.cursor, end_page };
+            (self.cursor, self.chunks) =
+                match self.port.request_chunks(&request, &slice.encode_bytes())? {
+                    (Reply::Staged(cursor), chunks) if cursor.next_page > self.cursor.next_page => {
+                        (cursor, chunks)
+                    }
+                    _ => return Err(create_unexpected_reply_error().into()),
+                };
+        }
+        self.chunks.pop_front().map(|chunk| chunk.read_chunk(&self.port)).transpose()
+    }
+}
