@@ -66,6 +66,10 @@ pub enum DriftKind {
 pub struct HostSample {
     /// The number of members on this host whose match is paused for lack of the other member.
     pub unprotected_replica_count: usize,
+    /// The number of primaries on this host that have a staged spare.
+    pub staged_primary_count: usize,
+    /// The number of those that have none, although the start of their match has completed.
+    pub unstaged_primary_count: usize,
     /// The number of players of the primaries on this host.
     pub player_count: usize,
     /// Whether the arbiter answered a read.
@@ -85,6 +89,8 @@ pub struct Metrics {
     registry: Registry,
     replicas: Family<Label, Gauge>,
     unprotected_replicas: Gauge,
+    staged_primaries: Gauge,
+    unstaged_primaries: Gauge,
     players: Gauge,
     arbiter_reachable: Gauge,
     cordoned: Gauge,
@@ -148,6 +154,8 @@ impl Default for Metrics {
         let metrics = register_metrics! {
             replicas: "Replicas on this host, by role",
             unprotected_replicas: "Members on this host whose match waits for a new backup",
+            staged_primaries: "Primaries on this host that have a staged spare",
+            unstaged_primaries: "Primaries of started matches on this host that have no staged spare",
             players: "Players of the primaries on this host",
             arbiter_reachable: "Whether the arbiter answered a read during this scrape",
             cordoned: "Whether this host refuses new replicas",
@@ -240,6 +248,8 @@ impl Metrics {
     /// Returns all metrics in the OpenMetrics text format.
     pub fn encode_text(&self, sample: &HostSample) -> String {
         set_gauge(&self.unprotected_replicas, sample.unprotected_replica_count);
+        set_gauge(&self.staged_primaries, sample.staged_primary_count);
+        set_gauge(&self.unstaged_primaries, sample.unstaged_primary_count);
         set_gauge(&self.players, sample.player_count);
         set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);
         set_gauge(&self.cordoned, sample.is_cordoned);

@@ -72,6 +72,10 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
     let record = state.node.get_membership().get_local_record();
     let sample = HostSample {
         unprotected_replica_count: members.filter(|replica| !replica.is_protected).count(),
+        staged_primary_count: primaries.clone().filter(|replica| replica.is_staged).count(),
+        unstaged_primary_count: (primaries.clone())
+            .filter(|replica| !replica.is_staged && !replica.is_starting)
+            .count(),
         player_count: primaries.map(|replica| replica.player_count).sum(),
         is_arbiter_reachable: liveness.is_ok(),
         is_cordoned: record.is_cordoned,

@@ -59,6 +59,10 @@ pub struct ReplicaSummary {
     pub epoch: Epoch,
     /// Whether it is a member that has not decided to replace the other.
     pub is_protected: bool,
+    /// Whether it is a primary with a staged spare.
+    pub is_staged: bool,
+    /// Whether it is the primary of a match whose start has not completed.
+    pub is_starting: bool,
     /// The latest step that it has run.
     pub step: Step,
     /// The number of player sessions.
@@ -85,6 +89,8 @@ fn summarize_slot(slot: &Slot) -> ReplicaSummary {
         },
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
+        is_staged: replica.get_role() == Role::Primary && replica.get_status().spare_host.is_some(),
+        is_starting: slot.is_starting(),
         step: replica.get_executed_step(),
         player_count: replica.get_player_count(),
         process_id: slot.get_process_id(),
@@ -201,6 +207,8 @@ impl Node {
             role: ReplicaRole::Spare,
             epoch: spare.epoch,
             is_protected: false,
+            is_staged: false,
+            is_starting: false,
             step: Step(0),
             player_count: 0,
             process_id: Some(spare.process_id),

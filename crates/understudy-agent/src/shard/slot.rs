@@ -87,6 +87,11 @@ impl Slot {
         self.hosted.as_ref().map(|hosted| hosted.process.steps.get_process_id())
     }
 
+    /// Returns whether the request that starts the match still waits for its answer.
+    pub fn is_starting(&self) -> bool {
+        self.start_reply.is_some()
+    }
+
     pub fn get_snapshot_port(&self) -> Option<SnapshotPort> {
         self.hosted.as_ref().map(|hosted| hosted.process.snapshots.clone())
     }

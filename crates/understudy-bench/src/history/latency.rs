@@ -49,6 +49,18 @@ impl LatencyHistogram {
         self.0.add(&other.0).expect("the histogram resizes itself");
     }
 
+    /// Rounds each sample up by less than 1.6%, which leaves a sixteenth of the distinct values.
+    pub fn reduce_precision(&mut self) {
+        const SIGNIFICANT_BIT_COUNT: u32 = 7;
+        let round_up = |(microseconds, count): (u64, u64)| {
+            let low_bits =
+                u64::MAX.unbounded_shr(microseconds.leading_zeros() + SIGNIFICANT_BIT_COUNT);
+            (microseconds | low_bits, count)
+        };
+        *self =
+            Vec::from(std::mem::take(self)).into_iter().map(round_up).collect::<Vec<_>>().into();
+    }
+
     /// Returns the number of samples.
     pub fn get_sample_count(&self) -> u64 {
         self.0.len()
@@ -79,6 +91,15 @@ pub struct Measurements {
 }
 
 impl Measurements {
+    /// Reduces the precision of every histogram.
+    pub fn reduce_precision(&mut self) {
+        self.update_latency.reduce_precision();
+        self.reply_latency.reduce_precision();
+        self.input_latency.reduce_precision();
+        self.tick_lateness.reduce_precision();
+        self.bot_lateness.reduce_precision();
+    }
+
     /// Adds everything in `other`.
     pub fn merge_measurements(&mut self, other: &Self) {
         self.update_latency.merge_histogram(&other.update_latency);

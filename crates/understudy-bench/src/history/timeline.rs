@@ -1,5 +1,6 @@
 //! The timing of one match as its players saw it, in bounded memory.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,12 @@ use understudy_protocol::time::WallTime;
 /// Shorter gaps between updates are not recorded, and a match without a longer one is reported
 /// with this freeze. The tick interval is 33.3 ms.
 pub const STALL_THRESHOLD: Duration = Duration::from_millis(36);
-/// A match with more stalls loses the shorter half of them.
+/// A match with more stalls is compacted, and then loses the shortest until half are left.
 const MAX_STALL_COUNT: usize = 4096;
+/// The bucket of that compaction. Every other bucket is a multiple of it.
+const OVERFLOW_BUCKET: Duration = Duration::from_secs(1);
+/// A compaction keeps every stall that is at least this long.
+const LONG_STALL: Duration = Duration::from_millis(500);
 /// The number of latest stalls into which the same stall at another player is merged.
 const MERGE_SEARCH_DEPTH: usize = 4;
 /// The shortest time over which the slowest tick rate is measured.
@@ -103,12 +108,44 @@ impl Timeline {
             None => self.stalls.push(gap),
         }
         if self.stalls.len() > MAX_STALL_COUNT {
+            self.compact_stalls(OVERFLOW_BUCKET);
             self.stalls.sort_by(|left, right| {
                 right.get_milliseconds().total_cmp(&left.get_milliseconds())
             });
             self.stalls.truncate(MAX_STALL_COUNT / 2);
             self.stalls.sort_by_key(|stall| stall.started_at);
         }
+    }
+
+    /// Keeps the longest stall that overlaps each `bucket` of Unix time, every stall in which the epoch
+    /// changed, and every long one. The freeze between two multiples of `bucket` does not change.
+    pub fn compact_stalls(&mut self, bucket: Duration) {
+        let is_long =
+            |stall: &Stall| stall.ended_at.is_none_or(|end| end - stall.started_at >= LONG_STALL);
+        let mut is_kept: Vec<bool> = (self.stalls.iter())
+            .map(|stall| is_long(stall) || self.has_epoch_change(stall))
+            .collect();
+        let get_bucket_index = |nanoseconds: u64| nanoseconds / bucket.as_nanos() as u64;
+        let mut longest_indexes = BTreeMap::new();
+        for (index, stall) in self.stalls.iter().enumerate() {
+            let Some(ended_at) = stall.ended_at else { continue };
+            for key in get_bucket_index(stall.started_at.0)..=get_bucket_index(ended_at.0 - 1) {
+                let longest_index: &mut usize = longest_indexes.entry(key).or_insert(index);
+                if stall.get_milliseconds() > self.stalls[*longest_index].get_milliseconds() {
+                    *longest_index = index;
+                }
+            }
+        }
+        longest_indexes.into_values().for_each(|index| is_kept[index] = true);
+        let mut is_kept = is_kept.into_iter();
+        self.stalls.retain(|_| is_kept.next() == Some(true));
+    }
+
+    /// Returns whether `stall` overlaps the time between the updates of two consecutive epochs.
+    pub fn has_epoch_change(&self, stall: &Stall) -> bool {
+        self.epochs.windows(2).any(|pair| {
+            stall.overlaps_interval(pair[0].last_received_at, pair[1].first_received_at)
+        })
     }
 
     /// Records that some player received `tick`.

@@ -9,12 +9,14 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
-use understudy_operator::api::{ErrorCode, IssueTokensRequest};
+use understudy_operator::api::{ErrorCode, IssueTokensRequest, MatchInfo};
 use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_operator::{AdminConfig, ApiClient, ClientError};
+use understudy_protocol::ids::Epoch;
 
 use super::plan::MatchPlan;
 use crate::bots::Target;
+use crate::recording::Members;
 use crate::testbed::child::ChildProcess;
 use crate::testbed::{Executables, SETTLE_TIMEOUT, Testbed};
 
@@ -38,6 +40,7 @@ pub struct MatchStarter {
 pub struct StartedMatch {
     pub(super) plan: MatchPlan,
     pub(super) epoch: u64,
+    pub(super) members: Option<Members>,
     pub(super) targets: Vec<Target>,
 }
 
@@ -61,11 +64,22 @@ impl MatchStarter {
         &self.client
     }
 
-    /// Starts the match of `plan`, or finds it running, and obtains its tokens.
-    pub async fn start_match(&self, plan: &MatchPlan) -> Result<StartedMatch> {
+    /// Returns a starter whose calls go to the agent at `api_address` while it answers.
+    #[must_use]
+    pub fn prefer_agent(&self, api_address: SocketAddr) -> Self {
+        Self { client: self.client.prefer_agent(api_address), ..self.clone() }
+    }
+
+    /// Starts the match of `plan`, or finds it running.
+    pub async fn start_program(&self, plan: &MatchPlan) -> Result<MatchInfo> {
         let request = plan.create_request(&self.executables.arena);
         let info = retry_call(async || self.client.start_match(&request).await).await;
-        let info = info.with_context(|| format!("start match {}", plan.name))?;
+        info.with_context(|| format!("start match {}", plan.name))
+    }
+
+    /// Starts the match of `plan`, or finds it running, and obtains its tokens.
+    pub async fn start_match(&self, plan: &MatchPlan) -> Result<StartedMatch> {
+        let info = self.start_program(plan).await?;
         let request = IssueTokensRequest {
             count: plan.workload.player_count as u32,
             session_limit: SESSION_LIMIT,
@@ -87,19 +101,33 @@ impl MatchStarter {
             .iter()
             .map(|token| Ok(Target::Token(Arc::new(token.parse()?))))
             .collect::<Result<_>>()?;
-        Ok(StartedMatch { plan: plan.clone(), epoch: info.epoch, targets })
+        let members = (info.primary.zip(info.backup))
+            .map(|hosts| Members { epoch: Epoch(info.epoch), hosts: hosts.into() });
+        Ok(StartedMatch { plan: plan.clone(), epoch: info.epoch, members, targets })
     }
 
     /// Ends the matches `names`, and removes their records.
     pub async fn remove_matches(&self, names: impl IntoIterator<Item = &str>) -> Result<()> {
         let remove_match = async |name: &str| {
-            let result = async {
-                retry_call(async || self.client.stop_match(name, STOP_TIMEOUT).await).await?;
-                retry_call(async || self.client.remove_match(name).await).await
-            };
-            result.await.with_context(|| format!("stop and remove match {name}"))
+            self.stop_match(name).await?;
+            self.remove_record(name).await
         };
         stream::iter(names).map(remove_match).buffer_unordered(API_CONCURRENCY).try_collect().await
+    }
+
+    /// Ends the match `name`.
+    pub async fn stop_match(&self, name: &str) -> Result<()> {
+        let result = retry_call(async || self.client.stop_match(name, STOP_TIMEOUT).await).await;
+        result.map(drop).with_context(|| format!("stop match {name}"))
+    }
+
+    /// Removes the record of the ended match `name`.
+    pub async fn remove_record(&self, name: &str) -> Result<()> {
+        match retry_call(async || self.client.remove_match(name).await).await {
+            // An attempt whose answer was lost has removed it.
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(()),
+            result => result.with_context(|| format!("remove match {name}")),
+        }
     }
 
     /// Starts a proxy for the matches `names`, and returns its listen address for each.

@@ -98,6 +98,10 @@ pub struct FreezeReport {
     pub whole_run: Distribution,
     /// Each failure.
     pub failures: Vec<FailureSummary>,
+    /// The freeze of the matches that lost a member in a declared pause, pooled over all pauses.
+    pub paused: Distribution,
+    /// The number of declared pauses.
+    pub pause_count: usize,
     /// The stages, by the cause of the reconfiguration.
     pub breakdown: BTreeMap<String, Breakdown>,
     /// The reconfigurations that no failure explains and that no operator or rebalancer requested.
@@ -133,10 +137,8 @@ impl FreezeReport {
             });
         }
 
-        let affected_matches = recording.faults.iter().flat_map(|fault| &fault.affected_matches);
-        let failed_epochs: HashSet<_> = affected_matches
-            .map(|affected| (affected.name.as_str(), affected.epoch.get_next().0))
-            .collect();
+        let failed_epochs = collect_successor_epochs(&recording.faults);
+        let paused_epochs = collect_successor_epochs(&recording.pauses);
         let mut reports_by_cause: BTreeMap<String, Vec<&Failover>> = BTreeMap::new();
         let mut unexplained_reconfiguration_count = 0;
         for recorded in &recording.matches {
@@ -149,7 +151,8 @@ impl FreezeReport {
                 } else if !matches!(
                     report.cause,
                     ReconfigurationCause::Start | ReconfigurationCause::Migration
-                ) {
+                ) && !paused_epochs.contains(&(recorded.name.as_str(), report.epoch))
+                {
                     unexplained_reconfiguration_count += 1;
                 }
             }
@@ -163,6 +166,11 @@ impl FreezeReport {
                 timeline.compute_freeze(recording.started_at, recording.ended_at)
             })),
             failures,
+            paused: Distribution::summarize_samples(
+                (recording.pauses.iter())
+                    .flat_map(|pause| FreezeSamples::collect_samples(recording, pause).affected),
+            ),
+            pause_count: recording.pauses.len(),
             breakdown: reports_by_cause
                 .into_iter()
                 .map(|(cause, reports)| (cause, Breakdown::summarize_reports(&reports)))
@@ -191,6 +199,12 @@ impl FreezeReport {
     }
 }
 
+/// Returns the name and the next epoch of each match that lost a member in one of `faults`.
+fn collect_successor_epochs(faults: &[FaultRecord]) -> HashSet<(&str, u64)> {
+    let affected_matches = faults.iter().flat_map(|fault| &fault.affected_matches);
+    affected_matches.map(|it| (it.name.as_str(), it.epoch.get_next().0)).collect()
+}
+
 /// Returns a short phrase for `cause`.
 pub fn describe_cause(cause: ReconfigurationCause) -> &'static str {
     match cause {
@@ -215,9 +229,14 @@ impl fmt::Display for FreezeReport {
         self.affected.write_row(formatter, "affected matches")?;
         self.unaffected.write_row(formatter, "unaffected matches")?;
         self.whole_run.write_row(formatter, "every match, whole run")?;
+        self.paused.write_row(formatter, &format!("matches hit by {} pauses", self.pause_count))?;
         if (2..=MAX_LISTED_FAILURE_COUNT).contains(&self.failures.len()) {
             for failure in &self.failures {
                 failure.affected.write_row(formatter, &format!("{:.41}", failure.description))?;
+                let label = failure.restaging_seconds.map_or("  unaffected".into(), |seconds| {
+                    format!("  unaffected; staged again in {seconds:.1} s")
+                });
+                failure.unaffected.write_row(formatter, &label)?;
             }
         }
         for (cause, breakdown) in &self.breakdown {

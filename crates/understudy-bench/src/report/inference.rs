@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
-use crate::clock::NEVER;
+use super::staging::compute_restaging_time;
 use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
 
 /// Losses of members that are at most this far apart belong to one failure.
 const FAILURE_SEPARATION: Duration = Duration::from_secs(1);
 /// The longest window after a failure in which stalls are attributed to it.
-const MAX_FAILURE_WINDOW: Duration = Duration::from_secs(30);
-/// The largest difference between a stated failure time and the first loss that it explains.
-const FAILURE_TIME_TOLERANCE: Duration = Duration::from_secs(2);
+pub(super) const MAX_FAILURE_WINDOW: Duration = Duration::from_secs(30);
 
 /// Returns one record for each burst of lost members.
 pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
@@ -46,39 +43,14 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
         });
     }
     for fault in &mut faults {
-        let intervals =
-            recording.unstaged_intervals.iter().filter(|(start, _)| *start < fault.ended_at);
-        let restaged_at =
-            intervals.map(|&(_, end)| end).max().filter(|&end| end > fault.started_at);
-        fault.restaging_time = restaged_at
-            .map(|end| if end == NEVER { Duration::MAX } else { end - fault.started_at });
+        fault.restaging_time = compute_restaging_time(recording, fault);
     }
     faults
 }
 
-/// Returns, for each time in `failure_times`, the nearby fault that affected the most matches.
-pub fn select_faults(
-    faults: &[FaultRecord],
-    failure_times: &[WallTime],
-) -> Result<Vec<FaultRecord>> {
-    let select_fault = |&time: &WallTime| {
-        let is_near = |fault: &&FaultRecord| {
-            (fault.started_at - time).max(time - fault.started_at) <= FAILURE_TIME_TOLERANCE
-        };
-        let fault = faults.iter().filter(is_near).max_by_key(|fault| fault.affected_matches.len());
-        fault.cloned().with_context(|| {
-            format!(
-                "no match lost a member within {FAILURE_TIME_TOLERANCE:?} of --failure-at {}",
-                time.0 as f64 / 1e9
-            )
-        })
-    };
-    failure_times.iter().map(select_fault).collect()
-}
-
 /// Returns the time at which each epoch of the match lost a member. The players' clock is used
 /// where they saw the epoch end, since the stalls are on that clock.
-fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
+pub(super) fn find_member_losses(recorded: &MatchRecording) -> BTreeMap<Epoch, WallTime> {
     let spans = &recorded.timeline.epochs;
     let mut losses: BTreeMap<Epoch, WallTime> =
         spans.windows(2).map(|pair| (pair[0].epoch, pair[0].last_received_at)).collect();

@@ -1,11 +1,14 @@
 //! The result of a benchmark, as text, JSON and SVG plots.
 
+pub mod declared;
 pub mod distribution;
 pub mod freeze;
 pub mod inference;
+pub mod operations;
 pub mod overhead;
 pub mod plot;
 pub mod promises;
+pub mod staging;
 
 #[cfg(test)]
 mod tests;
@@ -18,6 +21,7 @@ use serde::Serialize;
 
 use crate::recording::Recording;
 use freeze::FreezeReport;
+use operations::OperationReport;
 use overhead::{LatencyReport, ResourceSample, UsageRow};
 use promises::Verdict;
 
@@ -48,6 +52,8 @@ pub struct Report {
     pub verdict: Verdict,
     /// The freeze.
     pub freeze: Option<FreezeReport>,
+    /// The starts and stops of matches.
+    pub operations: OperationReport,
     /// The added latency.
     pub latency: Option<LatencyReport>,
     /// The CPU and memory overhead.
@@ -73,6 +79,7 @@ impl Default for Report {
             core_count: crate::count_cores(),
             verdict: Verdict::default(),
             freeze: None,
+            operations: OperationReport::default(),
             latency: None,
             usage: Vec::new(),
             resources: Vec::new(),
@@ -95,6 +102,7 @@ impl Report {
     pub fn add_recording(&mut self, recording: Recording) -> FreezeReport {
         self.check_recording(&recording);
         let freeze = FreezeReport::summarize_recording(&recording);
+        self.operations = OperationReport::summarize_recording(&recording);
         self.recording = Some(recording);
         self.freeze.insert(freeze).clone()
     }
@@ -109,16 +117,19 @@ impl Report {
         self.verdict.has_passed() && self.problems.is_empty()
     }
 
-    /// Writes `report.txt`, `report.json`, `recording.json` and the plots into `directory`.
+    /// Writes `report.txt`, `report.json`, the recording and the plots into `directory`.
     pub fn write_files(&self, directory: &Path) -> Result<()> {
         let write_all = || {
             std::fs::create_dir_all(directory)?;
             std::fs::write(directory.join("report.txt"), self.to_string())?;
             std::fs::write(directory.join("report.json"), serde_json::to_vec_pretty(self)?)?;
             if let Some(recording) = &self.recording {
-                recording.write_file(&directory.join("recording.json"))?;
+                recording.write_file(&directory.join(recording.get_file_name()))?;
                 plot::draw_freezes(recording, &directory.join("freeze.svg"))?;
                 plot::draw_gaps(recording, &directory.join("gaps.svg"))?;
+                if !recording.hosts.is_empty() {
+                    plot::draw_failures(recording, directory)?;
+                }
             }
             if let Some(latency) = &self.latency {
                 plot::draw_latencies(latency, directory)?;
@@ -137,6 +148,7 @@ impl fmt::Display for Report {
         if let Some(freeze) = &self.freeze {
             freeze.fmt(formatter)?;
         }
+        self.operations.fmt(formatter)?;
         if let Some(latency) = &self.latency {
             latency.fmt(formatter)?;
         }

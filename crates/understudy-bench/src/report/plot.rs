@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use plotters::prelude::*;
@@ -9,11 +10,15 @@ use understudy_protocol::time::WallTime;
 
 use super::freeze::FreezeSamples;
 use super::overhead::{LatencyReport, ResourceSample};
+use super::staging::{count_unstaged, list_freezes};
 use crate::history::latency::{LatencyHistogram, Measurements};
 use crate::recording::Recording;
 
 /// Keeps a plot of a large run to about a megabyte. The highest points are kept.
 const MAX_POINT_COUNT: usize = 4000;
+/// Later failures get no timeline.
+const MAX_TIMELINE_COUNT: usize = 20;
+const TIMELINE_STEP_COUNT: u32 = 400;
 const QUANTILE_COUNT: u32 = 200;
 /// A palette that stays distinct under the common kinds of colour blindness.
 const COLORS: [RGBColor; 6] = [
@@ -158,6 +163,54 @@ pub fn draw_gaps(recording: &Recording, path: &Path) -> Result<()> {
         series,
     }
     .draw_file(path)
+}
+
+/// Draws two timelines of each failure: `failure-N.svg` until the last match has resumed, and
+/// `failure-N-staging.svg` until all are staged again.
+pub fn draw_failures(recording: &Recording, directory: &Path) -> Result<()> {
+    for (number, fault) in (1..).zip(recording.faults.iter().take(MAX_TIMELINE_COUNT)) {
+        let freezes: Vec<_> = list_freezes(recording, fault).collect();
+        let count_frozen =
+            |time| freezes.iter().filter(|it| it.overlaps_interval(time, time)).count();
+        let count_resumed = |time| {
+            freezes.iter().filter(|it| it.ended_at.is_some_and(|ended_at| ended_at <= time)).count()
+        };
+        let count_without_spare = |time| count_unstaged(recording, time) as usize;
+        let counters: [(&str, &dyn Fn(WallTime) -> usize); 3] = [
+            ("frozen", &count_frozen),
+            ("resumed", &count_resumed),
+            ("without a staged spare", &count_without_spare),
+        ];
+        let resumed_at = freezes.iter().filter_map(|stall| stall.ended_at).max();
+        let resumption_time = resumed_at.unwrap_or_default() - fault.started_at;
+        let restaging_time = fault.restaging_time.unwrap_or_default();
+        let restaging_time = restaging_time.min(recording.ended_at - fault.started_at);
+        for (suffix, duration, counters) in
+            [("", resumption_time, &counters[..2]), ("-staging", restaging_time, &counters[..])]
+        {
+            let step = duration.max(Duration::from_secs(1)).mul_f64(1.2) / TIMELINE_STEP_COUNT;
+            let collect_series =
+                |&(label, count_matches): &(&str, &dyn Fn(WallTime) -> usize)| Series {
+                    label: label.into(),
+                    points: (0..=TIMELINE_STEP_COUNT)
+                        .map(|index| step * index)
+                        .map(|offset| {
+                            (offset.as_secs_f64(), count_matches(fault.started_at + offset) as f64)
+                        })
+                        .collect(),
+                    is_line: true,
+                };
+            Plot {
+                title: &format!("Failure {number}: {} lost members", fault.affected_matches.len()),
+                x_label: "time since the failure (s)",
+                y_label: "matches",
+                format_x: format_number,
+                series: counters.iter().map(collect_series).collect(),
+            }
+            .draw_file(&directory.join(format!("failure-{number}{suffix}.svg")))?;
+        }
+    }
+    Ok(())
 }
 
 /// Draws `update-latency.svg` and `reply-latency.svg` in `directory`.

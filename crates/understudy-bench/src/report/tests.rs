@@ -6,11 +6,14 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::time::WallTime;
 
 use super::Report;
+use super::declared::{DeclaredFault, attribute_losses};
 use super::distribution::Distribution;
-use super::inference::{infer_faults, select_faults};
+use super::inference::infer_faults;
 use crate::history::timeline::Stall;
 use crate::history::violation::ViolationKind;
-use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
+use crate::recording::{
+    AffectedMatch, FaultRecord, HostRecording, MatchRecording, Members, Recording, StagingSample,
+};
 
 fn get_time(milliseconds: u64) -> WallTime {
     WallTime(0) + Duration::from_millis(milliseconds)
@@ -117,8 +120,6 @@ fn merged_files_give_the_failures_and_an_infinite_freeze() {
     assert_eq!(error.to_string(), "match a is in two recordings");
 
     merged.faults = infer_faults(&merged);
-    assert_eq!(select_faults(&merged.faults, &[get_time(20_500)]).unwrap(), merged.faults[1..]);
-    assert!(select_faults(&merged.faults, &[get_time(10_000)]).is_err());
     let mut report = Report::default();
     let freeze = report.add_recording(merged);
 
@@ -134,4 +135,102 @@ fn merged_files_give_the_failures_and_an_infinite_freeze() {
     assert!(
         std::fs::read_to_string(directory.path().join("gaps.svg")).unwrap().contains("<circle")
     );
+}
+
+#[test]
+fn compacted_file_is_small_and_keeps_the_freeze_of_every_aligned_window() {
+    const MATCH_COUNT: usize = 100;
+    let mut random = fastrand::Rng::with_seed(1);
+    let create_saturated_match = |index| {
+        let mut recorded = create_match(&format!("match-{index}"), &[]);
+        let mut started_at = get_time(0);
+        while started_at < get_time(120_000) {
+            let ended_at = started_at + Duration::from_micros(random.u64(40_000..150_000));
+            recorded.timeline.add_gap(Stall { started_at, ended_at: Some(ended_at) });
+            started_at = ended_at;
+        }
+        recorded.timeline.add_gap(Stall { started_at, ended_at: Some(get_time(123_300)) });
+        recorded.timeline.add_gap(Stall { started_at: get_time(124_000), ended_at: None });
+        recorded
+    };
+    let original =
+        create_recording((0..MATCH_COUNT).map(create_saturated_match).collect(), Vec::new());
+    let mut compacted = original.clone();
+    compacted.compact_recording(Duration::from_secs(5));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(compacted.get_file_name());
+    compacted.write_file(&path).unwrap();
+    let loaded = Recording::read_file(&path).unwrap();
+
+    let byte_count = path.metadata().unwrap().len() as usize;
+    assert!(byte_count < 150 * MATCH_COUNT, "the file has {byte_count} bytes");
+    for (original, loaded) in original.matches.iter().zip(&loaded.matches) {
+        for start in (0..115_000).step_by(5000) {
+            let [expected, actual] = [original, loaded].map(|recorded| {
+                recorded.timeline.compute_freeze(get_time(start), get_time(start + 5000)).unwrap()
+            });
+            // Rounding may move a stall that ends within 1 ms of the boundary.
+            let is_at_boundary = original.timeline.stalls.iter().any(|stall| {
+                stall
+                    .ended_at
+                    .is_some_and(|end| (get_time(start)..get_time(start + 1)).contains(&end))
+            });
+            assert!(is_at_boundary || (expected..expected + 0.11).contains(&actual), "{start}");
+        }
+    }
+    let mut report = Report::default();
+    report.check_recording(&loaded);
+    assert_eq!(report.verdict.violations.count_violations("P5"), 2 * MATCH_COUNT as u64);
+}
+
+#[test]
+fn compaction_keeps_a_short_stall_at_an_epoch_change() {
+    let mut timeline = create_match("a", &[(1000, Some(1100))]).timeline;
+    for (start, end) in [(2000, 2200), (3000, 3150)] {
+        timeline.add_gap(Stall { started_at: get_time(start), ended_at: Some(get_time(end)) });
+    }
+    timeline.compact_stalls(Duration::from_secs(5));
+    let lengths: Vec<_> = timeline.stalls.iter().map(Stall::get_milliseconds).collect();
+    assert_eq!(lengths, [100.0, 200.0]);
+}
+
+#[test]
+fn declared_faults_explain_only_the_losses_on_their_hosts() {
+    let create_hosted_match = |name, host: &str, start, end| MatchRecording {
+        initial_members: Some(Members { epoch: Epoch(1), hosts: [host.into(), "other".into()] }),
+        ..create_match(name, &[(start, Some(end))])
+    };
+    let matches = vec![
+        create_hosted_match("failed", "host-1", 9980, 10_280),
+        create_hosted_match("bystander", "host-2", 10_100, 10_200),
+        create_hosted_match("paused", "host-2", 19_990, 20_700),
+    ];
+    let mut recording = create_recording(matches, Vec::new());
+    for (host, rack, unstaged_seconds) in [("host-1", "rack-1", 0..0), ("host-2", "rack-2", 11..14)]
+    {
+        let create_sample = |second: u64| StagingSample {
+            sampled_at: get_time(second * 1000),
+            staged_count: 1,
+            unstaged_count: (unstaged_seconds.contains(&second) || second == 21).into(),
+        };
+        let samples = (0..60).map(create_sample).collect();
+        recording.hosts.insert(host.into(), HostRecording { rack: rack.into(), samples });
+    }
+    let declare_fault =
+        |time, name: &str| [DeclaredFault { started_at: get_time(time), names: vec![name.into()] }];
+
+    let notes = attribute_losses(
+        &mut recording,
+        &declare_fault(10_000, "rack-1"),
+        &declare_fault(20_000, "host-2"),
+    );
+    assert!(notes.unwrap()[0].starts_with("1 further losses"));
+    let freeze = Report::default().add_recording(recording.clone());
+    assert_eq!((freeze.affected.count, freeze.affected.max_ms.0), (1, 300.0));
+    assert_eq!((freeze.unaffected.count, freeze.unaffected.max_ms.0), (2, 100.0));
+    assert_eq!((freeze.paused.count, freeze.paused.max_ms.0), (1, 710.0));
+    assert_eq!(freeze.failures[0].restaging_seconds, Some(4.0));
+
+    attribute_losses(&mut recording, &declare_fault(40_000, "rack-1"), &[]).unwrap();
+    assert_eq!(recording.problems, ["no match lost a member at the failure 40.0 rack-1"]);
 }

@@ -1,34 +1,56 @@
-//! Load for an existing cluster from many machines, and the merge of what they recorded.
+//! Load for an existing cluster from many machines.
 
+use std::collections::{BTreeMap, HashSet};
+use std::future::pending;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::time::{Instant, sleep, sleep_until};
-use understudy_operator::ApiClient;
-use understudy_operator::api::MatchState;
+use futures_util::future::join_all;
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use tokio::time::{sleep, timeout};
+use understudy_operator::api::{HostInfo, HostState};
 use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_protocol::time::WallTime;
 
-use super::failover::add_freeze_targets;
-use super::{get_default_match_count, parse_seconds};
+use super::{get_default_match_count, parse_seconds, parse_unix_time};
 use crate::clock::{NEVER, read_wall_time};
 use crate::load::Load;
-use crate::load::plan::LoadOptions;
-use crate::load::starter::MatchStarter;
-use crate::recording::Recording;
+use crate::load::churn::run_churn;
+use crate::load::operations::OperationLog;
+use crate::load::plan::{Access, LoadOptions, MatchPlan};
+use crate::load::reports::ReportCollector;
+use crate::load::staging::sample_staging;
+use crate::load::starter::{MatchStarter, StartedMatch, retry_call};
+use crate::recording::{HostRecording, OperationKind, Recording};
 use crate::report::Report;
-use crate::report::inference::{infer_faults, select_faults};
+use crate::report::inference::infer_faults;
 use crate::testbed::Executables;
 
-const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the reports of the agents may delay the final recording.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One of several equal parts of the matches, written `INDEX/COUNT`.
 #[derive(Debug, Clone, Copy)]
 struct Share {
     index: usize,
     count: usize,
+}
+
+impl Share {
+    /// Returns the items that belong to this share.
+    fn select_items<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
+        items.into_iter().skip(self.index).step_by(self.count)
+    }
+
+    /// Returns the times of this share, if all shares together have `rate` per second from `origin` on.
+    fn schedule_times(self, origin: WallTime, rate: f64) -> impl Iterator<Item = WallTime> {
+        self.select_items(0u32..)
+            .map(move |index| origin + Duration::from_secs_f64(f64::from(index) / rate))
+    }
 }
 
 impl FromStr for Share {
@@ -44,9 +66,9 @@ impl FromStr for Share {
     }
 }
 
-fn parse_unix_time(text: &str) -> Result<WallTime, &'static str> {
-    let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    Ok(WallTime(0) + duration.ok_or("expected seconds since 1970, as `date +%s.%N` prints them")?)
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    let rate = text.parse().ok().filter(|rate| (0.01..=1e6).contains(rate));
+    rate.ok_or("expected a number per second from 0.01 to 1000000")
 }
 
 /// The options of a load for an existing cluster.
@@ -81,24 +103,198 @@ pub struct LoadArguments {
     /// The file for the recording, which `bench merge` reads
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// List all matches every second, to time restaging; pass it to one process only
-    #[arg(long = "watch-restaging")]
-    watches_restaging: bool,
+    /// The starts per second of all shares together [default: as fast as --start-concurrency allows]
+    #[arg(long, value_name = "N", value_parser = parse_rate)]
+    start_rate: Option<f64>,
+    /// The starts of this share that may be in progress
+    #[arg(long, value_name = "N", default_value = "16")]
+    start_concurrency: NonZeroUsize,
+    /// The further matches that all shares together start and end each second of the measurement
+    #[arg(long = "churn", value_name = "N", value_parser = parse_rate)]
+    churn_rate: Option<f64>,
+    /// Of the short gaps of a match, only the longest in each interval of this length is recorded
+    #[arg(long = "gap-bucket", value_name = "SECONDS", default_value = "5")]
+    gap_bucket_seconds: NonZeroU16,
+    /// Accepted for compatibility; restaging is always timed
+    #[arg(long = "watch-restaging", hide = true)]
+    _watches_restaging: bool,
     /// Leave the matches running at the end
     #[arg(long = "keep-matches")]
     keeps_matches: bool,
 }
 
-/// Plays a share of the matches on an existing cluster, and writes the recording.
-pub async fn run_load(arguments: &LoadArguments, report: &mut Report) -> Result<()> {
+/// One process of a load.
+struct ShareRun<'a> {
+    arguments: &'a LoadArguments,
+    plans: Vec<MatchPlan>,
+    /// One for each agent to which this share sends its calls.
+    starters: Vec<MatchStarter>,
+    /// The hosts that this share samples.
+    hosts: Vec<HostInfo>,
+    log: OperationLog,
+}
+
+async fn sleep_until_time(time: WallTime) {
+    if time == NEVER { pending().await } else { sleep(time - read_wall_time()).await }
+}
+
+impl ShareRun<'_> {
+    /// Returns the matches in the order in which their starts succeed.
+    fn start_matches(&self) -> impl Stream<Item = StartedMatch> {
+        let LoadArguments { share, start_rate, start_concurrency, .. } = *self.arguments;
+        let start_times =
+            share.schedule_times(read_wall_time(), start_rate.unwrap_or(f64::INFINITY));
+        let starts = self.plans.iter().zip(self.starters.iter().cycle()).zip(start_times);
+        stream::iter(starts)
+            .map(async |((plan, starter), time)| {
+                sleep_until_time(time).await;
+                let start = async || starter.start_match(plan).await;
+                self.log.run_operation(OperationKind::Start, start).await
+            })
+            .buffer_unordered(start_concurrency.get())
+            .filter_map(std::future::ready)
+    }
+
+    /// Makes bots join each match of `starts`. It may be dropped and called again.
+    async fn join_matches(
+        &self,
+        load: &mut Load,
+        starts: &mut (impl Stream<Item = StartedMatch> + Unpin),
+    ) -> Result<()> {
+        while let Some(started) = starts.next().await {
+            load.add_match(started).await?;
+        }
+        // The checker reports each bot that never joins.
+        _ = load.bots.wait_until_joined().await;
+        eprintln!("ready: {} of {} matches play", load.get_match_count(), self.plans.len());
+        Ok(())
+    }
+
+    /// Starts and plays the matches until the end of the measurement.
+    async fn play_matches(
+        &self,
+        load: &mut Load,
+        hosts: &mut BTreeMap<String, HostRecording>,
+    ) -> Result<()> {
+        let LoadArguments { start_at, duration, .. } = *self.arguments;
+        let mut starts = pin!(self.start_matches().fuse());
+        if self.arguments.load.access == Access::Proxy {
+            load.add_matches(starts.as_mut().collect().await, Access::Proxy).await?;
+        }
+        let is_ready = tokio::select! {
+            result = self.join_matches(load, &mut starts) => result.map(|()| true)?,
+            () = sleep_until_time(start_at.unwrap_or(NEVER)) => false,
+        };
+        let started_at = start_at.unwrap_or_else(read_wall_time);
+        sleep_until_time(started_at).await;
+        load.begin_measurement().await?;
+
+        let client = self.starters[0].get_client();
+        let samplers = self.hosts.iter().zip(hosts.values_mut()).map(|(host, recorded)| {
+            sample_staging(client.select_agent(host.api_address), &mut recorded.samples)
+        });
+        let join_late_matches =
+            async { if is_ready { Ok(()) } else { self.join_matches(load, &mut starts).await } };
+        let ended_at = started_at + duration;
+        let background =
+            async { tokio::join!(join_all(samplers), self.run_churn(started_at, ended_at)) };
+        let work = async {
+            tokio::try_join!(join_late_matches, background.map(Ok))?;
+            pending().await
+        };
+        tokio::select! {
+            result = work => result,
+            () = sleep_until_time(ended_at) => Ok(()),
+        }
+    }
+
+    async fn run_churn(&self, started_at: WallTime, ended_at: WallTime) {
+        let LoadArguments { share, churn_rate, load, name_prefix, .. } = self.arguments;
+        let Some(rate) = *churn_rate else { return };
+        // The time keeps the names apart from those that an interrupted run has left.
+        let prefix =
+            format!("{name_prefix}-churn-{}-{}", started_at.0 / 1_000_000_000, share.index);
+        let start_times = share.schedule_times(started_at.max(read_wall_time()), rate);
+        let create_plan = |index| load.plan_match(&prefix, index);
+        run_churn(&self.starters, start_times, ended_at, create_plan, &self.log).await;
+    }
+}
+
+/// Plays a share of the matches on an existing cluster, and writes the recording. The measurement
+/// ends early when `wait_for_interruption` returns, and its next return cancels the remaining work.
+pub async fn run_load(
+    arguments: &LoadArguments,
+    report: &mut Report,
+    mut wait_for_interruption: impl AsyncFnMut() -> anyhow::Error,
+) -> Result<()> {
+    let run = tokio::select! {
+        result = prepare_run(arguments) => result?,
+        error = wait_for_interruption() => return Err(error),
+    };
+    eprintln!("Starting {} matches", run.plans.len());
+    let options = LoadOptions {
+        seed: arguments.load.seed.wrapping_add(arguments.share.index as u64),
+        ..arguments.load.clone()
+    };
+    let starter = run.starters[0].clone();
+    let mut load = Load::new(starter.clone(), &options, &run.plans)?;
+    let mut hosts = (run.hosts.iter())
+        .map(|host| {
+            (host.name.clone(), HostRecording { rack: host.rack.clone(), samples: Vec::new() })
+        })
+        .collect();
+    let agreed_end = arguments.start_at.map_or(NEVER, |start_at| start_at + arguments.duration);
+    let outcome = tokio::select! {
+        result = run.play_matches(&mut load, &mut hosts) => result,
+        () = sleep_until_time(agreed_end) => Ok(()),
+        error = wait_for_interruption() => {
+            report.notes.push(format!("the measurement was {error}"));
+            Ok(())
+        }
+    };
+
+    let (mut recording, mut reports) = load.finish_bots(read_wall_time(), outcome).await?;
+    let missing_count = run.plans.len() - recording.matches.len();
+    if missing_count > 0 {
+        let Share { index, count } = arguments.share;
+        (recording.problems)
+            .push(format!("{missing_count} matches of share {index}/{count} did not start"));
+    }
+    recording.hosts = hosts;
+    run.log.move_operations(&mut recording);
+    recording.compact_recording(Duration::from_secs(arguments.gap_bucket_seconds.get().into()));
+    reports.annotate_recording(&mut recording);
+    recording.problems.push("the reports of the agents were not collected".into());
+    recording.write_file(&arguments.output)?;
+    recording.problems.pop();
+
+    let finish_run = async {
+        collect_reports(&starter, &mut reports, &mut recording).await;
+        recording.write_file(&arguments.output)?;
+        eprintln!("recorded: {}", arguments.output.display());
+        if arguments.keeps_matches {
+            return Ok(());
+        }
+        starter.remove_matches(recording.matches.iter().map(|it| it.name.as_str())).await
+    };
+    let result = tokio::select! {
+        result = finish_run => result,
+        error = wait_for_interruption() => Err(error),
+    };
+    recording.faults = infer_faults(&recording);
+    report.add_recording(recording);
+    result
+}
+
+async fn prepare_run(arguments: &LoadArguments) -> Result<ShareRun<'_>> {
     let executables = match arguments.arena.clone() {
         Some(arena) => Executables { understudy: std::env::current_exe()?, arena },
         None => Executables::find_installed()?,
     };
     let starter = MatchStarter::connect_cluster(arguments.config.clone(), executables)?;
-    let Share { index, count } = arguments.share;
+    let share @ Share { index, count } = arguments.share;
     let all_plans = arguments.load.plan_matches(&arguments.name_prefix, get_default_match_count());
-    let mut plans: Vec<_> = all_plans.into_iter().skip(index).step_by(count).collect();
+    let mut plans: Vec<_> = share.select_items(all_plans).collect();
     ensure!(!plans.is_empty(), "--share {index}/{count} has no match; raise --matches");
     for plan in &mut plans {
         (plan.primary_host, plan.backup_host) =
@@ -112,91 +308,39 @@ pub async fn run_load(arguments: &LoadArguments, report: &mut Report) -> Result<
         .open(output)
         .with_context(|| format!("open {}", output.display()))?;
 
-    eprintln!("Starting {} matches", plans.len());
-    let options = LoadOptions {
-        seed: arguments.load.seed.wrapping_add(index as u64),
-        ..arguments.load.clone()
+    let all_hosts = retry_call(async || starter.get_client().list_hosts().await).await;
+    let hosts: Vec<_> = share.select_items(all_hosts.context("list the hosts")?).collect();
+    let mut starters: Vec<_> = (hosts.iter().filter(|host| host.state != HostState::Down))
+        .map(|host| starter.prefer_agent(host.api_address))
+        .collect();
+    if starters.is_empty() {
+        starters.push(starter);
+    }
+    Ok(ShareRun { arguments, plans, starters, hosts, log: OperationLog::default() })
+}
+
+/// Adds the reports of the agents to `recording`, first those of the matches that changed their epoch.
+async fn collect_reports(
+    starter: &MatchStarter,
+    reports: &mut ReportCollector,
+    recording: &mut Recording,
+) {
+    let changed_matches = recording.matches.iter().filter(|it| it.timeline.epochs.len() > 1);
+    let changed_names: HashSet<&str> = changed_matches.map(|it| it.name.as_str()).collect();
+    let fetch_all = async {
+        let client = starter.get_client();
+        let first_result =
+            reports.fetch_reports(client, |name, _| changed_names.contains(name)).await;
+        first_result
+            .and(reports.fetch_reports(client, |name, _| !changed_names.contains(name)).await)
     };
-    let mut load = Load::start_load(starter.clone(), &options, &plans).await?;
-    eprintln!("ready: all bots play");
-    let start_at = arguments.start_at.unwrap_or_else(read_wall_time);
-    if arguments.start_at.is_some() {
-        sleep(start_at - read_wall_time()).await;
-        load.begin_measurement().await?;
+    let result =
+        timeout(REPORT_TIMEOUT, fetch_all).await.context("collect the reports of the agents");
+    recording.problems.extend(result.flatten().err().map(|error| format!("{error:#}")));
+    reports.annotate_recording(recording);
+    // Other shares may have begun to remove their matches.
+    for recorded in &mut recording.matches {
+        (recorded.reconfigurations)
+            .retain(|it| WallTime::from(it.completed_at) <= recording.ended_at);
     }
-    let deadline = Instant::now() + (start_at + arguments.duration - read_wall_time());
-    let mut unstaged_intervals = Vec::new();
-    tokio::select! {
-        () = sleep_until(deadline) => {}
-        () = watch_staging(starter.get_client(), &mut unstaged_intervals), if arguments.watches_restaging => {}
-    }
-
-    let mut recording = Recording { unstaged_intervals, ..load.finish_load(Ok(())).await? };
-    recording.write_file(output)?;
-    recording.faults = infer_faults(&recording);
-    report.add_recording(recording);
-    if !arguments.keeps_matches {
-        let result = starter.remove_matches(plans.iter().map(|plan| plan.name.as_str())).await;
-        report.problems.extend(result.err().map(|error| format!("{error:#}")));
-    }
-    Ok(())
-}
-
-/// Records the intervals in which the cluster does not list every match as protected and staged.
-/// An interval that has not ended extends to the end of time.
-async fn watch_staging(client: &ApiClient, intervals: &mut Vec<(WallTime, WallTime)>) {
-    loop {
-        let listed_at = read_wall_time();
-        let is_staged = client.list_matches().await.is_ok_and(|matches| {
-            matches.iter().all(|info| {
-                info.ended_at.is_some()
-                    || (info.state == MatchState::Protected && info.spare.is_some())
-            })
-        });
-        match intervals.last_mut().filter(|(_, end)| *end == NEVER) {
-            Some((_, end)) if is_staged => *end = read_wall_time(),
-            None if !is_staged => intervals.push((listed_at, NEVER)),
-            _ => {}
-        }
-        sleep(WATCH_INTERVAL).await;
-    }
-}
-
-/// The options of a merge.
-#[derive(Debug, Clone, clap::Args)]
-pub struct MergeArguments {
-    /// The recordings of `bench load`
-    #[arg(required = true, value_name = "FILE")]
-    files: Vec<PathBuf>,
-    /// Pool the freeze over the failures at these times only [default: every burst of lost members]
-    #[arg(long = "failure-at", value_name = "UNIX_SECONDS", value_parser = parse_unix_time)]
-    failure_times: Vec<WallTime>,
-    /// An interval in which the conditions of P5 did not hold, such as a partition
-    #[arg(long = "blocked", num_args = 2, value_names = ["START", "END"], value_parser = parse_unix_time)]
-    blocked_times: Vec<WallTime>,
-    /// Compare with the targets for a rack instead of those for a host
-    #[arg(long = "rack")]
-    fails_racks: bool,
-}
-
-/// Merges recordings into one report.
-pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> {
-    let mut recording = Recording::default();
-    for path in &arguments.files {
-        recording
-            .merge_recording(Recording::read_file(path)?)
-            .with_context(|| format!("merge {}", path.display()))?;
-    }
-    if recording.faults.is_empty() {
-        recording.faults = infer_faults(&recording);
-    }
-    if !arguments.failure_times.is_empty() {
-        recording.faults = select_faults(&recording.faults, &arguments.failure_times)?;
-    }
-    recording
-        .blocked_intervals
-        .extend(arguments.blocked_times.as_chunks().0.iter().map(|&[start, end]| (start, end)));
-    let freeze = report.add_recording(recording);
-    add_freeze_targets(report, &freeze, None, arguments.fails_racks);
-    Ok(())
 }

@@ -5,6 +5,7 @@ pub mod demo;
 pub mod failover;
 pub mod fleet;
 pub mod latency;
+pub mod merge;
 pub mod soak;
 pub mod usage;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use understudy_operator::LocalClusterOptions;
+use understudy_protocol::time::WallTime;
 
 use crate::testbed::network::Isolation;
 use crate::testbed::{ArbiterKind, Executables, Testbed, TestbedOptions};
@@ -93,6 +95,12 @@ impl ClusterArguments {
 /// Returns a number of `full` matches that leaves this machine mostly idle.
 pub fn get_default_match_count() -> usize {
     (crate::count_cores() * 5 / 4).clamp(4, 40)
+}
+
+/// Parses seconds since 1970, which may have a fraction.
+pub fn parse_unix_time(text: &str) -> Result<WallTime, &'static str> {
+    let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    Ok(WallTime(0) + duration.ok_or("expected seconds since 1970, as `date +%s.%N` prints them")?)
 }
 
 /// Parses a number of seconds, which may have a fraction.

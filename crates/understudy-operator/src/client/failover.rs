@@ -38,6 +38,20 @@ impl EndpointSet {
         Self { transport, addresses, preferred_index: AtomicUsize::new(0) }
     }
 
+    /// Returns a set that shares the connections of this one, and tries `address` first.
+    pub(super) fn prefer_address(&self, address: SocketAddr) -> Self {
+        let mut others = self.addresses.clone();
+        others.retain(|other| *other != address);
+        let mut endpoints = Self::new(self.transport.clone(), others);
+        endpoints.addresses.insert(0, address);
+        endpoints
+    }
+
+    /// Returns a set that shares the connections of this one, and has no agent but `address`.
+    pub(super) fn select_address(&self, address: SocketAddr) -> Self {
+        Self::new(self.transport.clone(), vec![address])
+    }
+
     /// Sends `request` to one agent after another, until `receive` completes for a response.
     pub(super) async fn send_request<T, F: Future<Output = Result<T, ClientError>>>(
         &self,

@@ -4,6 +4,7 @@ mod failover;
 pub mod transport;
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,18 @@ impl ApiClient {
         }
         let transport = Transport::new(&config.ca_certificate, &config.token)?;
         Ok(Self { endpoints: Arc::new(EndpointSet::new(transport, config.endpoints.clone())) })
+    }
+
+    /// Returns a client that tries the agent at `api_address` first. The connections are shared.
+    #[must_use]
+    pub fn prefer_agent(&self, api_address: SocketAddr) -> Self {
+        Self { endpoints: Arc::new(self.endpoints.prefer_address(api_address)) }
+    }
+
+    /// Returns a client that calls only the agent at `api_address`. The connections are shared.
+    #[must_use]
+    pub fn select_agent(&self, api_address: SocketAddr) -> Self {
+        Self { endpoints: Arc::new(self.endpoints.select_address(api_address)) }
     }
 
     /// Starts a match, and returns once it is listening, protected and, if possible, staged.

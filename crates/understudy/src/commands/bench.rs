@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use tokio::signal::unix::{SignalKind, signal};
 use understudy_bench::faults::{FaultArguments, run_faults};
 use understudy_bench::report::Report;
 use understudy_bench::scenario::failover::{
     DrainArguments, FailoverArguments, run_drain, run_failover,
 };
-use understudy_bench::scenario::fleet::{LoadArguments, MergeArguments, run_load, run_merge};
+use understudy_bench::scenario::fleet::{LoadArguments, run_load};
 use understudy_bench::scenario::latency::{Disturbance, LatencyArguments, run_latency};
+use understudy_bench::scenario::merge::{MergeArguments, run_merge};
 use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
 use understudy_bench::scenario::usage::{UsageArguments, run_usage};
 use understudy_bench::scenario::{ClusterArguments, Environment};
@@ -119,7 +120,9 @@ fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
         Scenario::Faults(arguments) => {
             run_until_signal(run_faults(&create_environment(true)?, arguments, report))
         }
-        Scenario::Load(arguments) => run_until_signal(run_load(arguments, report)),
+        Scenario::Load(arguments) => {
+            run_async(async { run_load(arguments, report, watch_signals()?).await })
+        }
         Scenario::Merge(arguments) => run_merge(arguments, report),
     }
 }
@@ -150,14 +153,24 @@ async fn run_all(
 /// Runs `future`. A termination signal drops it, which ends its processes and removes its files.
 pub(super) fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     run_async(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut hangup = signal(SignalKind::hangup())?;
+        let mut wait_for_signal = watch_signals()?;
         tokio::select! {
             result = future => result,
-            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
-            _ = hangup.recv() => bail!("interrupted by SIGHUP"),
+            error = wait_for_signal() => Err(error),
+        }
+    })
+}
+
+/// Returns a function that waits for the next termination signal, and describes it as an error.
+fn watch_signals() -> Result<impl AsyncFnMut() -> anyhow::Error> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(async move || {
+        tokio::select! {
+            _ = interrupt.recv() => anyhow!("interrupted by SIGINT"),
+            _ = terminate.recv() => anyhow!("interrupted by SIGTERM"),
+            _ = hangup.recv() => anyhow!("interrupted by SIGHUP"),
         }
     })
 }

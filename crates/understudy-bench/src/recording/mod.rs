@@ -1,10 +1,11 @@
 //! Everything that a run observed, in a form that is stored and merged across machines.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+mod file;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use understudy_operator::api::Failover;
 use understudy_protocol::ids::Epoch;
@@ -13,8 +14,6 @@ use understudy_protocol::time::WallTime;
 use crate::history::latency::Measurements;
 use crate::history::timeline::Timeline;
 use crate::history::violation::ViolationLog;
-
-const RECORDING_FORMAT_VERSION: u32 = 1;
 
 /// The observations of one match.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -29,6 +28,78 @@ pub struct MatchRecording {
     pub reconfigurations: Vec<Failover>,
     /// The number of times that its replicas drifted, in output or in memory.
     pub drift_count: u32,
+    /// The members in the epoch that precedes `reconfigurations`.
+    #[serde(default)]
+    pub initial_members: Option<Members>,
+}
+
+/// The hosts of the primary and of the backup in one epoch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The names of the hosts.
+    pub hosts: [String; 2],
+}
+
+impl From<&Failover> for Members {
+    fn from(report: &Failover) -> Self {
+        Self { epoch: Epoch(report.epoch), hosts: [report.primary.clone(), report.backup.clone()] }
+    }
+}
+
+impl MatchRecording {
+    /// Returns the hosts of the members of `epoch`, if an agent has reported them.
+    pub fn find_member_hosts(&self, epoch: Epoch) -> Option<[String; 2]> {
+        let reported = self.reconfigurations.iter().map(Members::from);
+        let mut all_members = self.initial_members.iter().cloned().chain(reported);
+        all_members.find(|members| members.epoch == epoch).map(|members| members.hosts)
+    }
+}
+
+/// The purpose of a call of the operator API.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationKind {
+    /// The start of a match that bots play, with its tokens.
+    Start,
+    /// The start of a short-lived match.
+    ChurnStart,
+    /// The stop of a short-lived match.
+    ChurnStop,
+}
+
+/// One call of the operator API, with its retries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    /// Its purpose.
+    pub kind: OperationKind,
+    /// When it began.
+    pub started_at: WallTime,
+    /// Its duration, or `None` if the run ended first.
+    pub latency_microseconds: Option<u64>,
+    /// Whether it succeeded.
+    pub is_successful: bool,
+}
+
+/// The spares of the primaries of one host at one time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagingSample {
+    /// When the agent answered.
+    pub sampled_at: WallTime,
+    /// The number of primaries with a staged spare.
+    pub staged_count: u32,
+    /// The number of primaries of started matches without one.
+    pub unstaged_count: u32,
+}
+
+/// The observations of one host.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRecording {
+    /// The rack of the host.
+    pub rack: String,
+    /// The samples in order. There are none for the time in which the agent did not answer.
+    pub samples: Vec<StagingSample>,
 }
 
 /// A match that had a member on a failed host.
@@ -80,12 +151,18 @@ pub struct Recording {
     pub unstaged_intervals: Vec<(WallTime, WallTime)>,
     /// Errors that cut the run short or left it incomplete.
     pub problems: Vec<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct RecordingFile<T> {
-    version: u32,
-    recording: T,
+    /// The declared pauses of hosts, whose freezes are reported apart from those of `faults`.
+    #[serde(default)]
+    pub pauses: Vec<FaultRecord>,
+    /// The timed calls of the operator API.
+    #[serde(default)]
+    pub operations: Vec<Operation>,
+    /// The hosts that were sampled, by name.
+    #[serde(default)]
+    pub hosts: BTreeMap<String, HostRecording>,
+    /// The bucket with which the stalls were compacted, if they were.
+    #[serde(default)]
+    pub gap_bucket: Option<Duration>,
 }
 
 impl Recording {
@@ -100,7 +177,7 @@ impl Recording {
                 recorded.name
             );
         }
-        self.started_at = if self.matches.is_empty() {
+        self.started_at = if self.started_at == WallTime(0) {
             other.started_at
         } else {
             self.started_at.min(other.started_at)
@@ -112,30 +189,17 @@ impl Recording {
         self.unstaged_intervals.extend(other.unstaged_intervals);
         self.blocked_intervals.extend(other.blocked_intervals);
         self.problems.extend(other.problems);
+        self.pauses.extend(other.pauses);
+        self.operations.extend(other.operations);
+        self.hosts.extend(other.hosts);
+        self.gap_bucket = self.gap_bucket.max(other.gap_bucket);
         Ok(())
     }
 
-    /// Writes the recording to `path` as JSON.
-    pub fn write_file(&self, path: &Path) -> Result<()> {
-        let bytes = serde_json::to_vec(&RecordingFile {
-            version: RECORDING_FORMAT_VERSION,
-            recording: self,
-        })?;
-        std::fs::write(path, bytes).with_context(|| format!("write {}", path.display()))
-    }
-
-    /// Reads a file that [`Recording::write_file`] wrote.
-    pub fn read_file(path: &Path) -> Result<Self> {
-        let parse_file = || {
-            let bytes = std::fs::read(path)?;
-            let file: RecordingFile<&serde_json::value::RawValue> = serde_json::from_slice(&bytes)?;
-            ensure!(
-                file.version == RECORDING_FORMAT_VERSION,
-                "format version is {}; this release reads version {RECORDING_FORMAT_VERSION}",
-                file.version
-            );
-            Ok(serde_json::from_str(file.recording.get())?)
-        };
-        parse_file().with_context(|| format!("read recording {}", path.display()))
+    /// Bounds the size of each match. See [`Timeline::compact_stalls`].
+    pub fn compact_recording(&mut self, gap_bucket: Duration) {
+        self.matches.iter_mut().for_each(|recorded| recorded.timeline.compact_stalls(gap_bucket));
+        self.measurements.reduce_precision();
+        self.gap_bucket = Some(gap_bucket);
     }
 }
