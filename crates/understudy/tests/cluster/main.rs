@@ -3,6 +3,7 @@
 mod commands;
 mod display;
 mod failover;
+mod fleet;
 mod guests;
 mod harness;
 mod openarena;
