@@ -46,7 +46,7 @@ All were found by reading, and none was reproduced on a cluster. The exporter an
 
 | Candidate | Reason |
 |---|---|
-| Two `PlayerTable`s, in the sessions and in the kernel | The kernel's is part of every snapshot and must not depend on its history. The other trades that for a lookup without a search |
+| The `PlayerTable` of the sessions beside the `IdTable` of the kernel | The kernel's is part of every snapshot and must not depend on its history. The other trades that for a lookup without a search |
 | The `wait_until` of the benchmarks | It ships in the product, and returns the latest error instead of panicking |
 | `TestCluster` beside `Testbed` | The first tests `cluster up` through the command line. The second is a library that injects faults |
 | The kernel's `Slab` beside the `slab` crate | Descriptors need the lowest free index |

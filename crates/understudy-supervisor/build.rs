@@ -9,6 +9,7 @@ use std::{env, fs, io};
 
 const PACKAGE: &str = "understudy-runtime";
 const TARGET: &str = "x86_64-unknown-linux-gnu";
+const LTO_VARIABLE: &str = "CARGO_PROFILE_RELEASE_LTO";
 /// Variables that describe the outer build. Inherited, they would run Clippy on the nested build,
 /// or invalidate it whenever the outer profile changes.
 const OUTER_BUILD_PREFIXES: &[&str] = &[
@@ -47,6 +48,10 @@ fn main() -> io::Result<()> {
         if OUTER_BUILD_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
             command.env_remove(name);
         }
+    }
+    // One unit makes the code of a step smaller. A faster development build may override it.
+    if env::var_os(LTO_VARIABLE).is_none() {
+        command.env(LTO_VARIABLE, "fat").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "1");
     }
     let status = command
         .current_dir(&workspace_directory)

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::thread::futex;
 use understudy_protocol::log::MAX_RECORD_BYTES;
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
 
 use crate::agent::ProcessDescriptors;
@@ -52,6 +53,7 @@ pub struct ProcessChannel {
     unannounced_output_count: u32,
     record_generation: u32,
     control_request_count: u32,
+    prefetch_list: PrefetchList,
 }
 
 impl ProcessChannel {
@@ -75,6 +77,7 @@ impl ProcessChannel {
             unannounced_output_count: 0,
             record_generation: 0,
             control_request_count: 0,
+            prefetch_list: PrefetchList::default(),
         };
         Ok((channel, ContentClient(Rc::new(content))))
     }
@@ -96,6 +99,7 @@ impl ProcessChannel {
             }
             // EAGAIN and EINTR both call for another poll.
             let _ = futex::wait(&self.memory.is_process_sleeping, futex::Flags::empty(), 1, None);
+            self.prefetch_list.prefetch_lines();
         }
     }
 
@@ -116,6 +120,11 @@ impl ProcessChannel {
             self.notify_agent()?;
         }
         Ok(())
+    }
+
+    /// Returns the addresses that are prefetched whenever the process wakes.
+    pub fn get_prefetch_list(&mut self) -> &mut PrefetchList {
+        &mut self.prefetch_list
     }
 
     /// Returns the socket that carries control requests and their replies.

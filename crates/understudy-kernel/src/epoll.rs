@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::prefetch::PrefetchList;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::context::Context;
@@ -49,6 +50,14 @@ pub(crate) struct Epoll {
 }
 
 impl Epoll {
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        list.add_slice(self.queue.as_slices().0);
+        if let Some((key, item)) = self.items.first_key_value() {
+            list.add_value(key);
+            list.add_value(item);
+        }
+    }
+
     pub fn iterate_files(&self) -> impl Iterator<Item = FileId> {
         self.items.keys().map(|&(_, id)| id)
     }

@@ -62,6 +62,10 @@ impl<T> Slab<T> {
         self.slots.get_mut(index as usize)?.as_mut()
     }
 
+    pub fn get_slots(&self) -> &[Option<T>] {
+        &self.slots
+    }
+
     pub fn iterate_entries(&self) -> impl Iterator<Item = (u32, &T)> {
         (0..).zip(&self.slots).filter_map(|(index, slot)| Some((index, slot.as_ref()?)))
     }

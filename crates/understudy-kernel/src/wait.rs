@@ -3,16 +3,18 @@
 //! A blocked syscall has no continuation. The runtime repeats it, and [`Progress`] carries what the
 //! earlier attempts did.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
 
 use crate::context::Context;
 use crate::duration::TimeFormat;
 use crate::failure::*;
 use crate::guest::ThreadId;
+use crate::id_table::IdTable;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
 use crate::readiness::{ERROR, HANGUP};
@@ -38,9 +40,23 @@ struct ThreadWait {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Waits {
-    threads: BTreeMap<ThreadId, ThreadWait>,
+    threads: IdTable<ThreadId, ThreadWait>,
     /// Holds each thread at most once.
     woken_threads: VecDeque<ThreadId>,
+}
+
+impl Waits {
+    fn get_thread_wait(&mut self, thread: ThreadId) -> &mut ThreadWait {
+        self.threads.get_or_insert_with(thread, ThreadWait::default)
+    }
+
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        self.threads.list_working_set(list);
+        list.add_slice(self.woken_threads.as_slices().0);
+        if let Some(wait) = self.threads.get_values().first() {
+            list.add_slice(&wait.files);
+        }
+    }
 }
 
 impl Kernel {
@@ -53,16 +69,13 @@ impl Kernel {
     /// Discards the state of a thread that has exited.
     pub fn remove_thread(&mut self, thread: ThreadId) {
         self.end_wait(thread);
-        self.waits.threads.remove(&thread);
+        self.waits.threads.remove(thread);
     }
 
     /// Returns whether a player event could wake a blocked thread.
     pub fn wakes_on_input(&self) -> bool {
-        self.waits
-            .threads
-            .values()
-            .flat_map(|wait| &wait.files)
-            .any(|&id| self.is_reachable_by_players(id))
+        let mut waits = self.waits.threads.get_values().iter();
+        waits.any(|wait| wait.files.iter().any(|&id| self.is_reachable_by_players(id)))
     }
 
     pub(crate) fn is_reachable_by_players(&self, id: FileId) -> bool {
@@ -76,14 +89,14 @@ impl Kernel {
     }
 
     pub(crate) fn remove_all_threads(&mut self) {
-        while let Some((&thread, _)) = self.waits.threads.first_key_value() {
+        while let Some(&thread) = self.waits.threads.get_ids().last() {
             self.remove_thread(thread);
         }
     }
 
     /// Unregisters `thread` from all files, and takes the progress of its syscall.
     pub(crate) fn end_wait(&mut self, thread: ThreadId) -> Progress {
-        let Some(wait) = self.waits.threads.get_mut(&thread) else {
+        let Some(wait) = self.waits.threads.get_mut(thread) else {
             return Progress::default();
         };
         for id in wait.files.drain(..) {
@@ -98,14 +111,14 @@ impl Kernel {
     }
 
     pub(crate) fn save_progress(&mut self, thread: ThreadId, progress: Progress) {
-        self.waits.threads.entry(thread).or_default().progress = progress;
+        self.waits.get_thread_wait(thread).progress = progress;
     }
 
     /// Wakes the threads that wait for any of `events` on file `id`.
     pub(crate) fn wake_waiters(&mut self, id: FileId, events: u32) {
         for &(thread, interest) in &self.files[id].waiters {
             if interest & events != 0
-                && let Some(wait) = self.waits.threads.get_mut(&thread)
+                && let Some(wait) = self.waits.threads.get_mut(thread)
                 && !std::mem::replace(&mut wait.is_woken, true)
             {
                 self.waits.woken_threads.push_back(thread);
@@ -118,7 +131,7 @@ impl Context<'_> {
     /// Registers the thread as a waiter. The handler must then return [`Failure::Blocked`].
     pub fn add_waiter(&mut self, id: FileId, events: u32) {
         self.kernel.files[id].waiters.push((self.thread, events | ERROR | HANGUP));
-        self.kernel.waits.threads.entry(self.thread).or_default().files.push(id);
+        self.kernel.waits.get_thread_wait(self.thread).files.push(id);
     }
 
     /// Starts `timeout` on the first attempt, and returns whether it has expired.

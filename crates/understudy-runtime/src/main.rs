@@ -21,6 +21,7 @@ mod spin;
 mod syscalls;
 mod threads;
 mod timers;
+mod working_set;
 
 use std::error::Error;
 
@@ -67,6 +68,15 @@ fn main() -> Result<(), Box<dyn Error>> {
         } else if let Some(process) = replica.get_running_process() {
             let mut result =
                 process.run_step(&Record::decode_bytes(&record)?, &mut content, &mut outputs)?;
+            if process.get_step().0.is_multiple_of(working_set::RENEWAL_STEP_COUNT) {
+                let list = channel.get_prefetch_list();
+                list.clear();
+                for buffer in [&record, &status, &outputs] {
+                    list.add_slice(&buffer[..0]);
+                }
+                working_set::list_hot_code(list);
+                process.list_working_set(list);
+            }
             if result.wants_memory_digest {
                 result.status.memory_digest = Some(replica.digest_memory()?);
             }

@@ -10,6 +10,7 @@ use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::StepStatus;
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use crate::clock::Clock;
@@ -108,6 +109,15 @@ impl Process {
         let (kernel, task) = self.program.as_deref_mut().ok_or(ProcessError::MissingStart)?;
         Ok(Executor::new(Some(kernel), task, &mut self.memory, content, outputs)
             .run_step(record)?)
+    }
+
+    /// Adds the memory that the next step will probably touch to `list`.
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        if let Some((kernel, task)) = self.program.as_deref() {
+            list.add_value(self);
+            task.list_working_set(list);
+            kernel.list_working_set(list);
+        }
     }
 
     fn start_program(&mut self, record: &Record<'_>) -> Result<(), ProcessError> {

@@ -3,11 +3,12 @@
 //! Threads take turns on one host thread, in first-in, first-out order. Every switch happens at a
 //! point that all replicas reach, so a data race has the same outcome on each.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::ThreadId;
 use understudy_kernel::identity::PROCESS_ID;
+use understudy_kernel::{IdTable, ThreadId};
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
 
 use crate::busy_wait::BusyWait;
@@ -69,12 +70,23 @@ pub struct Thread {
     wake_time: Option<GuestTime>,
 }
 
+impl Thread {
+    /// Adds all but the AVX-512 registers, which the `cpuid` table hides.
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        let start = std::ptr::from_ref(self).addr();
+        let unused = self.context.extended_state.get_avx512_addresses();
+        list.add_range(start, unused.start - start);
+        list.add_range(unused.end, start + size_of::<Self>() - unused.end);
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Scheduler {
-    threads: BTreeMap<ThreadId, Box<Thread>>,
+    threads: IdTable<ThreadId, Box<Thread>>,
     /// The runnable threads, each once. The first is the current thread.
     run_queue: VecDeque<ThreadId>,
-    wake_times: BTreeSet<(GuestTime, ThreadId)>,
+    /// The blocked threads with a wake time, latest first.
+    wake_times: Vec<(GuestTime, ThreadId)>,
     last_id: ThreadId,
     slice_syscall_count: u32,
     /// The threads that were found spinning since anything else happened.
@@ -97,7 +109,7 @@ impl Scheduler {
     ) -> &mut Thread {
         loop {
             self.last_id = ((self.last_id + 1) % THREAD_ID_END).max(PROCESS_ID + 1);
-            if !self.threads.contains_key(&self.last_id) {
+            if self.threads.get(self.last_id).is_none() {
                 return self.insert_thread(self.last_id, context, signals, name);
             }
         }
@@ -111,42 +123,44 @@ impl Scheduler {
         name: [u8; 16],
     ) -> &mut Thread {
         self.run_queue.push_back(id);
-        self.threads.entry(id).or_insert(Box::new(Thread {
-            id,
-            context,
-            wait: None,
-            signals,
-            busy_wait: BusyWait::default(),
-            spin_length: None,
-            preemption_count: 0,
-            clear_child_tid: 0,
-            robust_list: 0,
-            name,
-            is_runnable: true,
-            wake_time: None,
-        }))
+        self.threads.get_or_insert_with(id, || {
+            Box::new(Thread {
+                id,
+                context,
+                wait: None,
+                signals,
+                busy_wait: BusyWait::default(),
+                spin_length: None,
+                preemption_count: 0,
+                clear_child_tid: 0,
+                robust_list: 0,
+                name,
+                is_runnable: true,
+                wake_time: None,
+            })
+        })
     }
 
     pub fn remove_current(&mut self) {
         if let Some(id) = self.run_queue.pop_front() {
-            self.threads.remove(&id);
+            self.threads.remove(id);
         }
     }
 
     pub fn get_thread_count(&self) -> usize {
-        self.threads.len()
+        self.threads.get_ids().len()
     }
 
     pub fn iterate_threads(&self) -> impl Iterator<Item = &Thread> {
-        self.threads.values().map(Box::as_ref)
+        self.threads.get_values().iter().map(Box::as_ref)
     }
 
     pub fn iterate_threads_mut(&mut self) -> impl Iterator<Item = &mut Thread> {
-        self.threads.values_mut().map(Box::as_mut)
+        self.threads.get_values_mut().iter_mut().map(Box::as_mut)
     }
 
     pub fn find_thread(&mut self, id: ThreadId) -> Option<&mut Thread> {
-        self.threads.get_mut(&id).map(Box::as_mut)
+        self.threads.get_mut(id).map(Box::as_mut)
     }
 
     pub fn get_current_id(&self) -> ThreadId {
@@ -154,7 +168,7 @@ impl Scheduler {
     }
 
     pub fn get_current(&self) -> &Thread {
-        &self.threads[&self.get_current_id()]
+        self.threads.get(self.get_current_id()).expect("the run queue holds live threads")
     }
 
     pub fn get_current_mut(&mut self) -> &mut Thread {
@@ -173,7 +187,7 @@ impl Scheduler {
 
     /// Adapts the busy-wait costs of the threads that the last step left runnable.
     pub fn adapt_busy_waits(&mut self, is_late: bool) {
-        for id in &self.run_queue {
+        for &id in &self.run_queue {
             if let Some(thread) = self.threads.get_mut(id) {
                 thread.busy_wait.adapt_scale(is_late);
             }
@@ -210,7 +224,9 @@ impl Scheduler {
         let thread = self.get_current_mut();
         (thread.is_runnable, thread.wake_time) = (false, wake_time);
         let id = thread.id;
-        self.wake_times.extend(wake_time.map(|time| (time, id)));
+        if let Some(time) = wake_time {
+            self.wake_times.insert(self.find_wake_time_index((time, id)), (time, id));
+        }
         self.run_queue.pop_front();
         self.slice_syscall_count = 0;
     }
@@ -218,12 +234,12 @@ impl Scheduler {
     /// Makes the thread `id` runnable, if it exists.
     pub fn wake_thread(&mut self, id: ThreadId) {
         self.record_progress();
-        let Some(thread) = self.threads.get_mut(&id).filter(|thread| !thread.is_runnable) else {
+        let Some(thread) = self.threads.get_mut(id).filter(|thread| !thread.is_runnable) else {
             return;
         };
         thread.is_runnable = true;
         if let Some(time) = thread.wake_time.take() {
-            self.wake_times.remove(&(time, id));
+            self.wake_times.remove(self.find_wake_time_index((time, id)));
         }
         self.run_queue.push_back(id);
     }
@@ -237,13 +253,23 @@ impl Scheduler {
         }
     }
 
+    fn find_wake_time_index(&self, entry: (GuestTime, ThreadId)) -> usize {
+        self.wake_times.partition_point(|other| *other > entry)
+    }
+
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        self.threads.list_working_set(list);
+        list.add_slice(self.run_queue.as_slices().0);
+        list.add_slice(&self.wake_times);
+    }
+
     pub fn get_next_wake_time(&self) -> Option<GuestTime> {
-        self.wake_times.first().map(|(time, _)| *time)
+        self.wake_times.last().map(|(time, _)| *time)
     }
 
     /// Wakes the threads whose wake time is at or before `now`.
     pub fn wake_due_threads(&mut self, now: GuestTime) {
-        while let Some(&(time, id)) = self.wake_times.first()
+        while let Some(&(time, id)) = self.wake_times.last()
             && time <= now
         {
             self.wake_thread(id);

@@ -71,6 +71,9 @@ pub struct Timers {
 
 impl Timers {
     pub fn get_next_expiry(&self, clock: &Clock) -> Option<GuestTime> {
+        if self.table.is_empty() {
+            return None;
+        }
         self.table.values().filter_map(|timer| clock.get_expiry(timer.deadline?)).min()
     }
 

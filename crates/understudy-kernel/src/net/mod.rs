@@ -10,7 +10,6 @@ mod message;
 mod netlink;
 mod options;
 pub(crate) mod player_address;
-mod player_table;
 mod players;
 pub(crate) mod socket;
 mod stream;
@@ -20,8 +19,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::Port;
 
+use crate::id_table::IdTable;
 use crate::open_file::FileId;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub(crate) struct Network {
     /// Selects the next ephemeral port or automatic Unix name.
     allocation_count: u32,
     /// The present players. A departed one is removed.
-    players: player_table::PlayerTable<players::Player>,
+    players: IdTable<PlayerIndex, players::Player>,
     /// The players whose inputs were consumed in this step.
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.
@@ -47,6 +48,16 @@ impl Network {
         Self {
             declared_ports: ports.iter().map(|&port| (port, false)).collect(),
             ..Self::default()
+        }
+    }
+
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        self.players.list_working_set(list);
+        list.add_slice(&self.unreported_players);
+        if let Some((port, sockets)) = self.bindings.first_key_value() {
+            list.add_value(port);
+            list.add_value(sockets);
+            list.add_slice(sockets);
         }
     }
 }

@@ -209,7 +209,7 @@ impl Context<'_> {
             sent_byte_count: 0,
             acknowledged_byte_count: 0,
         };
-        self.kernel.network.players.insert(player, state);
+        self.kernel.network.players.get_or_insert_with(player, || state);
     }
 
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue

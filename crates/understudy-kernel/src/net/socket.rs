@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::Transport;
 
 use super::address::{Address, RawAddress};
@@ -135,6 +136,12 @@ impl Socket {
     /// Fails with the pending error, which it clears.
     pub(super) fn take_error(&mut self) -> SyscallResult<()> {
         self.error.take().map_or(Ok(()), |errno| Err(Failure::Errno(errno)))
+    }
+
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        list.add_value(self);
+        self.inbox.bytes.list_working_set(list);
+        list.add_slice(self.inbox.envelopes.as_slices().0);
     }
 
     pub fn count_readable_bytes(&self) -> SyscallResult {

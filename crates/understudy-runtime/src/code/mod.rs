@@ -10,10 +10,11 @@ mod guard;
 mod scan;
 mod syscall_site;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::prefetch::PrefetchList;
 
 use self::guard::Guard;
 use self::syscall_site::{JUMP_BYTES, STUB_BYTES};
@@ -46,17 +47,20 @@ impl TrappedInstruction {
     }
 }
 
+/// A jump to `stub` that replaces `original` at `site`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-enum Patch {
-    /// [`TRAP_BYTE`] replaces [`ESCAPE_BYTE`].
-    Trap,
-    /// A jump to `stub` replaces `original`.
-    Jump { stub: u64, original: [u8; JUMP_BYTES] },
+struct Jump {
+    site: u64,
+    stub: u64,
+    original: [u8; JUMP_BYTES],
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CodePatches {
-    patches: BTreeMap<u64, Patch>,
+    /// Where [`TRAP_BYTE`] replaces [`ESCAPE_BYTE`].
+    trap_addresses: BTreeSet<u64>,
+    /// In ascending order. Every entry into the guest searches them.
+    jumps: Vec<Jump>,
     /// How often each unpatched `syscall` has trapped.
     trap_counts: BTreeMap<u64, u8>,
     guards: BTreeMap<u64, Guard>,
@@ -75,6 +79,10 @@ impl CodePatches {
         traps |= self.step_traps;
         traps
     }
+
+    pub fn list_working_set(&self, list: &mut PrefetchList) {
+        list.add_slice(&self.jumps);
+    }
 }
 
 impl Executor<'_> {
@@ -90,7 +98,7 @@ impl Executor<'_> {
         };
         for address in scan.offsets.into_iter().map(|offset| region.start + offset) {
             self.memory.force_write(address, &[TRAP_BYTE]);
-            self.task.code.patches.insert(address, Patch::Trap);
+            self.task.code.trap_addresses.insert(address);
         }
         for (offset, instruction) in scan.uncertain {
             self.add_guard(region.start + offset, instruction);
@@ -99,7 +107,7 @@ impl Executor<'_> {
 
     /// Returns the instruction at `address`, patched or not, if it is one that traps.
     pub fn find_trapped_instruction(&self, address: u64) -> Option<TrappedInstruction> {
-        let is_patched = matches!(self.task.code.patches.get(&address), Some(Patch::Trap));
+        let is_patched = self.task.code.trap_addresses.contains(&address);
         TrappedInstruction::ALL.into_iter().find(|instruction| {
             let encoding = instruction.get_encoding();
             let bytes = self.memory.get_bytes(address, encoding.len());
@@ -115,19 +123,15 @@ impl Executor<'_> {
         if !self.memory.iterate_overlapping(range.clone()).any(is_executable) {
             return;
         }
+        for address in self.task.code.trap_addresses.extract_if(range.clone(), |_| true) {
+            self.memory.force_write(address, &[ESCAPE_BYTE]);
+        }
         let overlaps = |start: u64, length: u64| start < range.end && range.start < start + length;
-        self.task.code.patches.retain(|address, patch| {
-            let (is_affected, original) = match patch {
-                Patch::Trap => (overlaps(*address, 1), &[ESCAPE_BYTE][..]),
-                Patch::Jump { stub, original } => (
-                    overlaps(*address, JUMP_BYTES as u64) || overlaps(*stub, STUB_BYTES),
-                    &original[..],
-                ),
-            };
-            if is_affected {
-                self.memory.force_write(*address, original);
-            }
-            !is_affected
-        });
+        let is_affected = |jump: &mut Jump| {
+            overlaps(jump.site, JUMP_BYTES as u64) || overlaps(jump.stub, STUB_BYTES)
+        };
+        for jump in self.task.code.jumps.extract_if(.., is_affected) {
+            self.memory.force_write(jump.site, &jump.original);
+        }
     }
 }

@@ -6,7 +6,7 @@
 //! them traps, and continues at its copy. The guest never sees an address in the stub after a syscall.
 
 use super::decode::{ESCAPED_MAP, Instruction, ONE_BYTE_MAP, decode_instructions};
-use super::{CodePatches, Patch};
+use super::{CodePatches, Jump};
 use crate::cpu::CALL_GATE;
 use crate::executor::Executor;
 use crate::memory::{
@@ -91,12 +91,14 @@ impl CodePatches {
     /// Returns the address of the copy of the instruction at `address`, if a jump has replaced it.
     pub fn find_moved_instruction(&self, address: u64) -> Option<u64> {
         let return_address = address.checked_sub(SYSCALL.len() as u64)?;
-        match self.patches.range(..=return_address).next_back()? {
-            (site, Patch::Jump { stub, .. }) if address < site + JUMP_BYTES as u64 => {
-                Some(stub + MOVED_CODE_OFFSET + (return_address - site))
-            }
-            _ => None,
-        }
+        let Jump { site, stub, .. } = self.jumps[..self.count_jumps(return_address)].last()?;
+        (address < site + JUMP_BYTES as u64)
+            .then(|| stub + MOVED_CODE_OFFSET + (return_address - site))
+    }
+
+    /// Returns the number of jumps whose site is at most `address`.
+    fn count_jumps(&self, address: u64) -> usize {
+        self.jumps.partition_point(|jump| jump.site <= address)
     }
 }
 
@@ -136,15 +138,14 @@ impl Executor<'_> {
         }
         self.memory.force_write(stub, &stub_code);
         self.memory.force_write(site, &encode_jump(site, stub));
-        self.task.code.patches.insert(site, Patch::Jump { stub, original });
+        let code = &mut self.task.code;
+        code.jumps.insert(code.count_jumps(site), Jump { site, stub, original });
         Some(())
     }
 
     fn is_free_stub(&self, address: u64) -> bool {
-        let is_taken =
-            |patch: &Patch| matches!(patch, Patch::Jump { stub, .. } if *stub == address);
         (GUEST_START..USER_END).contains(&address)
-            && !self.task.code.patches.values().any(is_taken)
+            && self.task.code.jumps.iter().all(|jump| jump.stub != address)
             && self.memory.find_region(address).is_none_or(|region| {
                 (region.kind, region.protection) == (RegionKind::Stub, Protection::READ_EXECUTE)
             })

@@ -23,6 +23,7 @@ const X87_REGISTERS: Range<usize> = 32..160;
 const XMM_REGISTERS: Range<usize> = 160..416;
 const COMPONENT_BITS: Range<usize> = 512..520;
 const HEADER_END: usize = 576;
+const AVX_END: usize = HEADER_END + 256;
 
 /// An XSAVE area that XRSTOR accepts.
 #[derive(Debug, Clone)]
@@ -79,6 +80,12 @@ impl ExtendedState {
     /// Returns the canonical bytes: a function of the register values alone.
     pub fn to_bytes(&self) -> [u8; EXTENDED_STATE_BYTES] {
         Self::from_bytes(&self.0).0
+    }
+
+    /// Returns where the components after AVX are in the runtime's memory.
+    pub fn get_avx512_addresses(&self) -> Range<usize> {
+        let addresses = self.0[AVX_END..].as_ptr_range();
+        addresses.start.addr()..addresses.end.addr()
     }
 
     /// Copies the components in use from the XSAVE area of a host signal frame.
@@ -144,7 +151,7 @@ mod tests {
     fn keeps_register_values_through_serialization() {
         let mut state = ExtendedState::new();
         state.0[XMM_REGISTERS].fill(7);
-        state.0[HEADER_END..HEADER_END + 256].fill(9);
+        state.0[HEADER_END..AVX_END].fill(9);
         state.0[COMPONENT_BITS.start] = 0b111;
         let decoded: ExtendedState = decode_value(&encode_value(&state)).unwrap();
         assert_eq!(decoded.0, state.0);

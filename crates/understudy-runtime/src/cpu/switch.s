@@ -43,7 +43,7 @@
 \name:
 .endm
 
-.text
+.pushsection .text.understudy_switch, "ax"
 
 // rdi = context, rsi = resume address, dl = whether to run one instruction only
 define_function understudy_enter_guest
@@ -156,3 +156,4 @@ define_function understudy_return_from_signal_end
 .p2align 2
 .Ldefault_mxcsr:
     .long 0x1f80
+.popsection

@@ -1,0 +1,7 @@
+//! Links the executable with `hot_code.ld`.
+
+fn main() {
+    let script_path = concat!(env!("CARGO_MANIFEST_DIR"), "/hot_code.ld");
+    println!("cargo::rerun-if-changed={script_path}");
+    println!("cargo::rustc-link-arg-bins=-T{script_path}");
+}
