@@ -6,6 +6,7 @@ mod heap;
 mod host;
 mod load;
 mod locator;
+mod match_locks;
 mod match_store;
 pub mod membership;
 mod metrics;

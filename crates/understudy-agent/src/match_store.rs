@@ -12,6 +12,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_supervisor::SnapshotPort;
 
 use crate::host::run_blocking;
+use crate::match_locks::MatchLocks;
 
 /// The bound on queued writes: several seconds of 150 recorded matches. A shard drops a write beyond
 /// it, which leaves a hole in this member's copy of the file; a transfer waits.
@@ -45,7 +46,7 @@ pub(crate) struct MatchStore {
     /// Bounded by `queue_space`, the reservations, and one barrier per waiting task.
     jobs: mpsc::UnboundedSender<Job>,
     queue_space: Arc<Semaphore>,
-    export_lock: Arc<tokio::sync::Mutex<()>>,
+    export_locks: MatchLocks,
 }
 
 fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -82,7 +83,7 @@ impl MatchStore {
             root,
             jobs,
             queue_space: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-            export_lock: Arc::default(),
+            export_locks: MatchLocks::default(),
         })
     }
 
@@ -147,10 +148,10 @@ impl MatchStore {
         let _ = barrier.await;
     }
 
-    /// Returns once all writes and exports started so far have been attempted.
-    pub async fn wait_for_disk(&self) {
+    /// Returns once all writes, and the exports of `match_id`, started so far have been attempted.
+    pub async fn wait_for_disk(&self, match_id: MatchId) {
         self.wait_for_writes().await;
-        drop(self.export_lock.lock().await);
+        drop(self.export_locks.lock_match(match_id).await);
     }
 
     fn queue_job(&self, job: Job) {
@@ -166,7 +167,7 @@ impl MatchStore {
     ) -> anyhow::Result<PathBuf> {
         let directory = self.get_directory(match_id);
         let path = self.get_files_path(match_id);
-        let guard = self.export_lock.clone().lock_owned().await;
+        let guard = self.export_locks.lock_match(match_id).await;
         run_blocking(move || {
             let _guard = guard;
             create_private_directory(&directory)?;
@@ -179,7 +180,41 @@ impl MatchStore {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use rustix::process::{Pid, Signal, kill_process};
+    use tokio::time::timeout;
+    use understudy_protocol::program::ProgramSpec;
+    use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_process_that_does_not_answer_delays_no_export_of_another_match() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let [stopped, healthy] = [(); 2].map(|()| {
+            let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), ": > /tmp/score".into()]);
+            let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+            runner.run_to_exit(Duration::from_secs(10)).unwrap();
+            runner
+        });
+        let process_id = Pid::from_raw(stopped.get_process().steps.get_process_id() as i32);
+        kill_process(process_id.unwrap(), Signal::STOP).unwrap();
+        let export_healthy = async {
+            store.wait_for_disk(MatchId(2)).await;
+            store.export_files(MatchId(2), healthy.get_process().snapshots.clone()).await
+        };
+        tokio::select! {
+            biased;
+            result = store.export_files(MatchId(1), stopped.get_process().snapshots.clone()) => {
+                panic!("the stopped process answered with {result:?}")
+            }
+            result = timeout(Duration::from_secs(60), export_healthy) => {
+                assert!(result.unwrap().unwrap().join("tmp/score").exists());
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_full_queue_drops_only_writes_beyond_a_reservation() {

@@ -211,9 +211,17 @@ impl SpareWriter {
         Ok(Some(Self { host: host.clone(), match_id: descriptor.id, writer, process_id }))
     }
 
-    /// Protects `contents` from removal for as long as the spare exists.
+    /// Limits the memory of the spare, since the process of the sender chooses its pages.
+    pub fn set_memory_limit(&self, limit_bytes: u64) {
+        if let Some(spare) = self.host.spares.spares.lock().get(&self.match_id) {
+            spare.hosted.process.steps.set_memory_limit(limit_bytes);
+        }
+    }
+
+    /// Lets the spare open `contents`, and protects them from removal for as long as it exists.
     pub fn retain_contents(&self, contents: Arc<Vec<ContentReference>>) {
         if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id) {
+            spare.hosted.process.steps.grant_contents(&contents);
             spare.contents = contents;
         }
     }

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
-use crate::files::FileResult;
+use crate::files::{ContentReference, FileResult};
 use crate::ids::{PlayerIndex, Step};
 use crate::player::CloseReason;
 use crate::program::{Port, ProgramSpec};
@@ -113,6 +113,14 @@ impl<'a> Record<'a> {
     /// Returns the events in log order.
     pub fn iterate_events(&self) -> SequenceDecoder<'a, Event<'a>> {
         SequenceDecoder::new(self.events)
+    }
+
+    /// Returns the content that the record refers to. An agent logs a file result as the first event.
+    pub fn find_content(&self) -> Option<ContentReference> {
+        match self.iterate_events().next()? {
+            Ok(Event::FileResult(FileResult::Content(content))) => Some(content),
+            _ => None,
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use crate::records::HostIdentity;
 use crate::time::HostTime;
 
 /// The version of the messages between agents. It is part of the compatibility class.
-pub const PEER_PROTOCOL_VERSION: u32 = 1;
+pub const PEER_PROTOCOL_VERSION: u32 = 2;
 
 /// The largest `fragment` of an [`Append`].
 pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_240;

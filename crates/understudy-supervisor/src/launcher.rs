@@ -11,6 +11,7 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::process::{Resource, Rlimit};
 use understudy_channel::agent::create_channel;
 
+use crate::content_access::{ContentAccess, ContentPolicy};
 use crate::services::Services;
 use crate::{ContentCache, SnapshotPort, StepChannel};
 
@@ -33,14 +34,15 @@ pub struct MatchProcess {
 pub struct Launcher {
     executable: File,
     cache: Arc<ContentCache>,
+    content_policy: ContentPolicy,
     services: &'static Services,
 }
 
 impl Launcher {
-    /// Creates a launcher whose processes read file content from `cache`.
+    /// Creates a launcher whose processes read file content from `cache` under `content_policy`.
     ///
     /// It lowers the soft stack limit of this process to 1 GiB, since children inherit it.
-    pub fn new(cache: Arc<ContentCache>) -> io::Result<Self> {
+    pub fn new(cache: Arc<ContentCache>, content_policy: ContentPolicy) -> io::Result<Self> {
         let limit = rustix::process::getrlimit(Resource::Stack);
         if limit.current.is_none_or(|bytes| bytes > MAX_STACK_LIMIT_BYTES) {
             let limit = Rlimit { current: Some(MAX_STACK_LIMIT_BYTES), ..limit };
@@ -56,7 +58,7 @@ impl Launcher {
         executable.write_all(RUNTIME_EXECUTABLE)?;
         let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
         rustix::fs::fcntl_add_seals(&executable, seals)?;
-        Ok(Self { executable, cache, services: Services::get_instance()? })
+        Ok(Self { executable, cache, content_policy, services: Services::get_instance()? })
     }
 
     /// Returns the cache that the processes read from.
@@ -74,11 +76,12 @@ impl Launcher {
             .stdin(descriptors.control)
             .stdout(descriptors.notification.try_clone()?)
             .stderr(descriptors.notification);
-        self.services.serve_content(agent_end.content, self.cache.clone())?;
+        let content_access = Arc::new(ContentAccess::new(self.cache.clone(), self.content_policy));
+        self.services.serve_content(agent_end.content, content_access.clone())?;
         let child = self.services.spawn_child(command)?;
         let snapshots = SnapshotPort::new(agent_end.control, child.clone());
         Ok(MatchProcess {
-            steps: StepChannel::new(agent_end.steps, child, self.services),
+            steps: StepChannel::new(agent_end.steps, child, content_access, self.services),
             snapshots,
         })
     }

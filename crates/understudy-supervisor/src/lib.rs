@@ -1,9 +1,11 @@
 //! The host side of match processes: starting them, exchanging steps and snapshots with them, and
 //! serving their files.
 
+mod cgroups;
 mod chunk;
 mod chunk_buffer;
 mod compatibility;
+mod content_access;
 mod content_cache;
 mod error;
 mod export;
@@ -20,6 +22,7 @@ mod visibility;
 
 pub use chunk_buffer::ChunkBuffer;
 pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
+pub use content_access::ContentPolicy;
 pub use content_cache::{ContentCache, ContentWriter};
 pub use error::{ProcessError, SnapshotError};
 pub use host_files::HostFiles;

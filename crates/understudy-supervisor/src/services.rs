@@ -13,18 +13,26 @@ use rustix::event::epoll;
 use rustix::process::{Pid, Signal};
 use understudy_channel::content::ContentServer;
 
-use crate::ContentCache;
-use crate::memory_monitor::MemoryMonitor;
+use crate::cgroups::DelegatedCgroup;
+use crate::content_access::ContentAccess;
+use crate::memory_monitor::{MemoryMonitor, compute_max_bytes};
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
-type ContentSession = Arc<(ContentServer, Arc<ContentCache>)>;
+type ContentSession = Arc<(ContentServer, Arc<ContentAccess>)>;
 
-/// Both queues hold at most one entry for each blocked caller or unreaped process.
+/// A slow operation on a child. One thread runs them in order, so a limit never reaches another
+/// process that has reused an id.
+enum ChildJob {
+    LimitMemory { process_id: Pid, max_bytes: u64 },
+    Reap(Child),
+}
+
+/// Both queues hold one entry for each blocked caller, and two for each unreaped process.
 pub(crate) struct Services {
     spawn_requests: mpsc::Sender<SpawnRequest>,
-    killed_children: mpsc::Sender<Child>,
+    child_jobs: mpsc::Sender<ChildJob>,
     content: Arc<ContentService>,
-    pub memory_monitor: Arc<MemoryMonitor>,
+    memory_monitor: Arc<MemoryMonitor>,
 }
 
 impl Services {
@@ -48,12 +56,13 @@ impl Services {
             }
         })?;
 
-        let (killed_children, children) = mpsc::channel::<Child>();
-        thread::Builder::new().name("match-reaper".into()).spawn(move || {
-            for mut child in children {
-                let _ = child.wait();
-            }
-        })?;
+        let cgroup = DelegatedCgroup::claim_own_cgroup().inspect_err(|reason| {
+            tracing::info!(%reason, "memory limits are enforced by polling, without cgroups");
+        });
+        let (child_jobs, jobs) = mpsc::channel();
+        thread::Builder::new()
+            .name("match-reaper".into())
+            .spawn(|| run_child_jobs(jobs, cgroup.ok()))?;
 
         let content = Arc::new(ContentService {
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
@@ -68,7 +77,7 @@ impl Services {
         let memory_monitor = Arc::new(MemoryMonitor::default());
         let monitor = memory_monitor.clone();
         thread::Builder::new().name("match-memory".into()).spawn(move || monitor.run_checks())?;
-        Ok(Self { spawn_requests, killed_children, content, memory_monitor })
+        Ok(Self { spawn_requests, child_jobs, content, memory_monitor })
     }
 
     pub fn spawn_child(&'static self, command: Command) -> io::Result<Arc<ChildHandle>> {
@@ -78,6 +87,15 @@ impl Services {
         Ok(Arc::new(ChildHandle { child: Some(child), services: self }))
     }
 
+    /// Limits the memory of the unreaped child `process_id`. It does not block.
+    pub fn limit_memory(&self, process_id: Pid, limit_bytes: u64) {
+        let max_bytes = compute_max_bytes(limit_bytes);
+        if self.memory_monitor.set_limit(process_id, max_bytes) {
+            let job = ChildJob::LimitMemory { process_id, max_bytes };
+            self.child_jobs.send(job).expect("the reaper thread never ends");
+        }
+    }
+
     /// Kills `child` now. It is reaped in the background once its last handle is dropped.
     pub fn kill_child(&self, child: &ChildHandle) {
         self.memory_monitor.remove_limit(child.get_id());
@@ -85,14 +103,37 @@ impl Services {
         let _ = rustix::process::kill_process(child.get_id(), Signal::KILL);
     }
 
-    /// Answers the requests on `server` from `cache` until the process exits or misbehaves.
-    pub fn serve_content(&self, server: ContentServer, cache: Arc<ContentCache>) -> io::Result<()> {
+    /// Answers the requests on `server` from `access` until the process exits or misbehaves.
+    pub fn serve_content(
+        &self,
+        server: ContentServer,
+        access: Arc<ContentAccess>,
+    ) -> io::Result<()> {
         let token = self.content.next_token.fetch_add(1, Ordering::Relaxed);
         let mut sessions = self.content.sessions.lock().expect("lock is not poisoned");
         let data = epoll::EventData::new_u64(token);
         epoll::add(&self.content.epoll, &server, data, epoll::EventFlags::IN)?;
-        sessions.insert(token, Arc::new((server, cache)));
+        sessions.insert(token, Arc::new((server, access)));
         Ok(())
+    }
+}
+
+fn run_child_jobs(jobs: mpsc::Receiver<ChildJob>, cgroup: Option<DelegatedCgroup>) {
+    for job in jobs {
+        match (job, &cgroup) {
+            (ChildJob::LimitMemory { process_id, max_bytes }, Some(cgroup)) => {
+                if let Err(error) = cgroup.limit_process(process_id, max_bytes) {
+                    tracing::warn!(%process_id, %error, "cannot move a match process to its cgroup");
+                }
+            }
+            (ChildJob::LimitMemory { .. }, None) => {}
+            (ChildJob::Reap(mut child), _) => {
+                let _ = child.wait();
+                if let Some(cgroup) = &cgroup {
+                    cgroup.remove_process(Pid::from_child(&child));
+                }
+            }
+        }
     }
 }
 
@@ -116,7 +157,10 @@ impl ChildHandle {
 impl Drop for ChildHandle {
     fn drop(&mut self) {
         if let Some(child) = self.child.take() {
-            self.services.killed_children.send(child).expect("the reaper thread never ends");
+            self.services
+                .child_jobs
+                .send(ChildJob::Reap(child))
+                .expect("the reaper thread never ends");
         }
     }
 }
@@ -137,8 +181,8 @@ impl ContentService {
             let Ok((events, _)) = epoll::wait(&self.epoll, &mut space, None) else { continue };
             for token in events.iter().map(|event| event.data.u64()) {
                 let Some(session) = lock_sessions().get(&token).cloned() else { continue };
-                let (server, cache) = &*session;
-                if server.serve_request(|hash| cache.open_content(hash)).is_err() {
+                let (server, access) = &*session;
+                if server.serve_request(|hash| access.open_content(hash)).is_err() {
                     let _ = epoll::delete(&self.epoll, server);
                     lock_sessions().remove(&token);
                 }

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{WaitId, WaitIdOptions};
 use understudy_channel::agent::{ChannelError, StepEnd};
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::log::Record;
 use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
+use crate::content_access::ContentAccess;
 use crate::services::{ChildHandle, Services};
 
 /// The number of bytes of diagnostics that an error quotes.
@@ -20,17 +23,33 @@ const QUOTED_DIAGNOSTIC_BYTES: usize = 1000;
 pub struct StepChannel {
     end: StepEnd,
     child: Arc<ChildHandle>,
+    content_access: Arc<ContentAccess>,
     services: &'static Services,
 }
 
 impl StepChannel {
-    pub(crate) fn new(end: StepEnd, child: Arc<ChildHandle>, services: &'static Services) -> Self {
-        Self { end, child, services }
+    pub(crate) fn new(
+        end: StepEnd,
+        child: Arc<ChildHandle>,
+        content_access: Arc<ContentAccess>,
+        services: &'static Services,
+    ) -> Self {
+        Self { end, child, content_access, services }
     }
 
     /// Queues an encoded record. A failure is reported by the next flush or poll.
     pub fn submit_record(&mut self, record: &[u8]) {
+        if let Some(content) =
+            Record::decode_bytes(record).ok().and_then(|record| record.find_content())
+        {
+            self.grant_contents(&[content]);
+        }
         self.end.submit_record(record);
+    }
+
+    /// Lets the process open `contents`. It must precede the load of a snapshot that refers to them.
+    pub fn grant_contents(&self, contents: &[ContentReference]) {
+        self.content_access.grant_hashes(contents.iter().map(|content| content.hash));
     }
 
     /// Hands the queued records to the process, with one wake-up for all of them.
@@ -80,7 +99,7 @@ impl StepChannel {
 
     /// Makes the process subject to being killed if it uses far more than `limit_bytes`.
     pub fn set_memory_limit(&self, limit_bytes: u64) {
-        self.services.memory_monitor.set_limit(self.child.get_id(), limit_bytes);
+        self.services.limit_memory(self.child.get_id(), limit_bytes);
     }
 
     /// Returns the id of the process on this host.

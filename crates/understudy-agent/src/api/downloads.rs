@@ -177,14 +177,14 @@ async fn read_local_artifact(
             ("recording", async { stream_file(file?, "application/octet-stream").await }.await)
         }
         Artifact::Files if is_running => {
-            let _guard = state.export_lock.lock().await;
+            let _guard = state.export_locks.lock_match(descriptor.id).await;
             let result = state.node.export_files(descriptor.id).await;
             let path = result.map_err(|it| RequestError::new(ErrorCode::HostUnavailable, it))?;
             ("files", stream_directory(path).await)
         }
         Artifact::Files => {
             // A backup may still be saving the files when the primary has recorded the end.
-            store.wait_for_disk().await;
+            store.wait_for_disk(descriptor.id).await;
             ("files", stream_directory(store.get_files_path(descriptor.id)).await)
         }
     };

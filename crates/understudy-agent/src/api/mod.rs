@@ -28,6 +28,7 @@ use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
 pub use self::server::serve_api;
+use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
 use crate::node::Node;
 
@@ -49,7 +50,7 @@ pub struct ApiState {
     retention: Duration,
     is_shutting_down: AtomicBool,
     /// Keeps one export of written files from replacing a directory that is being archived.
-    export_lock: tokio::sync::Mutex<()>,
+    export_locks: MatchLocks,
     /// The latest overview and when it expires. The lock makes viewers share one scan.
     cached_overview: tokio::sync::Mutex<Option<(Instant, Overview)>>,
 }
@@ -76,7 +77,7 @@ impl ApiState {
             operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
             retention: config.limits.get_retention(),
             is_shutting_down: AtomicBool::new(false),
-            export_lock: tokio::sync::Mutex::new(()),
+            export_locks: MatchLocks::default(),
             cached_overview: tokio::sync::Mutex::new(None),
         }))
     }

@@ -15,7 +15,7 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::peer::PEER_PROTOCOL_VERSION;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
-use understudy_supervisor::{ContentCache, Launcher, get_compatibility_class};
+use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibility_class};
 
 use super::Node;
 use crate::heap::run_heap_trimming;
@@ -70,8 +70,8 @@ impl Node {
             ContentCache::open_directory(state_directory.join("content"))
                 .with_context(describe_directory)?,
         );
-        let launcher =
-            Launcher::new(content_cache.clone()).context("cannot prepare the match runtime")?;
+        let launcher = Launcher::new(content_cache.clone(), ContentPolicy::Isolated)
+            .context("cannot prepare the match runtime")?;
         let peer_sockets = bind_peer_sockets(config.peer_address, shard_count)
             .with_context(|| format!("cannot bind peer_address {}", config.peer_address))?;
         let player_sockets = bind_steered_sockets(config.player_address, shard_count)

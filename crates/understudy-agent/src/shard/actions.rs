@@ -82,9 +82,11 @@ impl Slot {
                 return_path.spawn_operation(async move {
                     if record.end.is_some() {
                         // Whoever reads the end finds all output on this disk, unless the disk is stuck.
-                        let _ =
-                            tokio::time::timeout(FINAL_WRITE_TIMEOUT, host.store.wait_for_disk())
-                                .await;
+                        let _ = tokio::time::timeout(
+                            FINAL_WRITE_TIMEOUT,
+                            host.store.wait_for_disk(match_id),
+                        )
+                        .await;
                     }
 
                     convert_arbiter_result(
@@ -202,6 +204,7 @@ impl Slot {
             epoch: self.replica.get_epoch(),
             snapshots: self.get_snapshot_port()?,
             process_id: self.get_process_id()?,
+            memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
         })
     }
 

@@ -24,6 +24,10 @@ use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
 use crate::transfer::SnapshotOrder;
 
+/// The time for which the process of a completed replica may still export its files. It is then
+/// killed, which fails the export. The largest export needs this long at 27 MiB/s.
+const FINAL_EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
+
 /// Receives the first record and status of a match once it is protected and staged.
 pub(crate) type StartReply = oneshot::Sender<Result<(MatchRecord, MatchStatus), StartFailure>>;
 
@@ -261,7 +265,7 @@ impl Slot {
         if let Some(export) = self.export.take() {
             let hosted = self.hosted.take();
             host.runtime.spawn(async move {
-                let _ = export.await;
+                let _ = tokio::time::timeout(FINAL_EXPORT_TIMEOUT, export).await;
                 drop(hosted);
             });
         }

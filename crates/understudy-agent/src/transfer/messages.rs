@@ -23,7 +23,12 @@ pub(crate) enum TransferKind {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Starts a sequence of [`Item`]s for the spare of a match.
-    Transfer { descriptor: MatchDescriptor, epoch: Epoch, kind: TransferKind },
+    Transfer {
+        descriptor: MatchDescriptor,
+        epoch: Epoch,
+        kind: TransferKind,
+        memory_limit_bytes: u64,
+    },
     /// Asks for the frames of this content.
     FetchContent(ContentReference),
     /// Frees the spare of a match. It has no reply.

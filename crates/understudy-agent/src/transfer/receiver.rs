@@ -40,8 +40,9 @@ pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
 async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         let result = match request {
-            Request::Transfer { descriptor, epoch, kind } => {
-                receive_transfer(&host, &mut link, &descriptor, epoch, kind).await
+            Request::Transfer { descriptor, epoch, kind, memory_limit_bytes } => {
+                receive_transfer(&host, &mut link, &descriptor, epoch, kind, memory_limit_bytes)
+                    .await
             }
             Request::FetchContent(content) => {
                 match send_content(&host, &mut link, &content).await {
@@ -86,8 +87,10 @@ async fn receive_transfer(
     descriptor: &MatchDescriptor,
     epoch: Epoch,
     kind: TransferKind,
+    memory_limit_bytes: u64,
 ) -> anyhow::Result<()> {
     let spare = acquire_spare(host, descriptor, epoch, kind).await?;
+    spare.set_memory_limit(memory_limit_bytes);
     let _seeding = (kind == TransferKind::Seeding).then(|| host.scheduler.begin_seeding());
     let receive_frame = async |link: &mut Link| {
         let mut frame = ChunkBuffer::default();

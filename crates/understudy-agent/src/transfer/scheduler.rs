@@ -12,6 +12,10 @@ use super::TransferKind;
 /// the largest matches.
 const STAGING_CONCURRENCY: usize = 3;
 
+/// A longer pass continues without its turn, since a match process can prolong its pass without
+/// bound. A pass of 256 MiB takes 8 s on a third of 1 Gbit/s.
+const MAX_TURN_TIME: Duration = Duration::from_secs(30);
+
 /// The longest wait of a staging chunk for seeding to end, so that staging cannot starve.
 const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 
@@ -33,7 +37,7 @@ pub(crate) struct TransferScheduler {
 pub(super) struct SeedingGuard<'a>(&'a TransferScheduler);
 
 /// A turn of a staging pass, which is either awaited or held.
-pub(super) struct StagingPermit<'a> {
+struct StagingPermit<'a> {
     scheduler: &'a TransferScheduler,
     key: (u64, u64),
 }
@@ -59,8 +63,19 @@ impl TransferScheduler {
         tokio::task::yield_now().await;
     }
 
-    /// Waits for a turn. A larger `priority` goes first.
-    pub(super) async fn begin_staging(&self, priority: u64) -> StagingPermit<'_> {
+    /// Runs `pass` once it has a turn. A larger `priority` goes first.
+    pub(super) async fn run_staging<T>(&self, priority: u64, pass: impl Future<Output = T>) -> T {
+        let permit = self.begin_staging(priority).await;
+        let mut pass = Box::pin(pass);
+        let result = tokio::time::timeout(MAX_TURN_TIME, &mut pass).await;
+        drop(permit);
+        match result {
+            Ok(output) => output,
+            Err(_) => pass.await,
+        }
+    }
+
+    async fn begin_staging(&self, priority: u64) -> StagingPermit<'_> {
         let (grant, granted) = oneshot::channel();
         let permit = {
             let mut queue = self.staging.lock();
@@ -96,5 +111,29 @@ impl Drop for StagingPermit<'_> {
             queue.running_count -= 1;
             queue.grant_turns();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_pass_loses_its_turn_and_still_completes() {
+        let (scheduler, started_at) = (Arc::new(TransferScheduler::default()), Instant::now());
+        let long_passes = [(); STAGING_CONCURRENCY].map(|()| {
+            let scheduler = scheduler.clone();
+            tokio::spawn(async move { scheduler.run_staging(1, sleep(9 * MAX_TURN_TIME)).await })
+        });
+        sleep(MAX_TURN_TIME / 2).await;
+        assert_eq!(scheduler.run_staging(0, async { started_at.elapsed() }).await, MAX_TURN_TIME);
+        for pass in long_passes {
+            pass.await.unwrap();
+        }
+        assert_eq!(started_at.elapsed(), 9 * MAX_TURN_TIME);
     }
 }

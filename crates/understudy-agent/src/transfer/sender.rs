@@ -38,6 +38,7 @@ pub(crate) struct Source {
     pub epoch: Epoch,
     pub snapshots: SnapshotPort,
     pub process_id: u32,
+    pub memory_limit_bytes: u64,
 }
 
 /// The content of `Action::SendSnapshot`.
@@ -129,13 +130,15 @@ pub(crate) async fn stage_spare(
     } else {
         0
     };
-    let _permit = source.host.scheduler.begin_staging(priority).await;
-    source.host.scheduler.yield_to_seeding().await;
-    let (mut transfer, manifest) =
-        Transfer::open_transfer(source, target, TransferKind::Staging, prerequisites).await?;
-    transfer.send_staging_pass(manifest).await?;
-    transfer.link.send_message(&Item::EndPass).await?;
-    transfer.finish_transfer().await
+    let pass = async {
+        source.host.scheduler.yield_to_seeding().await;
+        let (mut transfer, manifest) =
+            Transfer::open_transfer(source, target, TransferKind::Staging, prerequisites).await?;
+        transfer.send_staging_pass(manifest).await?;
+        transfer.link.send_message(&Item::EndPass).await?;
+        transfer.finish_transfer().await
+    };
+    source.host.scheduler.run_staging(priority, pass).await
 }
 
 pub(crate) async fn drop_spare(
@@ -175,6 +178,7 @@ impl<'a> Transfer<'a> {
             descriptor: source.descriptor.clone(),
             epoch: source.epoch,
             kind,
+            memory_limit_bytes: source.memory_limit_bytes,
         })
         .await?;
         let mut transfer =

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::DecodeError;
-use understudy_protocol::files::{ContentReference, FileResult};
+use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{OutputDigest, Step};
-use understudy_protocol::log::{Event, Record, RecordHeader};
+use understudy_protocol::log::{Record, RecordHeader};
 use understudy_protocol::output::{Output, StepOutput, StepStatus};
 use understudy_protocol::peer::RECENT_CHECK_COUNT;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
@@ -17,6 +17,7 @@ use understudy_protocol::recording;
 use understudy_protocol::time::HostTime;
 
 use super::artifacts::HeldArtifacts;
+use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::log_stream::ByteQueue;
 use crate::digest::extend_digest;
@@ -63,6 +64,7 @@ pub(super) struct MatchFacts {
     pub unopened_ports: Vec<Port>,
     pub unsupported_features: BTreeSet<String>,
     pub artifacts: HeldArtifacts,
+    console_quota: ConsoleQuota,
 }
 
 impl MatchFacts {
@@ -82,6 +84,7 @@ impl MatchFacts {
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
             artifacts,
+            console_quota: ConsoleQuota::default(),
         }
     }
 
@@ -110,14 +113,6 @@ impl MatchFacts {
         if let Err(index) = self.contents.binary_search_by_key(&content.hash, |known| known.hash) {
             Arc::make_mut(&mut self.contents).insert(index, content);
         }
-    }
-}
-
-/// Returns the content that `record` refers to. A file result is always the first event.
-pub(super) fn find_content(record: &Record<'_>) -> Option<ContentReference> {
-    match record.iterate_events().next()? {
-        Ok(Event::FileResult(FileResult::Content(content))) => Some(content),
-        _ => None,
     }
 }
 
@@ -229,7 +224,7 @@ impl Execution {
             match item? {
                 Output::Console { bytes, .. } => {
                     facts.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
-                        buffer.extend_from_slice(bytes)
+                        facts.console_quota.admit_bytes(bytes, buffer)
                     });
                 }
                 Output::Listening(port) => {
@@ -261,6 +256,11 @@ impl Execution {
             has_just_exited: output.status.exit_status.is_some()
                 && facts.status.exit_status.is_none(),
         };
+        if summary.has_just_exited {
+            facts.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
+                facts.console_quota.flush_tail(buffer)
+            });
+        }
         if let Some(memory_digest) = output.status.memory_digest {
             if self.memory_digests.len() == MEMORY_DIGEST_COUNT {
                 self.memory_digests.pop_front();

@@ -9,6 +9,7 @@
 mod arbitration;
 mod artifacts;
 mod commit;
+mod console_quota;
 mod environment;
 mod execution;
 mod failure;

@@ -10,7 +10,7 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::environment::{Action, Environment};
-use super::execution::{ExecutionError, find_content};
+use super::execution::ExecutionError;
 use super::follower::MAX_GRANT_DURATION;
 use super::log_stream::LogReceiver;
 use super::turn::Turn;
@@ -106,7 +106,7 @@ impl Replica {
                 });
             }
             if let Some(content) =
-                find_content(&record).filter(|content| !self.execution.facts.has_content(content))
+                record.find_content().filter(|content| !self.execution.facts.has_content(content))
             {
                 let should_fetch = match upstream.content_fetch {
                     ContentFetch::Idle => true,

@@ -26,7 +26,9 @@ use understudy_protocol::time::{HostTime, WallTime};
 pub use self::replay::{ReplayError, Replayer};
 pub use self::transcript::{PlayerTranscript, Transcript};
 pub use self::transfer::{stage_pages, transfer_snapshot};
-use crate::{ContentCache, HostFiles, Launcher, MatchProcess, ProcessError, SnapshotError};
+use crate::{
+    ContentCache, ContentPolicy, HostFiles, Launcher, MatchProcess, ProcessError, SnapshotError,
+};
 
 /// The wall clock at the start of a run in virtual time: 2024-01-01T00:00:00Z.
 const VIRTUAL_START_TIME: WallTime = WallTime(1_704_067_200_000_000_000);
@@ -78,7 +80,8 @@ impl LocalHost {
     /// Creates a host with an empty cache.
     pub fn new() -> io::Result<Arc<Self>> {
         let directory = TempDir::with_prefix("understudy-content-")?;
-        let launcher = Launcher::new(Arc::new(ContentCache::open_directory(directory.path())?))?;
+        let cache = Arc::new(ContentCache::open_directory(directory.path())?);
+        let launcher = Launcher::new(cache, ContentPolicy::Shared)?;
         Ok(Arc::new(Self { launcher, _cache_directory: directory }))
     }
 

@@ -6,11 +6,15 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use understudy_protocol::log::Record;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
+use understudy_protocol::recording::RecordingReader;
 use understudy_supervisor::runner::{
     LocalHost, LocalRunner, RunnerError, RunnerOptions, stage_pages, transfer_snapshot,
 };
-use understudy_supervisor::{MatchProcess, ProcessError, SnapshotError, SnapshotPort};
+use understudy_supervisor::{
+    ContentPolicy, Launcher, MatchProcess, ProcessError, SnapshotError, SnapshotPort,
+};
 
 use self::fixture::{run_ticks, start_guest};
 
@@ -205,6 +209,27 @@ fn staging_may_precede_the_content_but_a_snapshot_may_not() {
     start_guest("remap", options);
     fail_over(&mut runner, spare);
     assert_matches_plain_run(&mut runner, "remap");
+}
+
+#[test]
+fn an_isolated_process_opens_only_the_content_of_its_own_match() {
+    let runner = start_guest("remap", create_options());
+    let cache = runner.get_launcher().get_content_cache().clone();
+    let launcher = Launcher::new(cache, ContentPolicy::Isolated).unwrap();
+    let spare = launcher.spawn_process().unwrap();
+    let error = transfer_snapshot(get_port(&runner), &spare.snapshots).unwrap_err();
+    assert!(error.to_string().contains("Permission denied"), "{error}");
+
+    // A record grants the content that it names, and only to the process that runs it.
+    let (mut replica, mut contents) = (launcher.spawn_process().unwrap(), Vec::new());
+    let mut reader = RecordingReader::new(runner.get_recording()).unwrap();
+    while let Some(entry) = reader.read_entry().unwrap() {
+        replica.steps.run_record(entry.record, &mut Vec::new()).unwrap();
+        contents.extend(Record::decode_bytes(entry.record).unwrap().find_content());
+    }
+    assert!(transfer_snapshot(&replica.snapshots, &spare.snapshots).is_err());
+    spare.steps.grant_contents(&contents);
+    transfer_snapshot(&replica.snapshots, &spare.snapshots).unwrap();
 }
 
 #[test]

@@ -16,7 +16,7 @@ use understudy_operator::LocalClusterOptions;
 use understudy_operator::api::MatchState;
 use understudy_protocol::player::packet::PacketType;
 
-use super::proxied_match::{LineClient, PORT_NUMBER, ProxiedMatch, build_tcp_server};
+use super::proxied_match::{LineClient, Member, PORT_NUMBER, ProxiedMatch, build_tcp_server};
 use crate::harness::TestContext;
 
 const SERVER_SOURCE: &str = "untrusted_server.c";
@@ -90,6 +90,28 @@ async fn the_memory_limit_holds_for_a_guest_that_bypasses_the_runtime() {
     client.send_line("host-hold 700000000").await;
     server.wait_for_details(|details| details.summary.state == MatchState::Lost).await;
     server.testbed.check_agents().unwrap();
+}
+
+#[tokio::test]
+async fn console_output_beyond_the_quota_keeps_its_head_and_its_tail_across_a_takeover() {
+    const LINE_BYTES: usize = 1 << 20;
+    let context = TestContext::acquire_context("console-quota");
+    let program = build_tcp_server(&context, SERVER_SOURCE);
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let client = &mut server.connect_client().await;
+    for index in 0..80 {
+        if index == 70 {
+            server.fail_host(Member::Primary).await;
+        }
+        assert_eq!(run_guest_command(client, &format!("print {LINE_BYTES}")).await, None);
+    }
+    server.run_command("match stop guest");
+    let output = server.run_command("match logs guest");
+    let lines: Vec<_> = output.lines().collect();
+    assert_eq!(lines.len(), 4);
+    assert!(lines[0] == "x".repeat(64 << 20) && lines[3] == "x".repeat(64 << 10));
+    assert!(lines[1].starts_with("[understudy: the output has reached its quota"));
+    assert_eq!(lines[2], format!("[understudy: {} bytes omitted]", (16 << 20) - (64 << 10)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
