@@ -84,7 +84,9 @@ impl LocalHealth {
         if has_independent_silences {
             self.short_until = self.short_until.max(until);
         }
-        if (has_independent_silences && silent_count * 2 > peer_count)
+        // Two of three peers may well have failed together, and the third shows that this host is connected.
+        let is_isolated = silent_count * 2 > peer_count && silent_count >= peer_count.min(3);
+        if (has_independent_silences && is_isolated)
             || (lossy_count >= 2 && lossy_count * 2 > peer_count)
         {
             self.long_until = until;

@@ -22,8 +22,11 @@ const SINGLE_PLAYER_REPORTING_DURATION: Duration = Duration::from_secs(7);
 /// A report expires unless it is repeated within this time.
 const REPORT_LIFETIME: Duration = Duration::from_millis(750);
 
-/// The reports of all players are counted at most this often.
+/// The reports of all players are counted again after this time, or once it costs at most
+/// `MAX_SESSIONS_PER_REPORT` for each new report. Players that have lost the same primary report at
+/// the same moment, so the interval alone would leave all but the first to their next ping.
 const EVALUATION_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SESSIONS_PER_REPORT: usize = 8;
 
 /// An unbroken series of reports of one player.
 #[derive(Debug, Clone, Copy)]
@@ -49,6 +52,7 @@ impl UnreachableReport {
 #[derive(Debug, Default)]
 pub(super) struct ReachabilityMonitor {
     next_evaluation_at: HostTime,
+    uncounted_report_count: usize,
     unreachable_until: HostTime,
 }
 
@@ -59,11 +63,15 @@ impl ReachabilityMonitor {
         now: HostTime,
         reports: impl ExactSizeIterator<Item = Option<UnreachableReport>>,
     ) {
-        if now < self.next_evaluation_at {
+        let session_count = reports.len();
+        self.uncounted_report_count += 1;
+        if now < self.next_evaluation_at
+            && self.uncounted_report_count * MAX_SESSIONS_PER_REPORT < session_count
+        {
             return;
         }
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
-        let session_count = reports.len();
+        self.uncounted_report_count = 0;
         let duration =
             if session_count == 1 { SINGLE_PLAYER_REPORTING_DURATION } else { REPORTING_DURATION };
         let (report_count, last_at) = (reports.flatten())

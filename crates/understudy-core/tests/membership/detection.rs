@@ -168,6 +168,22 @@ fn isolated_host_reaches_its_verdicts_last() {
 }
 
 #[test]
+fn host_that_loses_two_of_three_partners_reaches_its_verdicts_after_them() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(4, 4, seed);
+        for other in [1, 2] {
+            network.paths[0][other] = create_lossy_path(1.0);
+            network.paths[other][0] = create_lossy_path(1.0);
+        }
+        network.run_for(500);
+        for other in [1, 2] {
+            assert_failed(&network, other, 0, PROMPT_DETECTION);
+            assert_failed(&network, 0, other, 180..=215);
+        }
+    }
+}
+
+#[test]
 fn briefly_isolated_host_fails_nobody() {
     for seed in 0..SEED_COUNT {
         let mut network = Network::create_cell(25, 20, seed);
@@ -181,7 +197,7 @@ fn briefly_isolated_host_fails_nobody() {
 
 #[test]
 fn detects_two_simultaneous_failures_within_a_second() {
-    for (host_count, range) in [(3, 880..=950), (4, 880..=950), (25, 180..=215)] {
+    for (host_count, range) in [(3, 880..=950), (4, 180..=215), (25, 180..=215)] {
         let mut network = Network::create_cell(host_count, host_count, 1);
         network.kill_host(0);
         network.kill_host(1);

@@ -236,6 +236,19 @@ fn reports_a_primary_that_most_players_cannot_hear() {
 }
 
 #[test]
+fn counts_simultaneous_reports_without_waiting_for_the_next_pings() {
+    for player_count in [2, 3, 64] {
+        let mut world = World::new(10, Conditions::PERFECT, Behavior::TICKING);
+        world.connect_players(UDP_PORT, player_count);
+        world.play_for(Duration::from_secs(1));
+        world.players.iter_mut().for_each(|player| player.is_deaf = true);
+        // The pings at 1.0 s and 1.8 s of silence make a series. The next follows at 2.0 s.
+        assert!(!watch_reachability(&mut world, Duration::from_millis(1750)));
+        assert!(watch_reachability(&mut world, Duration::from_millis(100)), "{player_count}");
+    }
+}
+
+#[test]
 fn does_not_report_a_silent_game_a_lossy_player_or_held_output() {
     let mut world = World::new(8, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(UDP_PORT, 3);
