@@ -4,6 +4,7 @@ pub mod declared;
 pub mod distribution;
 pub mod freeze;
 pub mod inference;
+pub mod memory;
 pub mod operations;
 pub mod overhead;
 pub mod plot;
@@ -21,8 +22,9 @@ use serde::Serialize;
 
 use crate::recording::Recording;
 use freeze::FreezeReport;
+use memory::ResourceSample;
 use operations::OperationReport;
-use overhead::{LatencyReport, ResourceSample, UsageRow};
+use overhead::{LatencyReport, UsageRow};
 use promises::Verdict;
 
 const REPORT_FORMAT_VERSION: u32 = 1;
@@ -135,7 +137,7 @@ impl Report {
                 plot::draw_latencies(latency, directory)?;
             }
             if !self.resources.is_empty() {
-                plot::draw_memory(&self.resources, &directory.join("memory.svg"))?;
+                plot::draw_memory(&self.resources, directory)?;
             }
             anyhow::Ok(())
         };
@@ -155,19 +157,8 @@ impl fmt::Display for Report {
         if !self.usage.is_empty() {
             overhead::write_usage_table(formatter, &self.usage)?;
         }
-        if let Some((first, last)) = self.resources.first().zip(self.resources.last()) {
-            let cpu_percent_sum: f64 =
-                self.resources.iter().map(|sample| sample.machine_cpu_percent).sum();
-            writeln!(
-                formatter,
-                "\nOver {:.0} s: agents {:.1} to {:.1} MiB, match processes {:.1} to {:.1} MiB, machine CPU {:.0}%",
-                last.elapsed_seconds,
-                first.agent_mib,
-                last.agent_mib,
-                first.replica_mib,
-                last.replica_mib,
-                cpu_percent_sum / self.resources.len() as f64
-            )?;
+        if !self.resources.is_empty() {
+            memory::write_memory_table(formatter, &self.resources)?;
         }
         if !self.targets.is_empty() {
             writeln!(formatter, "\n{:<53}{:>9}{:>9}", "Targets", "measured", "limit")?;

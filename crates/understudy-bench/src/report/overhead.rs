@@ -179,16 +179,3 @@ pub fn write_usage_table(formatter: &mut fmt::Formatter<'_>, rows: &[UsageRow]) 
     }
     Ok(())
 }
-
-/// The memory and CPU of all hosts at one time of a long run.
-#[derive(Debug, Clone, Copy, Serialize)]
-pub struct ResourceSample {
-    /// The time since measurement began.
-    pub elapsed_seconds: f64,
-    /// The memory of the agents.
-    pub agent_mib: f64,
-    /// The memory of the match processes.
-    pub replica_mib: f64,
-    /// The busy share of all cores of the machine since the preceding sample.
-    pub machine_cpu_percent: f64,
-}

@@ -9,7 +9,8 @@ use plotters::prelude::*;
 use understudy_protocol::time::WallTime;
 
 use super::freeze::FreezeSamples;
-use super::overhead::{LatencyReport, ResourceSample};
+use super::memory::{Figure, ResourceSample};
+use super::overhead::LatencyReport;
 use super::staging::{count_unstaged, list_freezes};
 use crate::history::latency::{LatencyHistogram, Measurements};
 use crate::recording::Recording;
@@ -242,23 +243,25 @@ pub fn draw_latencies(report: &LatencyReport, directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Draws the memory of all hosts over time.
-pub fn draw_memory(samples: &[ResourceSample], path: &Path) -> Result<()> {
-    let collect_series = |label: &str, get_mib: fn(&ResourceSample) -> f64| Series {
+/// Draws `memory.svg` and `agent-memory.svg` in `directory`.
+pub fn draw_memory(samples: &[ResourceSample], directory: &Path) -> Result<()> {
+    let collect_series = |label: &str, get_mib: Figure| Series {
         label: label.into(),
         points: samples.iter().map(|sample| (sample.elapsed_seconds, get_mib(sample))).collect(),
         is_line: true,
     };
-    let series = vec![
-        collect_series("agents", |sample| sample.agent_mib),
-        collect_series("match processes", |sample| sample.replica_mib),
+    let agents = || collect_series("agents", |sample| sample.agent_mib);
+    let processes = collect_series("match processes", |sample| sample.replica_mib);
+    let surviving_agent =
+        collect_series("agent that never fails", |sample| sample.surviving_host.agent_mib);
+    let charts = [
+        ("memory.svg", "Memory of all hosts", vec![agents(), processes]),
+        ("agent-memory.svg", "Memory of the agents", vec![agents(), surviving_agent]),
     ];
-    Plot {
-        title: "Memory of all hosts",
-        x_label: "time (s)",
-        y_label: "proportional set size (MiB)",
-        format_x: format_number,
-        series,
+    for (file_name, title, series) in charts {
+        let y_label = "proportional set size (MiB)";
+        Plot { title, x_label: "time (s)", y_label, format_x: format_number, series }
+            .draw_file(&directory.join(file_name))?;
     }
-    .draw_file(path)
+    Ok(())
 }

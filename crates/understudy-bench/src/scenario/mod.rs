@@ -6,6 +6,7 @@ pub mod failover;
 pub mod fleet;
 pub mod latency;
 pub mod merge;
+mod resource_meter;
 pub mod soak;
 pub mod usage;
 

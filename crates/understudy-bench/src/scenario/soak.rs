@@ -6,17 +6,20 @@ use anyhow::Result;
 use tokio::time::{Instant, sleep};
 
 use super::failover::add_freeze_targets;
+use super::resource_meter::ResourceMeter;
 use super::{ClusterArguments, Environment, get_default_match_count, parse_seconds};
 use crate::experiment::Experiment;
 use crate::load::plan::LoadOptions;
 use crate::report::Report;
-use crate::report::overhead::ResourceSample;
+use crate::report::memory::{Figure, ResourceSample, compute_growth};
 use crate::testbed::cpu_load::CpuLoad;
 use crate::testbed::usage::MachineMeter;
 use crate::testbed::{ArbiterKind, DiskContent};
 
 /// The number of samples of memory in a run.
 const SAMPLE_COUNT: u32 = 100;
+/// The growth for each replica that still counts as flat: a twentieth of what T11 allows in all.
+const MAX_GROWTH_MIB: f64 = 0.1;
 /// The time between adjustments of the background load.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -80,6 +83,26 @@ pub async fn run_soak(
     schedule.run_schedule(environment, &arguments.cluster, &arguments.load, report).await
 }
 
+/// Adds the growth from the second quarter of the run to the last, with `replica_count` primaries
+/// and backups.
+fn add_memory_targets(report: &mut Report, replica_count: usize) {
+    let samples = &report.resources;
+    let surviving_replica_count =
+        samples.last().map_or(1, |last| last.surviving_host.replica_count.max(1));
+    let figures: [(&str, Figure, usize); 3] = [
+        ("all processes", |sample| sample.agent_mib + sample.replica_mib, replica_count),
+        ("oldest agent", |sample| sample.surviving_host.agent_mib, surviving_replica_count),
+        ("oldest replicas", |sample| sample.original_replica_growth_mib, 1),
+    ];
+    let growths = figures.map(|(subject, get_mib, divisor)| {
+        Some((subject, compute_growth(samples, get_mib)? / divisor as f64))
+    });
+    for (subject, growth_mib) in growths.into_iter().flatten() {
+        let name = format!("T11 growth per replica, {subject} (MiB)");
+        report.add_target(&name, growth_mib, MAX_GROWTH_MIB);
+    }
+}
+
 struct Schedule {
     duration: Duration,
     failure_interval: Duration,
@@ -109,21 +132,7 @@ impl Schedule {
             freeze.unexplained_reconfiguration_count as f64,
             0.0,
         );
-        // The first quarter is the warm-up. A mean over each other quarter evens out the failures.
-        let quarters: Vec<f64> =
-            (report.resources.chunks(report.resources.len().div_ceil(4).max(1)))
-                .map(|samples| {
-                    samples.iter().map(|sample| sample.agent_mib + sample.replica_mib).sum::<f64>()
-                        / samples.len() as f64
-                })
-                .collect();
-        if let [_, early_mib, .., late_mib] = quarters[..] {
-            report.add_target(
-                "T11 memory growth per replica (MiB)",
-                (late_mib - early_mib) / (2 * plans.len()) as f64,
-                0.1,
-            );
-        }
+        add_memory_targets(report, 2 * plans.len());
         Ok(())
     }
 
@@ -135,8 +144,10 @@ impl Schedule {
         let cpu_load = self
             .cpu_percent
             .map(|percent| (CpuLoad::start_threads(crate::count_cores(), 0), f64::from(percent)));
-        let (mut control_meter, mut sample_meter) =
-            (MachineMeter::start_meter()?, MachineMeter::start_meter()?);
+        // The last host never fails, so that a leak in an agent is not erased by restarts.
+        let surviving_host_index = experiment.testbed.list_hosts().len() - 1;
+        let mut resource_meter = ResourceMeter::start_meter(surviving_host_index)?;
+        let mut control_meter = MachineMeter::start_meter()?;
         let started_at = Instant::now();
         let (mut sampled_at, mut failed_at) = (started_at, started_at);
         while started_at.elapsed() < self.duration {
@@ -147,22 +158,12 @@ impl Schedule {
             if sampled_at.elapsed() >= self.duration / SAMPLE_COUNT {
                 sampled_at = Instant::now();
                 experiment.testbed.check_agents()?;
-                let [agent_mib, replica_mib] =
-                    experiment.testbed.measure_footprints()?.map(|footprint| footprint.memory_mib);
-                let elapsed_seconds = started_at.elapsed().as_secs_f64();
-                samples.push(ResourceSample {
-                    elapsed_seconds,
-                    agent_mib,
-                    replica_mib,
-                    machine_cpu_percent: sample_meter.read_percent()?,
-                });
+                samples.push(resource_meter.take_sample(experiment.testbed).await?);
                 let matches = experiment.testbed.get_client().list_matches().await?;
                 experiment.load.collect_reports(&matches).await?;
             }
             if failed_at.elapsed() >= self.failure_interval {
-                // The last host never fails, so that a leak in an agent is not erased by restarts.
-                let host_index =
-                    experiment.load.faults.len() % (experiment.testbed.list_hosts().len() - 1);
+                let host_index = experiment.load.faults.len() % surviving_host_index;
                 experiment.fail_hosts(&[host_index], DiskContent::Empty).await?;
                 failed_at = Instant::now();
                 eprintln!(
