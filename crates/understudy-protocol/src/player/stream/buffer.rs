@@ -15,8 +15,20 @@ pub const FRAME_PREFIX_BYTES: u64 = 2;
 /// The prefix of [`Frame::End`].
 const END_PREFIX: u16 = u16::MAX;
 
-/// A buffer keeps this much capacity however little it holds.
-const RETAINED_CAPACITY_BYTES: usize = 4 << 10;
+/// Every capacity is a power of two of at least this, so that freed storage fits another buffer.
+const MIN_CAPACITY_BYTES: usize = 128;
+
+/// After this many compactions, the capacity falls to what they needed. It is a few seconds of a
+/// game's traffic, so a stall leaves no trace, and uneven traffic rarely allocates.
+const REVIEW_COMPACTION_COUNT: u8 = 64;
+
+/// A capacity above this falls at the first compaction that needs a quarter of it at most, because
+/// the traffic may stop before the next review.
+const MAX_IDLE_CAPACITY_BYTES: usize = 8 << 10;
+
+fn compute_capacity(length: usize) -> usize {
+    length.max(MIN_CAPACITY_BYTES).next_power_of_two()
+}
 
 /// One element of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,6 +69,10 @@ pub struct StreamBuffer {
     /// The index in `bytes` of `start_offset`.
     start_index: usize,
     start_offset: u64,
+    /// The compactions since the last review of the capacity.
+    compaction_count: u8,
+    /// The binary logarithm of the largest capacity that they needed.
+    needed_capacity_exponent: u8,
 }
 
 impl StreamBuffer {
@@ -95,10 +111,17 @@ impl StreamBuffer {
         prefetch_value(&self.bytes[..byte_count.min(self.bytes.len())]);
     }
 
+    fn reserve_length(&mut self, length: usize) {
+        if length > self.bytes.capacity() {
+            self.bytes.reserve_exact(compute_capacity(length) - self.bytes.len());
+        }
+    }
+
     /// Appends `frame`.
     pub fn push_frame(&mut self, frame: Frame<'_>) {
         let prefix =
             if frame == Frame::End { END_PREFIX } else { frame.get_payload().len() as u16 };
+        self.reserve_length(self.bytes.len() + frame.get_encoded_length() as usize);
         self.bytes.extend_from_slice(&prefix.to_be_bytes());
         self.bytes.extend_from_slice(frame.get_payload());
     }
@@ -106,6 +129,7 @@ impl StreamBuffer {
     /// Stores `bytes` at `offset`, which is not before the start. A gap is filled with zeros.
     pub(super) fn write_bytes(&mut self, offset: u64, bytes: &[u8]) {
         let index = self.get_index(offset);
+        self.reserve_length(index + bytes.len());
         if index >= self.bytes.len() {
             self.bytes.resize(index, 0);
             self.bytes.extend_from_slice(bytes);
@@ -134,12 +158,32 @@ impl StreamBuffer {
         self.start_offset = offset;
         // Compaction moves fewer bytes than were discarded since the last one.
         if self.start_index >= self.bytes.len() - self.start_index {
-            let useful_capacity = RETAINED_CAPACITY_BYTES.max(self.bytes.len());
+            let needed_capacity = compute_capacity(self.bytes.len());
             self.bytes.drain(..self.start_index);
             self.start_index = 0;
-            if self.bytes.capacity() > 2 * useful_capacity {
-                self.bytes.shrink_to(useful_capacity);
-            }
+            self.review_capacity(needed_capacity);
+        }
+    }
+
+    /// Releases unused capacity after a compaction that found `needed_capacity` in use.
+    fn review_capacity(&mut self, needed_capacity: usize) {
+        self.needed_capacity_exponent =
+            self.needed_capacity_exponent.max(needed_capacity.ilog2() as u8);
+        self.compaction_count += 1;
+        let capacity = if self.bytes.capacity() > MAX_IDLE_CAPACITY_BYTES.max(2 * needed_capacity) {
+            needed_capacity
+        } else if self.compaction_count == REVIEW_COMPACTION_COUNT {
+            1 << self.needed_capacity_exponent
+        } else {
+            return;
+        };
+        (self.compaction_count, self.needed_capacity_exponent) = (0, 0);
+        if capacity < self.bytes.capacity() {
+            // `shrink_to` would leave a small block at the start of each large one, and the
+            // allocator could not release the pages between such blocks.
+            let mut bytes = Vec::with_capacity(capacity);
+            bytes.extend_from_slice(&self.bytes);
+            self.bytes = bytes;
         }
     }
 }
@@ -153,6 +197,44 @@ impl Serialize for StreamBuffer {
 impl<'de> Deserialize<'de> for StreamBuffer {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (start_offset, bytes) = <(u64, ByteBuf)>::deserialize(deserializer)?;
-        Ok(Self { bytes: bytes.into_vec(), start_index: 0, start_offset })
+        Ok(Self { bytes: bytes.into_vec(), ..Self::new(start_offset) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Appends `update_count` updates, and discards all but the last, as an acknowledgement does.
+    fn acknowledge_updates(buffer: &mut StreamBuffer, update_count: u8) {
+        (1..=update_count).for_each(|index| buffer.push_frame(Frame::Message(&[index; 400])));
+        let last_range = buffer.get_end_offset() - 402..buffer.get_end_offset();
+        buffer.discard_before(last_range.start);
+        assert_eq!(buffer.decode_frame(last_range), Ok(Some(Frame::Message(&[update_count; 400]))));
+    }
+
+    #[test]
+    fn capacity_returns_to_its_level_after_a_stall_of_any_length() {
+        for stalled_update_count in 4..100 {
+            let mut buffer = StreamBuffer::default();
+            let settle_capacity = |buffer: &mut StreamBuffer| {
+                (0..2 * REVIEW_COMPACTION_COUNT).for_each(|_| acknowledge_updates(buffer, 3));
+                buffer.bytes.capacity()
+            };
+            let expected_capacity = settle_capacity(&mut buffer);
+            acknowledge_updates(&mut buffer, stalled_update_count);
+            assert_eq!(settle_capacity(&mut buffer), expected_capacity, "{stalled_update_count}");
+        }
+    }
+
+    #[test]
+    fn uneven_traffic_keeps_its_capacity() {
+        let mut buffer = StreamBuffer::default();
+        acknowledge_updates(&mut buffer, 15);
+        let expected_capacity = buffer.bytes.capacity();
+        for index in 0..1000 {
+            acknowledge_updates(&mut buffer, 1 + (index % 15) as u8);
+            assert_eq!(buffer.bytes.capacity(), expected_capacity);
+        }
     }
 }
