@@ -2,7 +2,7 @@
 
 mod api;
 mod clock;
-mod heap;
+pub mod heap;
 mod host;
 mod load;
 mod locator;

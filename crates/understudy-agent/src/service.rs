@@ -14,6 +14,7 @@ use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
 use understudy_protocol::records::HostLiveness;
 
 use crate::api::ApiState;
+use crate::heap::configure_allocator;
 use crate::metrics::Metrics;
 use crate::node::Node;
 
@@ -21,6 +22,7 @@ use crate::node::Node;
 ///
 /// Fails if the agent cannot start, or if it still holds replicas when the drain is cut short.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
+    configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     // The shards have their own threads. These serve the API, the arbiter and state transfers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
