@@ -26,7 +26,7 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     // The shards have their own threads. These serve the API, the arbiter and state transfers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((2 * config.limits.get_shard_count()).min(16))
+        .worker_threads((2 * config.limits.get_shard_count()).clamp(4, 16))
         .thread_name("agent-worker")
         .enable_all()
         .build()?;

@@ -17,7 +17,7 @@ pub const PAGE_BYTES: usize = 4096;
 /// The pages that can belong to the program. The runtime lies above them.
 pub const GUEST_PAGES: Range<u64> = 0x10..0x2_0000_0000;
 /// The largest number of pages in a [`Reply::ChangedPages`]. Their copies stay in the CPU cache.
-pub const MAX_CHUNK_PAGES: u64 = 64;
+pub const MAX_CHUNK_PAGES: u64 = 32;
 /// The largest payload of a [`Reply::Chunk`] or [`Reply::FileData`].
 pub const MAX_CHUNK_PAYLOAD_BYTES: usize = 512 << 10;
 /// The largest total length of the files of one export. A larger export is refused.

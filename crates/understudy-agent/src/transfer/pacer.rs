@@ -11,7 +11,7 @@ use crate::host::run_blocking;
 const IDLE_HANDOFF_TIME: Duration = Duration::from_micros(300);
 
 /// The pause for each unit of time that a handoff takes beyond that.
-const PAUSE_FACTOR: u32 = 16;
+const PAUSE_FACTOR: u32 = 32;
 
 /// The longest pause for one chunk.
 const MAX_CHUNK_PAUSE: Duration = Duration::from_millis(25);
@@ -21,7 +21,7 @@ const MAX_CHUNK_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PASS_PAUSE: Duration = Duration::from_secs(3);
 
 /// The pauses that may be owed, in units of the longest one. A delay shows in only some handoffs.
-const MAX_OWED_PAUSE_COUNT: u32 = 8;
+const MAX_OWED_PAUSE_COUNT: u32 = 32;
 
 /// The pace of one staging pass.
 pub(super) struct StagingPacer {
@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn pauses_follow_the_scheduling_delay_up_to_a_bound_for_the_pass() {
-        let cases = [(128, 100, 0), (128, 400, 204), (4, 50_000, 100), (1_000, 50_000, 3_000)];
+        let cases = [(128, 100, 0), (128, 400, 409), (4, 50_000, 100), (1_000, 50_000, 3_000)];
         for (chunk_count, handoff_microseconds, expected_milliseconds) in cases {
             let total = sum_pauses(chunk_count, Duration::from_micros(handoff_microseconds));
             assert_eq!(total.as_millis(), expected_milliseconds, "chunk_count={chunk_count}");

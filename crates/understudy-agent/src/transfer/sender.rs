@@ -24,10 +24,6 @@ use crate::metrics::{Traffic, TrafficClass};
 /// The longest wait for the local disk before an artifact is sent as it is.
 const DISK_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The pages that are copied aside for a slow link while the backup is only suspected. A usual delta
-/// is below it, and so delays no tick.
-const MAX_SPECULATIVE_COPY_BYTES: usize = 16 << 20;
-
 /// The interval between reports that a snapshot advances.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -50,18 +46,10 @@ pub(crate) struct SnapshotOrder {
 }
 
 impl SnapshotOrder {
-    /// Returns the bytes that may be copied aside so that the process need not wait for the link.
-    ///
-    /// A match that is frozen anyway waits, which saves filling fresh memory with its snapshot. In a
-    /// migration it plays on, and only the size of the process bounds the copy.
-    fn get_copy_limit(&self) -> usize {
-        match self.verdict {
-            Some(Verdict { cause: ReconfigurationCause::Migration, .. }) => usize::MAX,
-            Some(Verdict { cause: ReconfigurationCause::BackupLost, is_decided: false }) => {
-                MAX_SPECULATIVE_COPY_BYTES
-            }
-            _ => 0,
-        }
+    /// Returns whether output flows during the seeding. In all other cases it is held, and a
+    /// withdrawn suspicion cancels the seeding, so the process may as well wait for the link.
+    fn is_match_playing(&self) -> bool {
+        self.verdict.is_some_and(|verdict| verdict.cause == ReconfigurationCause::Migration)
     }
 }
 
@@ -254,7 +242,7 @@ impl<'a> Transfer<'a> {
         order: &SnapshotOrder,
         report_progress: &impl AsyncFn(SeedingProgress),
     ) -> anyhow::Result<()> {
-        let mut reader = SnapshotReader::new(snapshot, order.get_copy_limit(), report_progress);
+        let mut reader = SnapshotReader::new(snapshot, order.is_match_playing(), report_progress);
         reader.wait_for_link(self.send_new_prerequisites(&order.prerequisites)).await?;
         self.byte_count = 0;
         let mut reported_at = Instant::now();
@@ -266,6 +254,7 @@ impl<'a> Transfer<'a> {
                 report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
             }
             self.source.host.scheduler.yield_after_chunk(self.kind).await;
+            reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;
         }
         Ok(())
     }

@@ -12,15 +12,15 @@ use crate::host::run_blocking;
 pub(super) struct SnapshotReader<'a, F> {
     /// Absent only during a blocking call, and after one has failed.
     snapshot: Option<Snapshot>,
-    copy_limit: usize,
+    may_copy_aside: bool,
     /// Present until the report.
     report_progress: Option<&'a F>,
 }
 
 impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
-    /// At most `copy_limit` bytes are copied aside so that the process need not wait for the link.
-    pub fn new(snapshot: Snapshot, copy_limit: usize, report_progress: &'a F) -> Self {
-        Self { snapshot: Some(snapshot), copy_limit, report_progress: Some(report_progress) }
+    /// Unless `may_copy_aside` is set, the process waits for the link.
+    pub fn new(snapshot: Snapshot, may_copy_aside: bool, report_progress: &'a F) -> Self {
+        Self { snapshot: Some(snapshot), may_copy_aside, report_progress: Some(report_progress) }
     }
 
     /// Returns the next chunk, or `None` after the last one.
@@ -35,7 +35,7 @@ impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
         Ok(chunk)
     }
 
-    /// Runs `operation`. If that has to wait, the remaining pages are copied aside meanwhile. While
+    /// Runs `operation`. If that has to wait, the remaining pages may be copied aside meanwhile. While
     /// the link keeps up, no fresh memory is filled, which would take as long as sending.
     pub async fn wait_for_link(
         &mut self,
@@ -46,7 +46,7 @@ impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
             return result;
         }
         let copy_pages = async {
-            if (1..=self.copy_limit).contains(&self.get_snapshot().get_uncopied_bytes()) {
+            if self.may_copy_aside && self.get_snapshot().get_uncopied_bytes() > 0 {
                 self.run_call(Snapshot::copy_pages).await?;
             }
             self.release_process().await;

@@ -28,6 +28,9 @@ const PING_SILENCE: Duration = Duration::from_millis(500);
 const STREAMING_PACKET_COUNT: u32 = 4;
 const FAST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The silence after which the spare is pinged too.
+const SPARE_PING_SILENCE: Duration = Duration::from_millis(300);
+
 /// The silence after which the client asks whether its session has ended, once a second.
 const QUERY_SILENCE: Duration = Duration::from_secs(1);
 
@@ -221,7 +224,9 @@ impl Discovery {
         let request = if is_connected { Request::Ping } else { Request::Join };
         self.requests.extend(self.primary.map(|primary| (request, primary)));
         if let Some(route) = self.route.filter(|_| self.retry_count > 0 || self.is_streaming()) {
-            let successors = std::iter::once(route.backup).chain(route.spare);
+            // The spare can become the primary only through a second failure.
+            let spare = route.spare.filter(|_| silence >= SPARE_PING_SILENCE || !is_connected);
+            let successors = std::iter::once(route.backup).chain(spare);
             self.requests.extend(successors.map(|address| (request, address)));
         }
         self.retry_count += 1;

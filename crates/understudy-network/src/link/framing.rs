@@ -5,9 +5,10 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use understudy_protocol::codec::{decode_value, encode_value};
@@ -31,7 +32,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The encrypted bytes that one syscall writes: a chunk of pages. A writer waits on overflow.
-const WRITE_BUFFER_BYTES: usize = 264 << 10;
+pub(super) const WRITE_BUFFER_BYTES: usize = 136 << 10;
 
 /// The socket beneath TLS.
 pub(super) type BufferedSocket = BufReader<TcpStream>;
@@ -158,6 +159,18 @@ impl Link {
     /// Returns the priority that the link was opened with.
     pub fn get_priority(&self) -> Priority {
         self.priority
+    }
+
+    /// Waits until the kernel is ready for more, so that the caller need not hold a frame meanwhile.
+    pub async fn wait_until_writable(&self) -> Result<(), LinkError> {
+        let socket = self.frames.get_socket();
+        // The readiness that tokio has cached ends only with a failed write.
+        let check_socket =
+            || match poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) {
+                Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            };
+        run_with_timeout(PROGRESS_TIMEOUT, socket.async_io(Interest::WRITABLE, check_socket)).await
     }
 
     /// Sends one frame of at most [`MAX_FRAME_BYTES`]. If the call is cancelled, later sends fail.

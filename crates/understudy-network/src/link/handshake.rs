@@ -11,7 +11,7 @@ use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 
-use super::framing::{FrameStream, buffer_socket};
+use super::framing::{FrameStream, WRITE_BUFFER_BYTES, buffer_socket};
 use super::tls::{get_host_name, verify_host_name};
 use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
 use crate::traffic_class::TrafficClass;
@@ -24,6 +24,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the bytes of a staging pass in flight. Otherwise TCP fills the queue of the narrowest
 /// link, and where switches ignore priorities the logs of all matches wait behind it.
 const STAGING_SEND_BUFFER_BYTES: usize = 128 << 10;
+
+/// Bounds the bytes that wait in the kernel, but not those in flight. Otherwise each seeding of a
+/// failover fills megabytes of fresh memory. A writer is woken at half of it, so a chunk then fits.
+const MAX_UNSENT_BYTES: u32 = 2 * WRITE_BUFFER_BYTES as u32;
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -105,6 +109,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
         );
     }
     let socket = SockRef::from(socket);
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
     )?;

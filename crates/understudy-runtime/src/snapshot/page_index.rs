@@ -10,6 +10,7 @@ use std::ops::{ControlFlow, Range};
 use twox_hash::XxHash3_64;
 use understudy_channel::control::PAGE_BYTES;
 use understudy_channel::manifest::push_page_index;
+use understudy_protocol::prefetch::prefetch_value;
 
 use super::pages::{PageAccess, get_region_pages, iterate_overlaps};
 use super::tracker::{PageRun, WriteTracker};
@@ -141,7 +142,10 @@ impl PageIndex {
                 let previous_hash = *entry & !CHANGE_COUNT_MASK;
                 let mut hash = previous_hash;
                 if let Some(contents) = contents {
-                    hash = hash_page(&contents[(index - run.pages.start) as usize]);
+                    let offset = (index - run.pages.start) as usize;
+                    // The prefetcher of the CPU stops at the end of each page.
+                    contents.get(offset + 1).inspect(|page| prefetch_value(*page));
+                    hash = hash_page(&contents[offset]);
                     hash = if hash == omitted_hash { 0 } else { hash };
                     if hash == previous_hash || previous_hash == 0 {
                         push_page_index(stable_pages, index);

@@ -91,7 +91,7 @@ impl Spare {
         let snapshot =
             self.snapshot.take().ok_or_else(|| io::Error::other("no snapshot was loaded"))?;
         let mut checksum = 0_u64;
-        index.visit_pages(&self.regions, ALL_PAGES, Tracking::Unchanged, |page| {
+        index.visit_pages(&self.regions, ALL_PAGES, Tracking::ProtectStable, |page| {
             checksum = checksum.wrapping_add(page.get_checksum_term());
             ControlFlow::Continue(())
         })?;
