@@ -6,6 +6,7 @@ use std::sync::Arc;
 use understudy_arbiter::Arbiter;
 use understudy_core::replica::ReplicaContext;
 use understudy_network::link::LinkPool;
+use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
@@ -41,7 +42,7 @@ pub(crate) struct Host {
 impl Host {
     /// Returns the mailbox of the shard to which the kernel steers the packets of `match_id`.
     pub fn get_mailbox(&self, match_id: MatchId) -> &Mailbox {
-        &self.mailboxes[match_id.0 as u32 as usize % self.mailboxes.len()]
+        &self.mailboxes[get_shard_index(match_id, self.mailboxes.len())]
     }
 
     pub fn is_cordoned(&self) -> bool {

@@ -45,6 +45,11 @@ impl MatchClock {
         self.anchor + (timer - self.latest.time)
     }
 
+    /// Makes all later timers due `nanoseconds` later, or earlier for a negative number.
+    pub fn shift_timers(&mut self, nanoseconds: i64) {
+        self.anchor.0 = self.anchor.0.saturating_add_signed(nanoseconds);
+    }
+
     /// Returns the header of the next record. Its time never passes `next_timer`.
     pub fn sample_header(
         &mut self,

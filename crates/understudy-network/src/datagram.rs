@@ -24,6 +24,7 @@ const MATCH_KIND: u8 = 0x11;
 
 // The match id is where a player packet has it, so one steering program serves both ports.
 const STREAM_ID_OFFSET: usize = MATCH_ID_OFFSET + 8;
+const CHANNEL_OFFSET: usize = STREAM_ID_OFFSET + 8;
 const SEQUENCE_OFFSET: usize = STREAM_ID_OFFSET + 16;
 const HEADER_BYTES: usize = SEQUENCE_OFFSET + 4;
 const TAG_BYTES: usize = 16;
@@ -60,6 +61,11 @@ fn read_field<const LENGTH: usize>(header: &[u8; HEADER_BYTES], offset: usize) -
     std::array::from_fn(|index| header[offset + index])
 }
 
+/// Returns the channel of the sender. It is authentic only if the datagram can be opened.
+pub fn read_channel(datagram: &[u8]) -> Option<u16> {
+    Some(u16::from_be_bytes(read_field(datagram.first_chunk()?, CHANNEL_OFFSET)))
+}
+
 /// Encrypts the datagrams of one sending thread.
 pub struct DatagramSealer {
     cluster_key: ClusterKey,
@@ -71,7 +77,7 @@ pub struct DatagramSealer {
 }
 
 impl DatagramSealer {
-    /// Starts a stream of `agent`. `channel` labels the sending thread in packet captures.
+    /// Starts a stream of `agent`. `channel` describes the sending thread to the receiver.
     pub fn new(cluster_key: &ClusterKey, agent: AgentId, channel: u16) -> Self {
         let mut stream_id: StreamId = generate_random_bytes();
         stream_id[..8].copy_from_slice(&agent.0.to_be_bytes());

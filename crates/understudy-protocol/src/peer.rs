@@ -36,7 +36,7 @@ impl HostTag {
     }
 }
 
-/// The content of one datagram, after its [`HostTag`].
+/// One message. A datagram holds one or more, each after a [`HostTag`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage<'a> {
     /// The sending replica.

@@ -2,7 +2,7 @@
 
 use understudy_kernel::identity::PARENT_PROCESS_ID;
 use understudy_kernel::{Guest, Kernel, MAX_SYSCALL_OUTPUT_BYTES};
-use understudy_protocol::codec::DecodeError;
+use understudy_protocol::codec::{DecodeError, SequenceDecoder};
 use understudy_protocol::files::FileRequest;
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, Output, StepStatus};
@@ -82,7 +82,8 @@ impl<'a> Executor<'a> {
                 }
             }
             self.load_first_program();
-            (status.next_timer, status.wakes_on_input) = self.run_threads();
+            (status.next_timer, status.wakes_on_input) =
+                self.run_threads(&mut status.has_early_update);
             self.close_guards();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
         }
@@ -101,7 +102,8 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns the next timer, and whether an input could wake a thread before it.
-    fn run_threads(&mut self) -> (Option<GuestTime>, bool) {
+    fn run_threads(&mut self, has_early_update: &mut bool) -> (Option<GuestTime>, bool) {
+        let mut has_skipped_sleep = false;
         let initial_output_bytes = self.outputs.len();
         loop {
             if self.task.exit_status.is_some() {
@@ -128,6 +130,10 @@ impl<'a> Executor<'a> {
                 && timer.0.saturating_sub(now.0) <= MAX_SKIPPED_SLEEP_NANOSECONDS
                 && self.task.clock.get_lead(timer) <= MAX_LEAD_NANOSECONDS
             {
+                if !std::mem::replace(&mut has_skipped_sleep, true) {
+                    *has_early_update = SequenceDecoder::new(self.outputs)
+                        .any(|output| matches!(output, Ok(Output::Update { .. })));
+                }
                 self.task.clock.advance_to(timer.max(GuestTime(now.0 + SYSCALL_NANOSECONDS)));
                 continue;
             }

@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit};
 use understudy_channel::agent::create_channel;
 
 use crate::content_access::{ContentAccess, ContentPolicy};
+use crate::scheduling::lower_priority;
 use crate::services::Services;
 use crate::{ContentCache, SnapshotPort, StepChannel};
 
@@ -79,6 +80,7 @@ impl Launcher {
         let content_access = Arc::new(ContentAccess::new(self.cache.clone(), self.content_policy));
         self.services.serve_content(agent_end.content, content_access.clone())?;
         let child = self.services.spawn_child(command)?;
+        lower_priority(child.get_id());
         let snapshots = SnapshotPort::new(agent_end.control, child.clone());
         Ok(MatchProcess {
             steps: StepChannel::new(agent_end.steps, child, content_access, self.services),

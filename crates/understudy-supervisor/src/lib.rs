@@ -14,6 +14,7 @@ mod launcher;
 mod memory_monitor;
 mod process_memory;
 pub mod runner;
+mod scheduling;
 mod services;
 mod snapshot;
 mod snapshot_port;

@@ -2,6 +2,7 @@
 
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{WaitId, WaitIdOptions};
@@ -12,6 +13,7 @@ use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
 use crate::content_access::ContentAccess;
+use crate::scheduling::read_cpu_time;
 use crate::services::{ChildHandle, Services};
 
 /// The number of bytes of diagnostics that an error quotes.
@@ -105,6 +107,11 @@ impl StepChannel {
     /// Returns the id of the process on this host.
     pub fn get_process_id(&self) -> u32 {
         self.child.get_raw_id()
+    }
+
+    /// Returns the CPU time of the process, unless it has been reaped.
+    pub fn read_cpu_time(&self) -> Option<Duration> {
+        read_cpu_time(self.get_process_id().cast_signed())
     }
 
     fn describe_failure(&mut self, error: ChannelError) -> ProcessError {

@@ -10,7 +10,6 @@ use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment};
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
-use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::records::HostIdentity;
@@ -18,6 +17,7 @@ use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::StepChannel;
 
+use super::peer_outbox::{Destination, PeerOutbox, encode_channel};
 use crate::clock::read_wall_time;
 use crate::host::Host;
 use crate::match_store::QueueReservation;
@@ -26,10 +26,7 @@ use crate::membership::Membership;
 /// The sending side of the sockets of a shard.
 pub(super) struct Outbox {
     pub players: SendBatch,
-    pub peers: SendBatch,
-    sealer: DatagramSealer,
-    payload: Vec<u8>,
-    datagram: Vec<u8>,
+    pub peers: PeerOutbox<SendBatch>,
 }
 
 impl Outbox {
@@ -39,26 +36,12 @@ impl Outbox {
         player_socket: &UdpSocket,
         peer_socket: &UdpSocket,
     ) -> io::Result<Self> {
+        let channel = encode_channel(shard_index, host.mailboxes.len());
+        let sealer = DatagramSealer::new(&host.cluster_key, host.identity.agent, channel);
         Ok(Self {
             players: SendBatch::new(player_socket)?,
-            peers: SendBatch::new(peer_socket)?,
-            sealer: DatagramSealer::new(&host.cluster_key, host.identity.agent, shard_index as u16),
-            payload: Vec::new(),
-            datagram: Vec::new(),
+            peers: PeerOutbox::new(SendBatch::new(peer_socket)?, sealer),
         })
-    }
-
-    pub fn queue_message(
-        &mut self,
-        destination: SocketAddr,
-        host_tag: HostTag,
-        match_id: MatchId,
-        message: &PeerMessage<'_>,
-    ) {
-        self.payload.clear();
-        encode_into(&(host_tag, message), &mut self.payload);
-        self.sealer.seal_datagram(Some(match_id), &self.payload, &mut self.datagram);
-        self.peers.send_packet(destination, &self.datagram);
     }
 }
 
@@ -125,12 +108,13 @@ impl Environment for ShardEnvironment<'_> {
     }
 
     fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>) {
-        self.outbox.queue_message(
-            host.peer_address,
-            HostTag::from_name(&host.name),
-            self.match_id,
-            message,
-        );
+        let destination = Destination {
+            agent: host.agent,
+            address: host.peer_address,
+            host_tag: HostTag::from_name(&host.name),
+            match_id: self.match_id,
+        };
+        self.outbox.peers.queue_message(destination, message);
     }
 
     fn submit_record(&mut self, record: &[u8]) {

@@ -4,9 +4,12 @@
 mod actions;
 mod environment;
 mod mailbox;
+mod peer_outbox;
 mod poll_schedule;
 mod slot;
+mod step_batches;
 mod table;
+mod tick_groups;
 
 use std::io;
 use std::net::UdpSocket;
@@ -19,18 +22,21 @@ use tokio::sync::mpsc;
 use understudy_core::replica::{
     Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent, answer_for_missing_replica,
 };
-use understudy_network::datagram::DatagramOpener;
+use understudy_network::datagram::{DatagramOpener, read_channel};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
-use understudy_protocol::codec::decode_value;
-use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::codec::SequenceDecoder;
+use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
 use understudy_protocol::time::HostTime;
 
 use self::environment::{HostStateCache, Outbox};
 pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
+use self::peer_outbox::Destination;
 use self::poll_schedule::PollSchedule;
 pub(crate) use self::slot::Slot;
+use self::step_batches::{BatchRole, StepBatches};
 use self::table::ReplicaTable;
+use self::tick_groups::TickGroups;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::locator::QueuedRequest;
@@ -46,6 +52,10 @@ const MAX_EVENT_COUNT: usize = 256;
 /// The bound on batches read from one socket before the replicas advance, so that a flood cannot
 /// delay ticks. The rest stays in the socket buffer, which drops on overflow.
 const MAX_BATCH_COUNT: usize = 16;
+
+/// Consecutive replicas share one flush of their packets and records while they and their players
+/// number at most this. More would delay the first of them.
+const MAX_FLUSH_WEIGHT: usize = 48;
 
 /// The delay until a cordon is noticed. A change of health is noticed at once.
 const HOST_STATE_LIFETIME: Duration = Duration::from_millis(50);
@@ -76,6 +86,12 @@ struct Shard {
     opener: DatagramOpener,
     output_buffer: Vec<u8>,
     actions: Vec<Action>,
+    /// The slots that have advanced since the latest flush.
+    unflushed_indexes: Vec<usize>,
+    /// The slots that the current datagram has given records.
+    appended_indexes: Vec<usize>,
+    step_batches: StepBatches,
+    tick_groups: TickGroups,
     player_poll: PollSchedule,
     player_traffic: Traffic,
     peer_traffic: Traffic,
@@ -122,6 +138,10 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         received: ReceiveBatch::new(),
         output_buffer: Vec::new(),
         actions: Vec::new(),
+        unflushed_indexes: Vec::new(),
+        appended_indexes: Vec::new(),
+        step_batches: StepBatches::default(),
+        tick_groups: TickGroups::default(),
         player_poll: PollSchedule::default(),
         player_traffic: Traffic::default(),
         peer_traffic: Traffic::default(),
@@ -142,10 +162,14 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
 
 impl Shard {
     fn run_iteration(&mut self, events: &mut Vec<epoll::Event>) -> io::Result<()> {
-        let deadline = [self.table.get_next_deadline(), self.player_poll.get_deadline()]
-            .into_iter()
-            .flatten()
-            .min();
+        let deadline = [
+            self.table.get_next_deadline(),
+            self.player_poll.get_deadline(),
+            self.step_batches.get_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         let timeout = deadline.map_or(METRICS_INTERVAL, |deadline| {
             (deadline - read_host_time()).min(METRICS_INTERVAL)
         });
@@ -163,11 +187,7 @@ impl Shard {
                 PLAYER_SOCKET_KEY => has_player_packets = true,
                 PEER_SOCKET_KEY => self.receive_peer_datagrams()?,
                 MAILBOX_KEY => self.receive_commands(),
-                index => {
-                    if let Some(slot) = self.table.schedule_index(index as usize) {
-                        slot.poll_process(&mut self.output_buffer);
-                    }
-                }
+                index => self.receive_outputs(index as usize),
             }
         }
         let now = read_host_time();
@@ -175,6 +195,7 @@ impl Shard {
             self.host_states_expire_at = now + HOST_STATE_LIFETIME;
             self.host_states.clear_states();
         }
+        self.step_batches.finish_batches(now, &mut self.table, &mut self.output_buffer);
         let has_due_replica = self.table.schedule_due(now);
         // A tick includes every input that has arrived, even between polls.
         if has_player_packets
@@ -186,7 +207,6 @@ impl Shard {
             self.receive_player_packets(now)?;
         }
         self.advance_replicas();
-        self.outbox.peers.flush_packets();
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
@@ -196,29 +216,74 @@ impl Shard {
         Ok(())
     }
 
+    fn receive_outputs(&mut self, index: usize) {
+        let slot = match self.step_batches.record_notification(index) {
+            true => self.table.get_slot(index),
+            false => self.table.schedule_index(index),
+        };
+        if let Some(slot) = slot {
+            slot.poll_process(&mut self.output_buffer);
+        }
+    }
+
     fn advance_replicas(&mut self) {
+        let get_weight = |slot: &Slot| 1 + slot.replica.get_player_count();
+        let mut unflushed_weight = 0;
         while let Some((index, slot)) = self.table.take_scheduled() {
             slot.take_deferred_outputs(&mut self.output_buffer);
+            let now = read_host_time();
             let deadline = slot.advance_replica(
                 &self.host,
                 &self.host_states,
                 &mut self.outbox,
                 &mut self.actions,
+                now,
             );
-            let interval = slot.replica.get_input_poll_interval();
-            self.player_poll.change_interval(&mut slot.poll_interval, interval);
-            let Some(completion) = slot.replica.get_completion().cloned() else {
-                self.table.set_deadline(index, deadline);
-                continue;
-            };
-            self.player_poll.change_interval(&mut slot.poll_interval, MAX_INPUT_POLL_INTERVAL);
-            let slot = self.table.remove_slot(index);
-            if let Some(hosted) = &slot.hosted {
-                // It fails only if the descriptor was never added.
-                let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
+            slot.update_tick_group(now, &mut self.tick_groups, &self.outbox);
+            let is_complete = slot.replica.get_completion().is_some();
+            unflushed_weight += get_weight(slot);
+            self.unflushed_indexes.push(index);
+            self.table.set_deadline(index, deadline);
+            let next_weight = self.table.peek_scheduled().map(get_weight);
+            if is_complete
+                || !self.actions.is_empty()
+                || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT)
+            {
+                self.flush_effects();
+                unflushed_weight = 0;
             }
-            slot.release_replica(&self.host, completion);
+            self.finish_advance(index);
         }
+        // Answers to datagrams need no replica.
+        self.flush_effects();
+    }
+
+    fn flush_effects(&mut self) {
+        // The longest path goes first: the backup must wake and run the step too.
+        self.outbox.peers.seal_datagrams();
+        self.outbox.peers.sink.flush_packets();
+        for index in self.unflushed_indexes.drain(..) {
+            if self.table.get_slot(index).is_some_and(|slot| !slot.flush_records()) {
+                self.table.set_deadline(index, Some(HostTime(0)));
+            }
+        }
+        self.outbox.players.flush_packets();
+    }
+
+    fn finish_advance(&mut self, index: usize) {
+        let Some(slot) = self.table.get_slot(index) else { return };
+        slot.finish_advance(&self.host, &mut self.actions);
+        let interval = slot.replica.get_input_poll_interval();
+        self.player_poll.change_interval(&mut slot.poll_interval, interval);
+        let Some(completion) = slot.replica.get_completion().cloned() else { return };
+        self.player_poll.change_interval(&mut slot.poll_interval, MAX_INPUT_POLL_INTERVAL);
+        self.tick_groups.update_membership(&mut slot.tick_group, None);
+        let slot = self.table.remove_slot(index);
+        if let Some(hosted) = &slot.hosted {
+            // It fails only if the descriptor was never added.
+            let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
+        }
+        slot.release_replica(&self.host, completion);
     }
 
     fn receive_commands(&mut self) {
@@ -232,7 +297,7 @@ impl Shard {
                     self.add_slot(Slot::new(replica, *hosted, start_reply))
                 }
                 Command::Event(replica, event) => {
-                    if let Some(slot) = self.table.schedule_replica(replica) {
+                    if let Some((_, slot)) = self.table.schedule_replica(replica) {
                         slot.replica.handle_event(read_host_time(), event);
                     }
                 }
@@ -275,23 +340,38 @@ impl Shard {
             for (source, datagram) in self.received.get_packets() {
                 self.peer_traffic.received_packets += 1;
                 self.peer_traffic.received_bytes += datagram.len() as u64;
-                let Some((_, Some(match_id), payload)) = self.opener.open_datagram(datagram) else {
-                    continue;
-                };
-                let Ok((host_tag, message)) = decode_value::<(HostTag, PeerMessage<'_>)>(payload)
+                let Some((channel, (agent, Some(match_id), payload))) =
+                    read_channel(datagram).zip(self.opener.open_datagram(datagram))
                 else {
                     continue;
                 };
-                let reply = match self.table.schedule_replica(message.receiver) {
-                    Some(slot) => slot.replica.handle_message(now, message),
-                    None if host_tag == HostTag::from_name(&self.host.identity.name) => {
-                        answer_for_missing_replica(&message)
+                self.outbox.peers.record_channel(agent, channel);
+                self.appended_indexes.clear();
+                let messages = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload);
+                for (host_tag, message) in messages.flatten() {
+                    let reply = match self.table.schedule_replica(message.receiver) {
+                        Some((index, slot)) => {
+                            if matches!(&message.body, PeerBody::Append(append) if !append.fragment.is_empty())
+                                && slot.batch_role == BatchRole::None
+                                && !self.appended_indexes.contains(&index)
+                            {
+                                self.appended_indexes.push(index);
+                            }
+                            slot.replica.handle_message(now, message)
+                        }
+                        None if host_tag == HostTag::from_name(&self.host.identity.name) => {
+                            answer_for_missing_replica(&message)
+                        }
+                        None => None,
+                    };
+                    if let Some(reply) = reply {
+                        let host_tag = HostTag::ANSWER;
+                        let destination =
+                            Destination { agent, address: source, host_tag, match_id };
+                        self.outbox.peers.queue_message(destination, &reply);
                     }
-                    None => None,
-                };
-                if let Some(reply) = reply {
-                    self.outbox.queue_message(source, HostTag::ANSWER, match_id, &reply);
                 }
+                self.step_batches.start_batch(now, &self.appended_indexes, &mut self.table);
             }
             if packet_count < BATCH_PACKET_COUNT {
                 break;
@@ -368,6 +448,6 @@ impl Shard {
             self.host.metrics.add_traffic(class, &traffic);
         };
         report(TrafficClass::Player, &mut self.player_traffic, &mut self.outbox.players);
-        report(TrafficClass::Replication, &mut self.peer_traffic, &mut self.outbox.peers);
+        report(TrafficClass::Replication, &mut self.peer_traffic, &mut self.outbox.peers.sink);
     }
 }

@@ -11,10 +11,12 @@ use understudy_core::replica::{
 };
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{HostFiles, ProcessError, SnapshotPort, StepChannel};
 
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
+use super::step_batches::BatchRole;
+use super::tick_groups::{GroupMembership, TickGroups};
 use crate::clock::read_host_time;
 use crate::host::Host;
 use crate::load::Usage;
@@ -27,6 +29,12 @@ use crate::transfer::SnapshotOrder;
 /// The time for which the process of a completed replica may still export its files. It is then
 /// killed, which fails the export. The largest export needs this long at 27 MiB/s.
 const FINAL_EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The interval at which the cost of a primary is measured and its tick group is chosen.
+const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The CPU time of the shard for one update.
+const UPDATE_COST: Duration = Duration::from_micros(10);
 
 /// Receives the first record and status of a match once it is protected and staged.
 pub(crate) type StartReply = oneshot::Sender<Result<(MatchRecord, MatchStatus), StartFailure>>;
@@ -59,6 +67,10 @@ pub(crate) struct Slot {
     pub(super) poll_interval: Duration,
     /// Whether the process may finish a step without a notification.
     is_output_deferred: bool,
+    pub(super) batch_role: BatchRole,
+    pub(super) tick_group: Option<GroupMembership>,
+    /// The time of the latest grouping, and the CPU time of the process then.
+    cpu_sample: (HostTime, Option<Duration>),
 }
 
 impl Slot {
@@ -84,6 +96,9 @@ impl Slot {
             is_scheduled: false,
             poll_interval: MAX_INPUT_POLL_INTERVAL,
             is_output_deferred: false,
+            batch_role: BatchRole::None,
+            tick_group: None,
+            cpu_sample: (HostTime(0), None),
         }
     }
 
@@ -140,15 +155,15 @@ impl Slot {
         }
     }
 
-    /// Advances the replica, carries out its effects, and returns its next deadline.
+    /// Advances the replica and returns its next deadline. Its packets and records are only queued.
     pub(super) fn advance_replica(
         &mut self,
         host: &Arc<Host>,
         host_states: &HostStateCache,
         outbox: &mut Outbox,
         actions: &mut Vec<Action>,
+        now: HostTime,
     ) -> Option<HostTime> {
-        let now = read_host_time();
         let match_id = self.replica.get_descriptor().id;
         let steps = self.hosted.as_mut().map(|hosted| &mut hosted.process.steps);
         let mut deadline = self.replica.advance_state(
@@ -172,16 +187,51 @@ impl Slot {
             deadline = deadline.into_iter().chain([deferral.deadline]).min();
         }
 
-        // The longest path goes first: the backup must wake and run the step too.
-        outbox.peers.flush_packets();
-        if let Some(Err(error)) =
-            self.hosted.as_mut().map(|hosted| hosted.process.steps.flush_records())
-        {
-            self.replica.handle_event(now, ReplicaEvent::ProcessFailed(error.to_string()));
-            deadline = Some(now);
+        if let (BatchRole::Silent, Some(hosted)) = (self.batch_role, &mut self.hosted) {
+            hosted.process.steps.defer_outputs(GuestTime(1), true);
+            self.is_output_deferred = true;
+            self.batch_role = BatchRole::Waiting;
         }
-        outbox.players.flush_packets();
+        deadline
+    }
 
+    /// Wakes the process for its queued records. Returns false if that has failed the replica.
+    pub(super) fn flush_records(&mut self) -> bool {
+        let result = self.hosted.as_mut().map(|hosted| hosted.process.steps.flush_records());
+        let Some(Err(error)) = result else { return true };
+        self.replica.handle_event(read_host_time(), ReplicaEvent::ProcessFailed(error.to_string()));
+        false
+    }
+
+    /// Chooses the tick group of a periodic primary, when that is due.
+    pub(super) fn update_tick_group(
+        &mut self,
+        now: HostTime,
+        groups: &mut TickGroups,
+        outbox: &Outbox,
+    ) {
+        let (sampled_at, previous_cpu_time) = self.cpu_sample;
+        if now - sampled_at < GROUPING_INTERVAL {
+            return;
+        }
+        let periodic_process = self.hosted.as_ref().zip(self.replica.get_tick_interval());
+        let cpu_time =
+            periodic_process.and_then(|(hosted, _)| hosted.process.steps.read_cpu_time());
+        self.cpu_sample = (now, cpu_time);
+        let create_request = || {
+            let agent = self.replica.get_peer()?.host.agent;
+            let shard = outbox.peers.find_shard(agent, self.replica.get_descriptor().id)?;
+            let core_share =
+                cpu_time?.checked_sub(previous_cpu_time?)?.div_duration_f64(now - sampled_at);
+            let update_cost = UPDATE_COST * self.replica.get_player_count() as u32;
+            Some((shard, periodic_process?.1.mul_f64(core_share) + update_cost))
+        };
+        let request = create_request();
+        self.replica.set_tick_phase(groups.update_membership(&mut self.tick_group, request));
+    }
+
+    /// Carries out the `actions` of an advance, and follows the new state of the replica.
+    pub(super) fn finish_advance(&mut self, host: &Arc<Host>, actions: &mut Vec<Action>) {
         if self.replica.has_process_failed() {
             self.hosted = None;
         }
@@ -204,7 +254,6 @@ impl Slot {
         if self.start_reply.is_some() && self.replica.is_staging_settled() {
             self.answer_start();
         }
-        deadline
     }
 
     fn update_watched_hosts(&mut self, host: &Host) {

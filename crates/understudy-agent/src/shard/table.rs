@@ -56,14 +56,19 @@ impl ReplicaTable {
         slot
     }
 
+    pub fn get_slot(&mut self, index: usize) -> Option<&mut Slot> {
+        self.slots.get_mut(index)
+    }
+
     /// Returns the slot at `index`, which will advance.
     pub fn schedule_index(&mut self, index: usize) -> Option<&mut Slot> {
         Some(schedule_slot(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))
     }
 
-    /// Returns the slot of `replica`, which will advance.
-    pub fn schedule_replica(&mut self, replica: ReplicaId) -> Option<&mut Slot> {
-        self.schedule_index(*self.indexes_by_replica.get(&replica)?)
+    /// Returns the index and the slot of `replica`, which will advance.
+    pub fn schedule_replica(&mut self, replica: ReplicaId) -> Option<(usize, &mut Slot)> {
+        let index = *self.indexes_by_replica.get(&replica)?;
+        Some((index, self.schedule_index(index)?))
     }
 
     /// Calls `visit` with each slot of the match, and with whether it is the last. They will advance.
@@ -91,6 +96,11 @@ impl ReplicaTable {
             has_due_slot = true;
         }
         has_due_slot
+    }
+
+    /// Returns the slot that [`Self::take_scheduled`] returns next.
+    pub fn peek_scheduled(&self) -> Option<&Slot> {
+        Some(&self.slots[*self.scheduled_indexes.front()?])
     }
 
     pub fn take_scheduled(&mut self) -> Option<(usize, &mut Slot)> {

@@ -22,6 +22,7 @@ mod replay;
 mod seeding;
 mod sequencer;
 mod spare;
+mod tick_phase;
 mod turn;
 
 use std::net::SocketAddr;
@@ -54,6 +55,7 @@ use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
 pub use self::spare::MAX_REFRESH_INTERVAL;
 use self::spare::SpareState;
+pub use self::tick_phase::TickPhase;
 use self::turn::Turn;
 use crate::clock::MatchClock;
 use crate::session::{PlayerSessions, SessionError};
@@ -282,7 +284,8 @@ impl Replica {
             self.preempted_step = Some(status.step);
         }
         self.is_status_stale |= summary.has_new_unsupported_feature;
-        self.sequencer.record_step_result(&summary, status.next_timer);
+        self.sequencer.record_step_result(&summary, status);
+        self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
             self.backup
                 .iter_mut()

@@ -5,12 +5,15 @@ use std::time::Duration;
 use understudy_protocol::files::FileResult;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::output::StepStatus;
 use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::environment::{Action, Environment};
 use super::execution::StepSummary;
+use super::tick_phase::{TickAligner, TickPhase};
 use super::turn::Turn;
 use super::{Replica, Role};
+use crate::clock::MatchClock;
 use crate::session::Urgency;
 
 /// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
@@ -24,8 +27,15 @@ pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
 const INPUT_BATCH_WINDOW: Duration = Duration::from_micros(3_500);
 
 /// The time between steps for inputs, while the program only collects them for its next timer.
-/// The first answer after such a period is late by at most this.
 const COLLECTING_BATCH_WINDOW: Duration = Duration::from_millis(20);
+
+/// Collected inputs wait for a timer that is at most this long after the latest step, which covers a
+/// tick of 30 Hz. The first answer after a period of collecting is late by at most this.
+const MAX_COLLECTING_TIME: Duration = Duration::from_millis(35);
+
+/// Collected inputs still get a step of their own this often, since a step that they share with a
+/// timer does not reveal every reaction.
+const REACTION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A program is presumed to react to inputs for this long after it has done so.
 const REACTION_MEMORY: Duration = Duration::from_secs(60);
@@ -105,8 +115,11 @@ pub(super) struct Sequencer {
     /// The latest step that delivers a signal.
     signalled_step: Step,
     appended_at: HostTime,
+    input_step_at: HostTime,
     memory_digested_at: HostTime,
     running_trigger: Trigger,
+    /// Whether the running step delivers inputs just before its timer.
+    has_input_lead: bool,
     /// The clock sample of the running step.
     running_time: GuestTime,
     /// The timer that the program had set before the running step.
@@ -116,6 +129,7 @@ pub(super) struct Sequencer {
     output_deferral: Option<OutputDeferral>,
     /// For each trigger, one bit for each of its latest 16 steps: whether it had output for players.
     output_history: [u16; 3],
+    aligner: TickAligner,
     buffer: Vec<u8>,
 }
 
@@ -128,13 +142,16 @@ impl Sequencer {
             pending_signals: 0,
             signalled_step: Step(0),
             appended_at: now,
+            input_step_at: now,
             memory_digested_at: now,
             running_trigger: Trigger::Other,
+            has_input_lead: false,
             running_time: GuestTime(0),
             preceding_timer: None,
             reactive_until: now,
             output_deferral: None,
             output_history: [u16::MAX, 0, 0],
+            aligner: TickAligner::default(),
             buffer: Vec::new(),
         }
     }
@@ -156,19 +173,38 @@ impl Sequencer {
         };
     }
 
-    pub fn record_step_result(&mut self, summary: &StepSummary, next_timer: Option<GuestTime>) {
+    pub fn record_step_result(&mut self, summary: &StepSummary, status: &StepStatus) {
         let history = &mut self.output_history[self.running_trigger as usize];
         *history = *history << 1 | u16::from(summary.has_player_output);
         // Without a timer, only inputs drive the program.
-        let has_same_timer = (self.preceding_timer.zip(next_timer))
+        let has_same_timer = (self.preceding_timer.zip(status.next_timer))
             .is_some_and(|(preceding, next)| preceding - next <= TIMER_ROUNDING);
         // A timer that is nearly due can fire in the step, and its updates answer no input.
         let is_timer_near =
             self.preceding_timer.is_some_and(|timer| timer - self.running_time <= MAX_STEP_LEAD);
         let has_reacted = (summary.has_update && !is_timer_near) || !has_same_timer;
-        if self.running_trigger == Trigger::Input && has_reacted {
+        if (self.running_trigger == Trigger::Input && has_reacted)
+            || (self.has_input_lead && status.has_early_update)
+        {
             self.reactive_until = self.appended_at + REACTION_MEMORY;
         }
+    }
+
+    /// Moves `next_timer` towards the tick phase, if the finished step has run a timer.
+    pub fn align_tick(&mut self, next_timer: Option<GuestTime>, clock: &mut MatchClock) {
+        if let (Trigger::Timer, Some(preceding), Some(next)) =
+            (self.running_trigger, self.preceding_timer, next_timer)
+        {
+            clock
+                .shift_timers(self.aligner.record_tick(next - preceding, clock.get_due_time(next)));
+        }
+    }
+
+    /// Returns whether waiting inputs need no step before the timer at `timer_due_at`.
+    fn can_inputs_wait(&self, timer_due_at: HostTime) -> bool {
+        self.get_batch_window().is_none()
+            && timer_due_at - self.appended_at <= MAX_COLLECTING_TIME
+            && self.appended_at - self.input_step_at < REACTION_CHECK_INTERVAL
     }
 
     /// Returns the time between steps for inputs, or `None` if the program only collects them.
@@ -250,6 +286,10 @@ impl Replica {
         }
         sequencer.appended_at = turn.now;
         sequencer.running_trigger = trigger;
+        sequencer.has_input_lead = has_input_lead;
+        if trigger == Trigger::Input {
+            sequencer.input_step_at = turn.now;
+        }
 
         // Log ahead: if the step is likely to have output, the followers run it at the same time.
         let should_flush = sequencer.is_output_likely(trigger);
@@ -290,6 +330,16 @@ impl Replica {
         let time = sequencer.running_time;
         let delay = (deadline - self.clock.get_due_time(time)).saturating_sub(DEFERRAL_TOLERANCE);
         Some(OutputDeferral { deadline, horizon: time + delay, includes_effects })
+    }
+
+    /// Returns the interval between the ticks of a primary, if it is constant.
+    pub fn get_tick_interval(&self) -> Option<Duration> {
+        self.sequencer.aligner.get_interval().filter(|_| self.role == Role::Primary)
+    }
+
+    /// Makes the ticks of a primary converge on `phase` within 50 ticks, or leaves them as they are.
+    pub fn set_tick_phase(&mut self, phase: Option<TickPhase>) {
+        self.sequencer.aligner.phase = phase;
     }
 
     /// Returns whether a `ReplicaEvent::Signal` could still be lost in a failover.
@@ -359,6 +409,9 @@ impl Replica {
         let get_next_multiple = |interval| sequencer.appended_at.get_next_multiple(interval);
         let (trigger, due_at) = match self.sessions.get_pending_urgency()? {
             Urgency::Input if facts.status.wakes_on_input => {
+                if timer_due_at.is_some_and(|due_at| sequencer.can_inputs_wait(due_at)) {
+                    return None;
+                }
                 (Trigger::Input, sequencer.get_next_input_time())
             }
             Urgency::Immediate => (Trigger::Input, get_next_multiple(REQUEST_BATCH_WINDOW)),
@@ -374,6 +427,15 @@ mod tests {
 
     const MILLISECOND: u64 = 1_000_000;
 
+    fn create_summary(has_update: bool) -> StepSummary {
+        StepSummary {
+            has_player_output: has_update,
+            has_update,
+            has_new_unsupported_feature: false,
+            has_just_exited: false,
+        }
+    }
+
     /// Records an input step at guest time 0, with the timers before and after it in milliseconds.
     fn record_input_step(has_update: bool, timers: [Option<u64>; 2]) -> Sequencer {
         let [preceding_timer, next_timer] =
@@ -383,13 +445,8 @@ mod tests {
             preceding_timer,
             ..Sequencer::new(HostTime(MILLISECOND))
         };
-        let summary = StepSummary {
-            has_player_output: has_update,
-            has_update,
-            has_new_unsupported_feature: false,
-            has_just_exited: false,
-        };
-        sequencer.record_step_result(&summary, next_timer);
+        let summary = create_summary(has_update);
+        sequencer.record_step_result(&summary, &StepStatus { next_timer, ..StepStatus::default() });
         sequencer
     }
 
@@ -410,6 +467,25 @@ mod tests {
                 HostTime(expected_microseconds * 1_000),
                 "has_update={has_update} timers={timers:?}"
             );
+        }
+    }
+
+    #[test]
+    fn holds_inputs_for_a_near_timer_until_an_early_update_or_a_reaction_check() {
+        let mut sequencer = record_input_step(false, [Some(30), Some(30)]);
+        assert!(sequencer.can_inputs_wait(sequencer.appended_at + MAX_COLLECTING_TIME));
+        assert!(!sequencer.can_inputs_wait(sequencer.appended_at + 2 * MAX_COLLECTING_TIME));
+        sequencer.appended_at = sequencer.appended_at + REACTION_CHECK_INTERVAL;
+        assert!(!sequencer.can_inputs_wait(sequencer.appended_at));
+
+        sequencer.input_step_at = sequencer.appended_at;
+        sequencer.running_trigger = Trigger::Timer;
+        for (has_input_lead, has_early_update) in [(true, false), (false, true), (true, true)] {
+            sequencer.has_input_lead = has_input_lead;
+            let status = StepStatus { has_early_update, ..StepStatus::default() };
+            sequencer.record_step_result(&create_summary(true), &status);
+            let has_answered = has_input_lead && has_early_update;
+            assert_eq!(sequencer.can_inputs_wait(sequencer.appended_at), !has_answered);
         }
     }
 

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use socket2::{Domain, SockRef, Socket, Type};
+use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MATCH_ID_OFFSET;
 
 use crate::datagram;
@@ -35,6 +36,11 @@ pub struct PeerSockets {
     pub link_listener: TcpListener,
     /// The address of all these sockets.
     pub local_address: SocketAddr,
+}
+
+/// Returns the index of the socket that receives the packets of `match_id`.
+pub fn get_shard_index(match_id: MatchId, shard_count: usize) -> usize {
+    match_id.0 as u32 as usize % shard_count
 }
 
 /// Binds the player port: `shard_count` non-blocking sockets, of which socket `i` receives the

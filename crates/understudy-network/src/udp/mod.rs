@@ -4,7 +4,7 @@ mod bind;
 mod receive;
 mod send;
 
-pub use bind::{PeerSockets, bind_peer_sockets, bind_steered_sockets};
+pub use bind::{PeerSockets, bind_peer_sockets, bind_steered_sockets, get_shard_index};
 pub use receive::ReceiveBatch;
 pub use send::{SendBatch, SendCounters};
 

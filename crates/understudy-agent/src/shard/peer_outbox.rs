@@ -1,0 +1,186 @@
+//! Packs the messages for one shard of another agent into shared datagrams.
+
+use std::net::SocketAddr;
+
+use foldhash::HashMap;
+use understudy_network::datagram::{DatagramSealer, MAX_DATAGRAM_PAYLOAD_BYTES};
+use understudy_network::udp::get_shard_index;
+use understudy_protocol::codec::encode_into;
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::sink::PacketSink;
+
+/// The bound on agents whose shard count is known. On overflow all are forgotten and learned again.
+const MAX_AGENT_COUNT: usize = 4_096;
+
+/// The bound on unsent datagrams. On overflow all are sent.
+const MAX_OPEN_DATAGRAM_COUNT: usize = 32;
+
+/// Returns the datagram channel of a shard, which tells receivers the shard count of its agent.
+pub(super) fn encode_channel(shard_index: usize, shard_count: usize) -> u16 {
+    u16::from_be_bytes([(shard_count - 1) as u8, shard_index as u8])
+}
+
+/// One shard of another agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct RemoteShard {
+    pub agent: AgentId,
+    pub index: usize,
+}
+
+/// Where a message goes.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Destination {
+    pub agent: AgentId,
+    pub address: SocketAddr,
+    pub host_tag: HostTag,
+    pub match_id: MatchId,
+}
+
+struct OpenDatagram {
+    /// Absent until the agent has been heard; the datagram then holds one message.
+    shard: Option<RemoteShard>,
+    /// That of the first message, whose match steers the datagram and the answers to it.
+    destination: Destination,
+    payload: Vec<u8>,
+}
+
+pub(super) struct PeerOutbox<S> {
+    pub sink: S,
+    sealer: DatagramSealer,
+    shard_counts: HashMap<AgentId, usize>,
+    /// In the order of their first messages. Only the last one for a shard takes further messages.
+    open_datagrams: Vec<OpenDatagram>,
+    free_payloads: Vec<Vec<u8>>,
+    sealed_datagram: Vec<u8>,
+}
+
+impl<S: PacketSink> PeerOutbox<S> {
+    pub fn new(sink: S, sealer: DatagramSealer) -> Self {
+        Self {
+            sink,
+            sealer,
+            shard_counts: HashMap::default(),
+            open_datagrams: Vec::new(),
+            free_payloads: Vec::new(),
+            sealed_datagram: Vec::new(),
+        }
+    }
+
+    /// Records the `channel` of an authentic datagram of `agent`.
+    pub fn record_channel(&mut self, agent: AgentId, channel: u16) {
+        if self.shard_counts.len() == MAX_AGENT_COUNT {
+            self.shard_counts.clear();
+        }
+        self.shard_counts.insert(agent, usize::from(channel >> 8) + 1);
+    }
+
+    /// Returns the shard of `agent` that serves `match_id`, if that agent has been heard.
+    pub fn find_shard(&self, agent: AgentId, match_id: MatchId) -> Option<RemoteShard> {
+        let shard_count = *self.shard_counts.get(&agent)?;
+        Some(RemoteShard { agent, index: get_shard_index(match_id, shard_count) })
+    }
+
+    pub fn queue_message(&mut self, destination: Destination, message: &PeerMessage<'_>) {
+        let mut payload = self.free_payloads.pop().unwrap_or_default();
+        payload.clear();
+        encode_into(&(destination.host_tag, message), &mut payload);
+        let shard = self.find_shard(destination.agent, destination.match_id);
+        let open_datagram = self.open_datagrams.iter_mut().rfind(|open| {
+            shard.is_some()
+                && (open.shard, open.destination.address) == (shard, destination.address)
+        });
+        match open_datagram {
+            Some(open) if open.payload.len() + payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES => {
+                open.payload.extend_from_slice(&payload);
+                self.free_payloads.push(payload);
+            }
+            _ => self.open_datagrams.push(OpenDatagram { shard, destination, payload }),
+        }
+        if self.open_datagrams.len() == MAX_OPEN_DATAGRAM_COUNT {
+            self.seal_datagrams();
+        }
+    }
+
+    /// Passes all queued messages to the sink.
+    pub fn seal_datagrams(&mut self) {
+        for OpenDatagram { destination, payload, .. } in self.open_datagrams.drain(..) {
+            self.sealer.seal_datagram(
+                Some(destination.match_id),
+                &payload,
+                &mut self.sealed_datagram,
+            );
+            self.sink.send_packet(destination.address, &self.sealed_datagram);
+            self.free_payloads.push(payload);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_network::datagram::DatagramOpener;
+    use understudy_protocol::codec::SequenceDecoder;
+    use understudy_protocol::ids::{Epoch, ReplicaId};
+    use understudy_protocol::peer::PeerBody;
+    use understudy_protocol::token::ClusterKey;
+
+    use super::*;
+
+    struct RecordingSink(Vec<Vec<u8>>);
+
+    impl PacketSink for RecordingSink {
+        fn send_packet(&mut self, _: SocketAddr, packet: &[u8]) {
+            assert!(packet.len() <= 1_400, "datagram of {} bytes", packet.len());
+            self.0.push(packet.to_vec());
+        }
+    }
+
+    /// Sends one message for each pair of agent and match, of which agent 1 is known to have two
+    /// shards. Returns the matches of each datagram.
+    fn pack_messages(messages: &[(u64, u64)], padding_bytes: usize) -> Vec<Vec<u64>> {
+        let key = ClusterKey::generate_key();
+        let sealer = DatagramSealer::new(&key, AgentId(0), 0);
+        let mut outbox = PeerOutbox::new(RecordingSink(Vec::new()), sealer);
+        outbox.record_channel(AgentId(1), encode_channel(1, 2));
+        let padding = "x".repeat(padding_bytes);
+        for &(agent, match_id) in messages {
+            let destination = Destination {
+                agent: AgentId(agent),
+                address: ([127, 0, 0, 1], 1).into(),
+                host_tag: HostTag::ANSWER,
+                match_id: MatchId(match_id),
+            };
+            let body = PeerBody::ReplaceMe { target_host: Some(&padding), is_stalled: false };
+            let (sender, receiver) = (ReplicaId(0), ReplicaId(match_id));
+            outbox.queue_message(
+                destination,
+                &PeerMessage { sender, receiver, epoch: Epoch(1), body },
+            );
+        }
+        outbox.seal_datagrams();
+        let mut opener = DatagramOpener::new(&key);
+        let list_matches = |datagram: &mut Vec<u8>| {
+            let (_, match_id, payload) = opener.open_datagram(datagram).unwrap();
+            let match_ids: Vec<_> = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload)
+                .map(|item| item.unwrap().1.receiver.0)
+                .collect();
+            assert_eq!(match_id, Some(MatchId(match_ids[0])));
+            match_ids
+        };
+        outbox.sink.0.iter_mut().map(list_matches).collect()
+    }
+
+    #[test]
+    fn shares_a_datagram_only_within_one_known_shard() {
+        let messages = [(1, 2), (1, 3), (2, 4), (2, 6), (1, 8), (1, 5)];
+        assert_eq!(pack_messages(&messages, 0), [vec![2, 8], vec![3, 5], vec![4], vec![6]]);
+    }
+
+    #[test]
+    fn keeps_the_order_and_the_size_limit_beyond_the_queue_bound() {
+        let messages: Vec<_> = (0..100).map(|index| (1, 2 * index)).collect();
+        let datagrams = pack_messages(&messages, 600);
+        assert_eq!(datagrams.len(), 51);
+        assert!(datagrams.concat().into_iter().eq((0..100).map(|index| 2 * index)));
+    }
+}

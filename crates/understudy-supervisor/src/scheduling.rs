@@ -1,0 +1,32 @@
+//! How the host schedules a match process, and how much CPU time the process takes.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, getpriority_process, setpriority_process};
+
+/// A match process is this much nicer than its agent, which gives it a third of the weight. Hundreds
+/// of them can be runnable at once, and must not starve the heartbeats or the network stack.
+const NICE_INCREMENT: i32 = 5;
+
+/// Lowers the priority of a process, and keeps it from preempting the thread that wakes it, which may
+/// have more processes to wake. A host that forbids this only loses the optimisation.
+pub(crate) fn lower_priority(process_id: Pid) {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `parameters`.
+    unsafe { libc::sched_setscheduler(process_id.as_raw_pid(), libc::SCHED_BATCH, &parameters) };
+    let _ = getpriority_process(None)
+        .and_then(|nice| setpriority_process(Some(process_id), nice + NICE_INCREMENT));
+}
+
+/// Returns the CPU time of all threads of a process, or `None` if it has exited. Unlike the times
+/// in `/proc/PID/stat`, it is exact for a process that uses a fraction of a clock tick.
+pub fn read_cpu_time(process_id: i32) -> Option<Duration> {
+    let mut clock_id = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: both calls write only to the local variable that they are given.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(process_id, &mut clock_id) == 0
+            && libc::clock_gettime(clock_id, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
