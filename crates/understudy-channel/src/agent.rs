@@ -15,6 +15,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustix::pipe::PipeFlags;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::output::MAX_STEP_OUTPUT_BYTES;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentServer;
@@ -129,6 +130,18 @@ pub struct StepEnd {
 }
 
 impl StepEnd {
+    /// Starts to load what [`Self::prefetch_rings`] reads.
+    pub fn prefetch_state(&self) {
+        prefetch_value(&*self.shared);
+    }
+
+    /// Starts to load the shared memory that the next step uses.
+    pub fn prefetch_rings(&self) {
+        prefetch_value(&self.shared.memory.deferral_horizon);
+        self.records.prefetch_ring(self.shared.memory.get_record_ring());
+        self.outputs.prefetch_ring(self.shared.memory.get_output_ring());
+    }
+
     /// Queues `record`. A failure is reported by the next flush or poll.
     pub fn submit_record(&mut self, record: &[u8]) {
         let _ = self.latch_failure(|this| {

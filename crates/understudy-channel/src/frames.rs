@@ -47,6 +47,10 @@ pub(crate) struct FrameWriter {
 }
 
 impl FrameWriter {
+    pub fn prefetch_ring(&self, ring: Ring<'_>) {
+        ring.prefetch_bytes(self.position);
+    }
+
     pub fn get_backlog_bytes(&self) -> usize {
         self.backlog.len()
     }
@@ -126,6 +130,10 @@ pub(crate) struct FrameReader {
 }
 
 impl FrameReader {
+    pub fn prefetch_ring(&self, ring: Ring<'_>) {
+        ring.prefetch_bytes(self.position);
+    }
+
     /// Replaces the content of `buffer`, with the payload of the next frame if that is complete.
     pub fn read_frame(
         &mut self,

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
+use understudy_protocol::prefetch::{prefetch_line, prefetch_value};
 
 /// Holds half a second of 2,000 inputs/s. Larger records and batches stream through.
 const RECORD_RING_BYTES: usize = 64 << 10;
@@ -81,6 +82,15 @@ impl Ring<'_> {
         assert!(length <= self.get_capacity());
         let offset = position as usize % self.get_capacity();
         (offset, length.min(self.get_capacity() - offset))
+    }
+
+    /// Starts to load the positions and the first bytes from `position`.
+    pub fn prefetch_bytes(&self, position: u32) {
+        prefetch_value(self.positions);
+        for distance in [0, 64, 128, 192] {
+            let offset = (position as usize + distance) % self.get_capacity();
+            prefetch_line(self.bytes.get().cast::<u8>().wrapping_add(offset));
+        }
     }
 
     pub fn write_bytes(&self, position: u32, source: &[u8]) {

@@ -13,9 +13,10 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts to load the cache line at `address`, which need not be valid.
 #[cfg(target_arch = "x86_64")]
 #[inline]
-fn prefetch_line(address: *const u8) {
+pub fn prefetch_line(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: the intrinsic needs SSE, which every x86-64 processor has, and never faults.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
@@ -23,7 +24,7 @@ fn prefetch_line(address: *const u8) {
 
 /// Agents run only on x86-64, and a client has too few sessions to need the hint.
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_address: *const u8) {}
+pub fn prefetch_line(_address: *const u8) {}
 
 /// Addresses that are collected while their owners are cached, and prefetched together later. Unlike
 /// a walk through the same structures, that waits for no pointer.

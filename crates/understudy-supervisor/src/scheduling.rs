@@ -18,6 +18,19 @@ pub(crate) fn lower_priority(process_id: Pid) {
         .and_then(|nice| setpriority_process(Some(process_id), nice + NICE_INCREMENT));
 }
 
+/// Gives all later children of this thread the same addresses, so that they share the state of the
+/// branch predictors. The addresses of a program are fixed anyway, and it can read the whole runtime.
+/// A host that forbids this only loses the optimisation.
+pub(crate) fn disable_address_randomisation() {
+    const QUERY: libc::c_ulong = 0xffff_ffff;
+    // SAFETY: the calls take no pointer, and the flag affects only programs that are executed later.
+    unsafe {
+        if let Ok(flags) = libc::c_ulong::try_from(libc::personality(QUERY)) {
+            libc::personality(flags | libc::ADDR_NO_RANDOMIZE as libc::c_ulong);
+        }
+    }
+}
+
 /// Returns the CPU time of all threads of a process, or `None` if it has exited. Unlike the times
 /// in `/proc/PID/stat`, it is exact for a process that uses a fraction of a clock tick.
 pub fn read_cpu_time(process_id: i32) -> Option<Duration> {

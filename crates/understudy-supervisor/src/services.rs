@@ -16,6 +16,7 @@ use understudy_channel::content::ContentServer;
 use crate::cgroups::DelegatedCgroup;
 use crate::content_access::ContentAccess;
 use crate::memory_monitor::{MemoryMonitor, compute_max_bytes};
+use crate::scheduling::disable_address_randomisation;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 type ContentSession = Arc<(ContentServer, Arc<ContentAccess>)>;
@@ -51,6 +52,7 @@ impl Services {
         // thread that lives as long as this process spawns them all.
         let (spawn_requests, requests) = mpsc::channel::<SpawnRequest>();
         thread::Builder::new().name("match-spawner".into()).spawn(move || {
+            disable_address_randomisation();
             for (mut command, reply) in requests {
                 let _ = reply.send(command.spawn());
             }

@@ -39,6 +39,16 @@ impl StepChannel {
         Self { end, child, content_access, services }
     }
 
+    /// See [`StepEnd::prefetch_state`].
+    pub fn prefetch_state(&self) {
+        self.end.prefetch_state();
+    }
+
+    /// See [`StepEnd::prefetch_rings`].
+    pub fn prefetch_rings(&self) {
+        self.end.prefetch_rings();
+    }
+
     /// Queues an encoded record. A failure is reported by the next flush or poll.
     pub fn submit_record(&mut self, record: &[u8]) {
         if let Some(content) =

@@ -2,6 +2,7 @@
 //! steers packets by match, so no packet crosses threads.
 
 mod actions;
+mod deferred_packets;
 mod environment;
 mod mailbox;
 mod peer_outbox;
@@ -190,12 +191,16 @@ impl Shard {
                 index => self.receive_outputs(index as usize),
             }
         }
+        self.step_batches.finish_batches(
+            read_host_time(),
+            &mut self.table,
+            &mut self.output_buffer,
+        );
         let now = read_host_time();
         if self.host_states_expire_at <= now {
             self.host_states_expire_at = now + HOST_STATE_LIFETIME;
             self.host_states.clear_states();
         }
-        self.step_batches.finish_batches(now, &mut self.table, &mut self.output_buffer);
         let has_due_replica = self.table.schedule_due(now);
         // A tick includes every input that has arrived, even between polls.
         if has_player_packets
@@ -229,9 +234,14 @@ impl Shard {
     fn advance_replicas(&mut self) {
         let get_weight = |slot: &Slot| 1 + slot.replica.get_player_count();
         let mut unflushed_weight = 0;
-        while let Some((index, slot)) = self.table.take_scheduled() {
+        self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
+        while let Some(index) = self.table.take_scheduled() {
+            let next_slot = self.table.peek_scheduled().inspect(|slot| slot.prefetch_buffers());
+            let next_weight = next_slot.map(get_weight);
+            let Some(slot) = self.table.get_slot(index) else { continue };
             slot.take_deferred_outputs(&mut self.output_buffer);
             let now = read_host_time();
+            slot.handle_deferred_packets(now);
             let deadline = slot.advance_replica(
                 &self.host,
                 &self.host_states,
@@ -244,7 +254,6 @@ impl Shard {
             unflushed_weight += get_weight(slot);
             self.unflushed_indexes.push(index);
             self.table.set_deadline(index, deadline);
-            let next_weight = self.table.peek_scheduled().map(get_weight);
             if is_complete
                 || !self.actions.is_empty()
                 || next_weight.is_none_or(|weight| unflushed_weight + weight > MAX_FLUSH_WEIGHT)
@@ -348,6 +357,10 @@ impl Shard {
                 self.outbox.peers.record_channel(agent, channel);
                 self.appended_indexes.clear();
                 let messages = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload);
+                // Scheduling starts to load the replicas, so that their cache misses overlap.
+                for (_, message) in messages.clone().flatten() {
+                    self.table.schedule_replica(message.receiver);
+                }
                 for (host_tag, message) in messages.flatten() {
                     let reply = match self.table.schedule_replica(message.receiver) {
                         Some((index, slot)) => {
@@ -385,15 +398,26 @@ impl Shard {
         let (mut total_count, mut is_drained) = (0, false);
         for _ in 0..MAX_BATCH_COUNT {
             let packet_count = self.received.receive_packets(&self.resources.player_socket)?;
-            for (_, packet) in self.received.get_packets() {
-                if let Some((match_id, PacketClass::Session)) = classify_packet(packet) {
-                    self.table
-                        .schedule_match(match_id, |slot, _| slot.replica.prefetch_session(packet));
-                }
-            }
-            for (source, packet) in self.received.get_packets() {
+            let mut is_deferred = [false; BATCH_PACKET_COUNT];
+            for ((source, packet), is_deferred) in self.received.get_packets().zip(&mut is_deferred)
+            {
                 self.player_traffic.received_packets += 1;
                 self.player_traffic.received_bytes += packet.len() as u64;
+                let Some((match_id, PacketClass::Session)) = classify_packet(packet) else {
+                    continue;
+                };
+                *is_deferred = (self.table.get_only_slot(match_id)).is_some_and(|slot| {
+                    !slot.is_scheduled && slot.deferred_packets.try_push(source, packet)
+                });
+                if !*is_deferred {
+                    self.table.schedule_match(match_id, |slot, _| {
+                        slot.handle_deferred_packets(now);
+                        slot.replica.prefetch_session(packet);
+                    });
+                }
+            }
+            let packets = self.received.get_packets().zip(is_deferred);
+            for ((source, packet), _) in packets.filter(|(_, is_deferred)| !is_deferred) {
                 match classify_packet(packet) {
                     Some((match_id, PacketClass::Session)) => {
                         self.table.schedule_match(match_id, |slot, is_last| {

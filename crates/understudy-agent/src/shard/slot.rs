@@ -10,14 +10,16 @@ use understudy_core::replica::{
     Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, StartFailure,
 };
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{HostFiles, ProcessError, SnapshotPort, StepChannel};
 
+use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::step_batches::BatchRole;
 use super::tick_groups::{GroupMembership, TickGroups};
-use crate::clock::read_host_time;
+use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
 use crate::match_store::QueueReservation;
@@ -67,6 +69,7 @@ pub(crate) struct Slot {
     pub(super) poll_interval: Duration,
     /// Whether the process may finish a step without a notification.
     is_output_deferred: bool,
+    pub(super) deferred_packets: DeferredPackets,
     pub(super) batch_role: BatchRole,
     pub(super) tick_group: Option<GroupMembership>,
     /// The time of the latest grouping, and the CPU time of the process then.
@@ -96,6 +99,7 @@ impl Slot {
             is_scheduled: false,
             poll_interval: MAX_INPUT_POLL_INTERVAL,
             is_output_deferred: false,
+            deferred_packets: DeferredPackets::default(),
             batch_role: BatchRole::None,
             tick_group: None,
             cpu_sample: (HostTime(0), None),
@@ -121,6 +125,38 @@ impl Slot {
         self.removal_waiters.retain(|waiter| !waiter.is_closed());
         self.removal_waiters.push(waiter);
         removal
+    }
+
+    /// Starts to load the replica, when it is scheduled.
+    pub(super) fn prefetch_replica(&self) {
+        prefetch_value(&*self.replica);
+        if let Some(hosted) = &self.hosted {
+            hosted.process.steps.prefetch_state();
+        }
+    }
+
+    /// Starts to load what the replica points to, shortly before it advances.
+    pub(super) fn prefetch_buffers(&self) {
+        self.replica.prefetch_buffers();
+        self.deferred_packets.prefetch_packets();
+        if let Some(hosted) = &self.hosted {
+            hosted.process.steps.prefetch_rings();
+        }
+    }
+
+    /// Passes the deferred player packets to the replica. It must precede each advance.
+    pub(super) fn handle_deferred_packets(&mut self, now: HostTime) {
+        if self.deferred_packets.is_empty() {
+            return;
+        }
+        let wall_time = read_wall_time();
+        for (_, packet) in self.deferred_packets.iterate_packets() {
+            self.replica.prefetch_session(packet);
+        }
+        for (source, packet) in self.deferred_packets.iterate_packets() {
+            self.replica.handle_player_packet(now, wall_time, source, packet);
+        }
+        self.deferred_packets.clear_packets();
     }
 
     /// Passes the outputs that the process has finished to the replica.
@@ -192,6 +228,8 @@ impl Slot {
             self.is_output_deferred = true;
             self.batch_role = BatchRole::Waiting;
         }
+        self.deferred_packets.is_enabled =
+            deadline.is_some_and(|deadline| self.replica.can_defer_packets(now, deadline));
         deadline
     }
 

@@ -27,6 +27,7 @@ fn schedule_slot<'a>(
 ) -> &'a mut Slot {
     if !std::mem::replace(&mut slot.is_scheduled, true) {
         scheduled_indexes.push_back(index);
+        slot.prefetch_replica();
     }
     slot
 }
@@ -71,6 +72,12 @@ impl ReplicaTable {
         Some((index, self.schedule_index(index)?))
     }
 
+    /// Returns the slot of the match without scheduling it, if there is exactly one.
+    pub fn get_only_slot(&mut self, match_id: MatchId) -> Option<&mut Slot> {
+        let [index] = self.indexes_by_match.get(&match_id)?[..] else { return None };
+        self.slots.get_mut(index)
+    }
+
     /// Calls `visit` with each slot of the match, and with whether it is the last. They will advance.
     pub fn schedule_match(&mut self, match_id: MatchId, mut visit: impl FnMut(&mut Slot, bool)) {
         let indexes = self.indexes_by_match.get(&match_id).map_or(&[][..], Vec::as_slice);
@@ -103,11 +110,8 @@ impl ReplicaTable {
         Some(&self.slots[*self.scheduled_indexes.front()?])
     }
 
-    pub fn take_scheduled(&mut self) -> Option<(usize, &mut Slot)> {
-        let index = self.scheduled_indexes.pop_front()?;
-        let slot = &mut self.slots[index];
-        slot.is_scheduled = false;
-        Some((index, slot))
+    pub fn take_scheduled(&mut self) -> Option<usize> {
+        self.scheduled_indexes.pop_front().inspect(|&index| self.slots[index].is_scheduled = false)
     }
 
     pub fn iterate_slots(&mut self) -> impl Iterator<Item = &mut Slot> {

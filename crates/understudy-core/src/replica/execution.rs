@@ -12,6 +12,7 @@ use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::{Record, RecordHeader};
 use understudy_protocol::output::{Output, StepOutput, StepStatus};
 use understudy_protocol::peer::RECENT_CHECK_COUNT;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::recording;
 use understudy_protocol::time::HostTime;
@@ -170,6 +171,11 @@ impl Execution {
             history: VecDeque::from([latest]),
             memory_digests: VecDeque::new(),
         }
+    }
+
+    pub fn prefetch_buffers(&self) {
+        self.running_records.prefetch_tail();
+        self.history.iter().rev().take(2).for_each(prefetch_value);
     }
 
     pub fn get_executed_step(&self) -> Step {

@@ -61,7 +61,7 @@ pub(super) struct LeaderState {
 
 #[derive(Debug)]
 pub(super) struct Follower {
-    log: LogSender,
+    pub log: LogSender,
     /// When the oldest record that is not flushed was pushed.
     unflushed_since: Option<HostTime>,
     /// The last step that the follower has been asked to run.

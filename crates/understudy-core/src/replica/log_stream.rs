@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::peer::MAX_LOG_FRAGMENT_BYTES;
+use understudy_protocol::prefetch::prefetch_line;
 use understudy_protocol::time::HostTime;
 
 /// The bound on either buffer: several minutes of a match with 2,000 inputs/s, and more than the
@@ -34,6 +35,12 @@ pub(super) struct ByteQueue {
 impl ByteQueue {
     pub fn get_bytes(&self) -> &[u8] {
         &self.bytes[self.start..]
+    }
+
+    /// Starts to load the end of the queue.
+    pub fn prefetch_tail(&self) {
+        let end = self.bytes.as_ptr_range().end;
+        [-64, 0, 64].into_iter().for_each(|offset| prefetch_line(end.wrapping_offset(offset)));
     }
 
     pub fn push_bytes(&mut self, bytes: &[u8]) {
@@ -73,7 +80,7 @@ impl ByteQueue {
 #[derive(Debug, Default)]
 pub(super) struct LogSender {
     /// The bytes from `acknowledged_offset` on.
-    queue: ByteQueue,
+    pub queue: ByteQueue,
     acknowledged_offset: u64,
     sent_offset: u64,
     flushed_offset: u64,

@@ -218,13 +218,13 @@ impl Replica {
             epoch_started_at: now,
             random: fastrand::Rng::with_seed(context.random_seed),
             clock: MatchClock::resume_from_header(now, facts.header),
+            sequencer: Sequencer::new(now, &facts.program.ports),
             execution: Execution::new(now, facts, descriptor.is_recorded),
             sessions: PlayerSessions::new(
                 &context.cluster_key.derive_match_keys(descriptor.id),
                 &descriptor,
             ),
             descriptor,
-            sequencer: Sequencer::new(now),
             committed_at: now,
             peer: None,
             backup: None,
@@ -247,6 +247,19 @@ impl Replica {
             ending_since: None,
             process_failure: None,
             completion: None,
+        }
+    }
+
+    /// Starts to load the buffers of a step. A driver calls it ahead of [`Self::advance_state`], so
+    /// that their cache misses overlap.
+    pub fn prefetch_buffers(&self) {
+        self.execution.prefetch_buffers();
+        self.sessions.prefetch_tables();
+        if let Some(backup) = &self.backup {
+            backup.log.queue.prefetch_tail();
+        }
+        if let Some(upstream) = &self.upstream {
+            upstream.log.queue.prefetch_tail();
         }
     }
 

@@ -36,7 +36,7 @@ enum ContentFetch {
 /// A follower's view of its leader.
 #[derive(Debug, Default)]
 pub(super) struct Upstream {
-    log: LogReceiver,
+    pub log: LogReceiver,
     lease: LeaseTerm,
     lease_received_at: HostTime,
     /// The latest step that the leader has reported as committed.

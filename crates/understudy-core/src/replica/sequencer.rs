@@ -6,6 +6,7 @@ use understudy_protocol::files::FileResult;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::output::StepStatus;
+use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::environment::{Action, Environment};
@@ -67,6 +68,9 @@ const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
 const FILE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The same for a match with a tick phase. It is so light that a digest costs as much as several ticks.
+const LIGHT_MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(4);
 
 /// A timer may be this much before the end of a deferral, since a timer that is set again for the
 /// same deadline moves by the cost of a few syscalls.
@@ -130,11 +134,13 @@ pub(super) struct Sequencer {
     /// For each trigger, one bit for each of its latest 16 steps: whether it had output for players.
     output_history: [u16; 3],
     aligner: TickAligner,
+    /// Whether no player can have a TCP stream, whose throughput depends on prompt acknowledgements.
+    is_udp_only: bool,
     buffer: Vec<u8>,
 }
 
 impl Sequencer {
-    pub fn new(now: HostTime) -> Self {
+    pub fn new(now: HostTime, ports: &[Port]) -> Self {
         Self {
             start_seed: None,
             file_lookup: FileLookup::Idle,
@@ -152,6 +158,7 @@ impl Sequencer {
             output_deferral: None,
             output_history: [u16::MAX, 0, 0],
             aligner: TickAligner::default(),
+            is_udp_only: ports.iter().all(|port| port.transport == Transport::Udp),
             buffer: Vec::new(),
         }
     }
@@ -279,7 +286,9 @@ impl Replica {
                 sequencer.signalled_step = header.step;
             }
             self.sessions.write_pending_events(&mut writer);
-            if turn.now - sequencer.memory_digested_at >= MEMORY_DIGEST_INTERVAL {
+            let digest_interval = (sequencer.aligner.phase)
+                .map_or(MEMORY_DIGEST_INTERVAL, |_| LIGHT_MEMORY_DIGEST_INTERVAL);
+            if turn.now - sequencer.memory_digested_at >= digest_interval {
                 sequencer.memory_digested_at = turn.now;
                 writer.write_event(&Event::DigestMemory);
             }
@@ -358,6 +367,16 @@ impl Replica {
         } else {
             self.sequencer.get_batch_window().unwrap_or(MAX_INPUT_POLL_INTERVAL)
         }
+    }
+
+    /// Returns whether the packets of connected players can wait for the next call of
+    /// `advance_state`, which is at `deadline` at the latest: the program reads them only in its tick.
+    pub fn can_defer_packets(&self, now: HostTime, deadline: HostTime) -> bool {
+        let status = &self.execution.facts.status;
+        self.sequencer.is_udp_only
+            && self.get_tick_interval().is_some()
+            && deadline - now <= MAX_COLLECTING_TIME
+            && (!status.wakes_on_input || self.sequencer.can_inputs_wait(deadline))
     }
 
     fn is_paused(&self, now: HostTime) -> bool {
@@ -443,7 +462,7 @@ mod tests {
         let mut sequencer = Sequencer {
             running_trigger: Trigger::Input,
             preceding_timer,
-            ..Sequencer::new(HostTime(MILLISECOND))
+            ..Sequencer::new(HostTime(MILLISECOND), &[])
         };
         let summary = create_summary(has_update);
         sequencer.record_step_result(&summary, &StepStatus { next_timer, ..StepStatus::default() });

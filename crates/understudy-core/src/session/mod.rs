@@ -263,6 +263,18 @@ impl PlayerSessions {
     }
 
     /// Starts to load all links, before work on most of them.
+    /// Starts to load the tables of a match with few players. Larger ones are loaded when needed.
+    pub fn prefetch_tables(&self) {
+        const MAX_PREFETCHED_PLAYER_COUNT: usize = 4;
+        if self.get_player_count() <= MAX_PREFETCHED_PLAYER_COUNT {
+            self.replicated.prefetch_players();
+            if self.primary.is_some() {
+                self.links.prefetch_entries();
+                self.schedule.prefetch_timers();
+            }
+        }
+    }
+
     fn prefetch_links(&self) {
         self.links.prefetch_entries();
         self.links.get_values().iter().for_each(Link::prefetch_streams);

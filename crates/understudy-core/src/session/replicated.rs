@@ -268,6 +268,10 @@ impl ReplicatedState {
         self.players.iterate_from(first_player)
     }
 
+    pub(super) fn prefetch_players(&self) {
+        self.players.prefetch_entries();
+    }
+
     /// Starts to load the oldest updates of `players`.
     pub(super) fn prefetch_updates(&self, players: &[PlayerIndex]) {
         for state in players.iter().filter_map(|&player| self.players.get(player)) {
@@ -279,7 +283,7 @@ impl ReplicatedState {
     fn prefetch_states(&mut self, output_bytes: usize) {
         let bytes_per_player = output_bytes / self.get_player_count().max(1);
         if bytes_per_player > 0 {
-            self.players.prefetch_entries();
+            self.prefetch_players();
         }
         if bytes_per_player >= MIN_PREFETCHED_UPDATE_BYTES {
             for (_, state) in self.players.iterate_mut() {

@@ -31,6 +31,10 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
+    pub(super) fn prefetch_timers(&self) {
+        self.deadlines.prefetch_entries();
+    }
+
     /// Queues `link` for transmission, or else sets its timer. The timers of a queued link are
     /// suspended until a lease lets it send.
     pub(super) fn update_link(&mut self, now: HostTime, player: PlayerIndex, link: &mut Link) {

@@ -11,13 +11,13 @@ use understudy_testing::{assert_success, expect_success};
 const UNDERSTUDY_PATH: &str = env!("CARGO_BIN_EXE_understudy");
 
 /// Returns a command prefix for a host with another uptime, one core, another environment, other
-/// limits, another network and no address randomisation.
+/// limits and another network. Its stack limit puts the runtime at other addresses.
 fn create_other_host() -> Vec<String> {
     let cpus = rustix::thread::sched_getaffinity(None).unwrap();
     let last_cpu = (0..rustix::thread::CpuSet::MAX_CPU).rfind(|&cpu| cpus.is_set(cpu)).unwrap();
     let prefix = format!(
         "unshare --map-root-user --net --time --monotonic 900000 --boottime 2000000 --fork \
-         taskset --cpu-list {last_cpu} prlimit --stack=4000000 --nofile=900 setarch -R \
+         taskset --cpu-list {last_cpu} prlimit --stack=900000000 --nofile=900 setarch -R \
          env -i TZ=Asia/Tokyo LANG=C.UTF-8 HOME=/nonexistent GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2"
     );
     prefix.split_whitespace().map(String::from).collect()
