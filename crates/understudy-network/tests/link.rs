@@ -226,3 +226,21 @@ fn names_the_cause_of_unusable_credentials() {
         assert!(message.contains(expected_text), "{message}");
     }
 }
+
+#[tokio::test]
+async fn a_link_is_writable_only_while_few_bytes_are_unsent() {
+    let (mut client, mut server) = Fixture::start_trusted().connect_pair(Priority::Seeding).await;
+    let (frame, mut frame_count) = (vec![7; 128 << 10], 0_u32);
+    while let Ok(result) = timeout(Duration::from_millis(200), client.wait_until_writable()).await {
+        result.unwrap();
+        client.send_message_with_frame(&frame_count, &frame).await.unwrap();
+        frame_count += 1;
+    }
+    // The send buffer alone would take 2.5 MiB on loopback.
+    assert!((1..12).contains(&frame_count), "frame_count={frame_count}");
+    for expected_index in 0..frame_count {
+        assert_eq!(server.receive_message::<u32>().await.unwrap(), expected_index);
+        assert!(server.receive_frame().await.unwrap() == frame);
+    }
+    client.wait_until_writable().await.unwrap();
+}

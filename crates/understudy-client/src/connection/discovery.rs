@@ -263,3 +263,25 @@ impl Discovery {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pings_the_spare_only_once_a_second_failure_is_possible() {
+        let [primary, backup, spare] =
+            [1, 2, 3].map(|port| SocketAddr::from(([10, 0, 0, 1], port)));
+        let route = Route { epoch: Epoch(1), primary, backup, spare: Some(spare) };
+        let mut discovery = Discovery::new(HostTime(0), &[primary], Some(route));
+        (0..STREAMING_PACKET_COUNT).for_each(|_| discovery.reset_silence(HostTime(0)));
+        let pinged_addresses = [1, 2, 3].map(|round| {
+            let now = HostTime(0) + round * FAST_RETRY_INTERVAL;
+            std::iter::from_fn(|| discovery.poll_request(now, true))
+                .filter_map(|(request, address)| (request == Request::Ping).then_some(address))
+                .collect::<Vec<_>>()
+        });
+        let expected = [vec![primary, backup], vec![primary, backup], vec![primary, backup, spare]];
+        assert_eq!(pinged_addresses, expected);
+    }
+}
