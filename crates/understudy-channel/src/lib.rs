@@ -5,7 +5,7 @@
 //! | Records and step outputs | One byte ring in shared memory for each direction |
 //! | Waking the process | A futex, only while the process sleeps |
 //! | Waking the agent, diagnostics, process death | A pipe, which is the standard output and error of the process |
-//! | Snapshot requests and pages | A stream socket, which is the standard input of the process |
+//! | Snapshot requests, and pages that the agent cannot copy itself | A stream socket, which is the standard input of the process |
 //! | File content | Descriptors passed over a packet socket |
 //!
 //! The agent end treats all that the process sends, and all of shared memory, as untrusted.

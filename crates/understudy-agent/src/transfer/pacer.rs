@@ -14,7 +14,7 @@ const IDLE_HANDOFF_TIME: Duration = Duration::from_micros(300);
 const PAUSE_FACTOR: u32 = 32;
 
 /// The longest pause for one chunk.
-const MAX_CHUNK_PAUSE: Duration = Duration::from_millis(25);
+const MAX_CHUNK_PAUSE: Duration = Duration::from_millis(12);
 
 /// The longest sum of the pauses of a pass over all memory. A large match needs its spare most, and
 /// so gets a higher rate.
@@ -83,7 +83,7 @@ mod tests {
 
     #[test]
     fn pauses_follow_the_scheduling_delay_up_to_a_bound_for_the_pass() {
-        let cases = [(128, 100, 0), (128, 400, 409), (4, 50_000, 100), (1_000, 50_000, 3_000)];
+        let cases = [(128, 100, 0), (128, 400, 409), (4, 50_000, 48), (1_000, 50_000, 3_000)];
         for (chunk_count, handoff_microseconds, expected_milliseconds) in cases {
             let total = sum_pauses(chunk_count, Duration::from_micros(handoff_microseconds));
             assert_eq!(total.as_millis(), expected_milliseconds, "chunk_count={chunk_count}");
