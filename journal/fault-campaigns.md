@@ -17,14 +17,32 @@ slowest match), and their links carried about 45 MiB/s. A 256 MiB match without 
 Open: on two cores, `promises_hold_under_seeded_faults_and_nothing_leaks` violates P5 after a double death; see `freeze.md`.
 The test is unchanged.
 
-## Open: "the match no longer has this session"
+## "The match no longer has this session"
 
 Of 920 faults on `5cb859f` (`bench faults --faults 115`, seeds 316 to 319 and 3104 to 3107), seeds 3104 and 3107 each disconnected one
 player with that reason. Both came within 25 ms of a takeover from a primary that was still alive, so probably a `player-partition`,
 and both in a match that has the impaired players and the slow reader. About 780 faults on earlier commits had none.
 
 `bench faults --kinds player-partition --faults 22 --matches 16` reproduced it in one of five seeds (seed 2), and that player was the
-slow reader, whose session is meant to end with `TooSlow`. So the session was ended rightly and the reason was lost: `Event::Leave`
-carries no reason, and only the primary remembers ended sessions, so a successor answers `UnknownSession`. The players of the first two
-cases were not identified. The fix is to log the reason and to make ended sessions part of the replicated state. Recordings of format
-version 1 must still open, so that needs a new event variant. The checker is unchanged, and the fix is not written.
+slow reader. Its session was ended rightly, the partition dropped the close packet, and only the old primary knew the reason. The
+simulator had missed it because no player stopped reading, and its checker accepted any reason for a player that was leaving.
+
+Fixed in `f313b3b`. The primary logs `SessionEnd` with the reason before each `Leave`, and the last 1,024 ended sessions are replicated
+state. `Leave` stays the event of the match process, so the virtual kernel is unchanged and has no second path for old recordings.
+A bound of 4,096 came first; it would have grown each replica of a match with churn by 320 KiB over its first hours.
+
+The same gap let a successor admit an ended session again. A captured join could not do that, since its cookie names the epoch, but a
+client that had never received its acceptance could. `a_successor_does_not_admit_an_ended_session_again` covers it.
+
+The players of the first two cases were never identified, so I looked for a way in which a live session could get that reason:
+
+| Candidate | Why not |
+|---|---|
+| A reply from the new backup, a candidate or a spare | Only a primary answers a join or a query, and a spare has no sessions |
+| A reply from the old primary | It ignores a packet of a later epoch, and has every join that was committed up to its own |
+| A join around the seal | A client sends queries only after a data packet. That follows the commit of its join, which every later member holds |
+| The 25 ms | A client queries after 1 s and 2 s of silence, and such takeovers came at 2.0 to 2.1 s. So the first query that a successor could answer came right after its start |
+
+The simulator now has a player that stops reading, in 1 of 24 seeds, and compares the reason in every close packet with the log of
+both members. With a successor that forgets the ended sessions, as before, 179 of 20,000 seeds fail that check. With the fix none do.
+RESULTS

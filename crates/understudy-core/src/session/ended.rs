@@ -3,14 +3,12 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
 
 /// The oldest session is evicted beyond this count, which invalidates the join cookies from before
-/// its end. All sessions of a full match fit, because one outage can end them all. Each takes about
-/// 35 bytes of a seed.
-const MAX_ENDED_SESSION_COUNT: usize = MAX_SESSION_COUNT;
+/// its end. Each takes 80 bytes of memory, and about 35 bytes of a seed.
+const MAX_ENDED_SESSION_COUNT: usize = 1024;
 
 /// The latest ended sessions.
 #[derive(Debug, Default, Serialize, Deserialize)]
