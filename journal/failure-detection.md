@@ -49,6 +49,8 @@ not built: it has the same blind spot, since it can only wait longer and not ask
 The cost of the local health rule is slower detection of independent simultaneous failures: about 200 ms when they
 are a minority of the partners, about 900 ms when they are a majority (2 of 3 or 4 hosts). Peers that have
 already failed are no evidence, and neither is one whole foreign rack, so those cases stay at 100 ms.
+Two of three partners later stopped counting as a majority, since the third shows that the host is connected. When 2 of 4 hosts die,
+detection takes about 200 ms, not 900. A host that is cut off from exactly two of three still decides 100 ms after them, not 800.
 The cost of adaptation is that one 70 ms gap raises the timeout of that pair to 140 ms, decaying over 20 s.
 
 ## The reverse direction

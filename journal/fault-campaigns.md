@@ -45,4 +45,4 @@ The players of the first two cases were never identified, so I looked for a way 
 
 The simulator now has a player that stops reading, in 1 of 24 seeds, and compares the reason in every close packet with the log of
 both members. With a successor that forgets the ended sessions, as before, 179 of 20,000 seeds fail that check. With the fix none do.
-RESULTS
+Five runs of the reproduction command (seeds 2 and 3104 twice, and 3107) had no violation, which at the old rate is weak evidence by itself.

@@ -55,6 +55,31 @@ sessions for 1.5 s after 1 s of silence, and 7 s if there is one player. Reports
 of silence, or players with a dead downlink would cause takeovers forever. In simulation no report fired for
 a silent game, for output held 1.5 s, or in 10 minutes of one player with 40% loss each way.
 
+The 1.5 s later became 0.75 s (`freeze.md`), which predicts a decision at the ping after 1.8 s of silence. It came at 2.0 s. The
+backup counted the reports at most every 50 ms, and players that lose the same primary ping at the same moment, so only the first
+report of a round was counted and the majority waited for the next round. It now also counts after reports from an eighth of the
+sessions. `bench faults --kinds player-partition --faults 22 --matches 16`, a development build on four cores of a busy machine, not
+alternated; the times are from the start of the gap at the players:
+
+| | Seed | Takeovers | Decision in ms: median, longest | Gap in ms: median, longest |
+|---|---|---|---|---|
+| Before | 2 | 59 | 2,016, 2,142 | 2,114, 2,682 |
+| Before | 3104 | 73 | 2,016, 2,576 | 2,085, 2,691 |
+| After | 2 | 58 | 1,825, 2,055 | 1,907, 2,458 |
+| After | 3104 | 71 | 1,827, 2,751 | 1,959, 2,860 |
+| After | 3107 | 49 | 1,837, 2,446 | 1,926, 2,637 |
+
+The tail did not improve. The logs split it into three parts, which can add up:
+
+| Part | Up to | Where |
+|---|---|---|
+| A late decision | 950 ms | Nearly all in matches where every second player has 5% loss and a round trip of 150 ms. A strict majority then needs one of them, and each lost ping costs 200 ms. The 2,446 ms were in another match, and are not explained |
+| Seeding and claim | 760 ms | The longest were all in one match, `match-0` |
+| After the resumption | 430 ms | Matches with those players only. They change their address every 3 to 15 s, which probably costs a ping and a challenge |
+
+The 3,289 ms of `freeze.md` did not recur. Seeding on the first reports would hide the second part, but the backup would then take the
+spare from a primary that is replacing it, so I did not try it.
+
 ## Independent check of the changed packet count (9eaa4ab)
 
 The behaviour is right. In the echoing case the interval holds 14 packets, of which 5 are one round of the search (three pings and
