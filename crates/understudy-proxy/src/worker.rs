@@ -32,10 +32,13 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The batches that the agent socket gets per iteration; a listener gets one. It is about the capacity
-/// of the socket, so an overloaded worker drops local datagrams, and not the acknowledgements and
-/// updates of all its sessions.
+/// The batches that the agent socket gets per iteration. It is about the capacity of the socket, so an
+/// overloaded worker does not drop the acknowledgements and updates of all its sessions.
 const MAX_AGENT_BATCH_COUNT: usize = 128;
+
+/// The batches that a UDP listener gets per iteration: a second of 2,000 inputs/s. Inputs that are read
+/// together share packets and system calls, so a worker that has fallen behind reads them cheaply.
+const MAX_LISTENER_BATCH_COUNT: usize = 32;
 
 /// Something that the worker waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +67,20 @@ impl Source {
             _ => Self::Session(value >> 2),
         }
     }
+}
+
+/// Calls `read_batch`, which returns a number of packets, until the socket is empty or `max_batch_count`
+/// batches are read. Returns whether the socket may have more.
+fn read_batches(
+    max_batch_count: usize,
+    mut read_batch: impl FnMut() -> io::Result<usize>,
+) -> io::Result<bool> {
+    for _ in 0..max_batch_count {
+        if read_batch()? < BATCH_PACKET_COUNT {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// The event loop of one thread.
@@ -148,6 +165,9 @@ impl Worker {
             sources.retain(|&source| self.read_source(now, source));
             self.readable_sources = sources;
 
+            // Consecutive packets of one match can share a segmented send.
+            let SessionTable { queued_keys, sessions, .. } = &mut self.table;
+            queued_keys.sort_unstable_by_key(|&key| sessions[key].listener_index);
             while let Some(key) = self.table.queued_keys.pop() {
                 self.drive_session(now, key);
             }
@@ -217,10 +237,14 @@ impl Worker {
     /// Gives a socket its turn. Returns whether it may have more.
     fn read_source(&mut self, now: HostTime, source: Source) -> bool {
         let result = match source {
-            Source::Agents => self.receive_agent_packets(now),
+            Source::Agents => {
+                read_batches(MAX_AGENT_BATCH_COUNT, || self.receive_agent_packets(now))
+            }
             Source::Listener(index) if self.stop_deadline.is_none() => {
                 match self.listeners[index].socket {
-                    ListenerSocket::Udp(_) => self.receive_local_datagrams(now, index),
+                    ListenerSocket::Udp(_) => read_batches(MAX_LISTENER_BATCH_COUNT, || {
+                        self.receive_local_datagrams(now, index)
+                    }),
                     ListenerSocket::Tcp(_) => self.accept_connection(now, index),
                 }
             }
@@ -233,27 +257,22 @@ impl Worker {
         })
     }
 
-    fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<bool> {
-        for _ in 0..MAX_AGENT_BATCH_COUNT {
-            let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
-            for (source, packet) in self.agent_packets.get_packets() {
-                if let Some(&key) =
-                    get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
-                    && let Some(session) = self.table.queue_session(key)
-                {
-                    session.connection.handle_packet(now, source, packet);
-                }
-            }
-            if packet_count < BATCH_PACKET_COUNT {
-                return Ok(false);
+    fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<usize> {
+        let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
+        for (source, packet) in self.agent_packets.get_packets() {
+            if let Some(&key) =
+                get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
+                && let Some(session) = self.table.queue_session(key)
+            {
+                session.connection.handle_packet(now, source, packet);
             }
         }
-        Ok(true)
+        Ok(packet_count)
     }
 
-    fn receive_local_datagrams(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
+    fn receive_local_datagrams(&mut self, now: HostTime, index: usize) -> io::Result<usize> {
         let listener = &mut self.listeners[index];
-        let Some(udp_listener) = listener.get_udp_listener() else { return Ok(false) };
+        let Some(udp_listener) = listener.get_udp_listener() else { return Ok(0) };
         let datagram_count = self.local_datagrams.receive_packets(&udp_listener.socket)?;
         for (source, payload) in self.local_datagrams.get_packets() {
             if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
@@ -266,7 +285,7 @@ impl Worker {
                 }
             }
         }
-        Ok(datagram_count == BATCH_PACKET_COUNT)
+        Ok(datagram_count)
     }
 
     fn accept_connection(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
