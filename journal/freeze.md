@@ -59,7 +59,8 @@ double death sends up to 627 MiB of whole snapshots, and the largest match resum
 
 In the last 1.2 s of the 2,756 ms run the transfer had under half of the two cores. The ticks of the matches that had resumed
 took over a quarter, etcd 10%, the bots 8% and the shards 7%. What remains to try is the shared memory window, huge pages in
-the target, and a lower scheduling priority for match processes while their host seeds.
+the target, and a lower scheduling priority for match processes while their host seeds. [failover-cpu.md](failover-cpu.md)
+continues from here.
 
 A drain of 12 `skewed` matches (`--players 4 --input-rate 100`) had longest freezes of 493, 194 and 148 ms before, and 127,
 107 and 134 ms after. One further run after, with two drains, had 521 ms.
