@@ -2,19 +2,24 @@
 
 use std::arch::asm;
 use std::arch::x86_64::{
-    __cpuid_count, _mm_cvtss_f32, _mm_rcp_ss, _mm_rsqrt_ss, _mm_set_ss, _xgetbv,
+    __cpuid_count, _mm_cvtss_f32, _mm_rcp_ss, _mm_rsqrt_ss, _mm_set_ss, _xgetbv, CpuidResult,
 };
 use std::hint::black_box;
 
 const ARCH_SET_CPUID: libc::c_long = 0x1012;
+/// HTT in leaf 1, which a VM sets if it has more than one CPU.
+const LEAF_1_EDX_TOPOLOGY: u32 = 1 << 28;
+/// CmpLegacy and TopologyExtensions in leaf 8000_0001h.
+const EXTENDED_LEAF_1_ECX_TOPOLOGY: u32 = (1 << 1) | (1 << 22);
 
 /// Returns a string that is equal on two hosts only if their replicas may be paired.
 ///
 /// It covers the sources of the runtime, which determine its snapshot format and behaviour, the
 /// CPU features, and the results of the instructions that differ between CPU designs.
 pub fn get_compatibility_class() -> String {
+    let features = list_cpu_features(__cpuid_count, has_cpuid_faulting());
     let mut hasher = blake3::Hasher::new();
-    for word in list_cpu_features().into_iter().chain(sample_approximate_instructions()) {
+    for word in features.into_iter().chain(sample_approximate_instructions()) {
         hasher.update(&word.to_le_bytes());
     }
     format!("runtime-{}-cpu-{}", env!("RUNTIME_SOURCE_HASH"), &hasher.finalize().to_hex()[..16])
@@ -27,8 +32,16 @@ pub fn has_cpuid_faulting() -> bool {
     unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 }
 }
 
-fn list_cpu_features() -> Vec<u64> {
-    let (basic, structured) = (__cpuid_count(1, 0), __cpuid_count(7, 0));
+fn list_cpu_features(
+    read_cpuid: impl Fn(u32, u32) -> CpuidResult,
+    has_cpuid_faulting: bool,
+) -> Vec<u64> {
+    let [mut basic, structured, mut extended] = [1, 7, 0x8000_0001].map(|leaf| read_cpuid(leaf, 0));
+    if has_cpuid_faulting {
+        // The program reads the topology of the virtual CPU, and no instruction depends on these.
+        basic.edx &= !LEAF_1_EDX_TOPOLOGY;
+        extended.ecx &= !EXTENDED_LEAF_1_ECX_TOPOLOGY;
+    }
     let has_xsave = is_x86_feature_detected!("xsave");
     // SAFETY: `xgetbv` runs only if the operating system has enabled XSAVE.
     let enabled_state = if has_xsave { unsafe { _xgetbv(0) } } else { 0 };
@@ -37,10 +50,10 @@ fn list_cpu_features() -> Vec<u64> {
         basic.ecx,
         basic.edx,
         structured.ebx,
-        __cpuid_count(0xd, 0).ebx,
-        __cpuid_count(0x8000_0001, 0).ecx,
+        read_cpuid(0xd, 0).ebx,
+        extended.ecx,
     ];
-    if !has_cpuid_faulting() {
+    if !has_cpuid_faulting {
         // The program then reads the real model and all features.
         words.extend([basic.eax, structured.ecx, structured.edx]);
     }
@@ -69,4 +82,27 @@ fn sample_approximate_instructions() -> impl Iterator<Item = u64> {
         };
         approximations.map(|value| u64::from(value.to_bits())).into_iter().chain(sine)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the features change if the bits `edx_mask` of leaf 1 are inverted.
+    fn is_part_of_class(edx_mask: u32, has_cpuid_faulting: bool) -> bool {
+        let read_other_cpuid = |leaf, subleaf| {
+            let result = __cpuid_count(leaf, subleaf);
+            if leaf == 1 { CpuidResult { edx: result.edx ^ edx_mask, ..result } } else { result }
+        };
+        list_cpu_features(read_other_cpuid, has_cpuid_faulting)
+            != list_cpu_features(__cpuid_count, has_cpuid_faulting)
+    }
+
+    #[test]
+    fn ignores_the_cpu_count_only_if_the_program_cannot_read_it() {
+        let (htt_mask, sse2_mask) = (1 << 28, 1 << 26);
+        assert!(!is_part_of_class(htt_mask, true));
+        assert!(is_part_of_class(htt_mask, false));
+        assert!(is_part_of_class(sse2_mask, true));
+    }
 }
