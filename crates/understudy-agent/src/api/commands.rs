@@ -17,7 +17,7 @@ use understudy_operator::client::transport::{ApiRequest, decode_body};
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
-use super::host_table::AgentCondition;
+use super::host_table::{AgentCondition, require_same_class};
 use super::records::MatchView;
 use super::{ApiState, POLL_INTERVAL, SharedState};
 use crate::node::CommandError;
@@ -174,7 +174,7 @@ pub(super) async fn migrate_match(
             let message = format!("host {host} already holds a member of match {name}");
             return Err(RequestError::new(ErrorCode::Conflict, message));
         }
-        state.read_schedulable_host(host).await?;
+        require_same_class(&source.record.value, &state.read_schedulable_host(host).await?)?;
     }
     if !is_forwarded && *from_host != state.host_name {
         let path = format_match_path(&name, "/migrate")?;

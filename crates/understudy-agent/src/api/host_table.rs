@@ -90,6 +90,17 @@ impl FromIterator<HostEntry> for HostTable {
     }
 }
 
+/// Fails unless replicas on the two hosts may be paired.
+pub(super) fn require_same_class(first: &HostRecord, second: &HostRecord) -> ApiResult<()> {
+    if first.compatibility_class == second.compatibility_class {
+        return Ok(());
+    }
+    let [first, second] = [first, second]
+        .map(|host| format!("host {} has {}", host.identity.name, host.compatibility_class));
+    let message = format!("the compatibility classes differ: {first}, and {second}");
+    Err(RequestError::new(ErrorCode::Conflict, message))
+}
+
 impl ApiState {
     pub(super) async fn read_all_hosts(&self) -> ApiResult<HostTable> {
         let (records, liveness) = tokio::try_join!(

@@ -154,10 +154,12 @@ pub(super) async fn drain_host(
         return Ok(response);
     }
     let hosts = state.read_all_hosts().await?;
+    let local_record = state.node.get_membership().get_local_record();
     // A host that is silent may only be paused.
     let is_target = |host: &&HostEntry| {
         let record = &host.record.value;
         record.identity.name != name
+            && record.compatibility_class == local_record.compatibility_class
             && !record.is_cordoned
             && host.condition <= AgentCondition::Silent
     };
@@ -165,7 +167,7 @@ pub(super) async fn drain_host(
     if target_count < 2 && !state.node.list_replicas().await.is_empty() {
         let message = format!(
             "cannot drain host {name}: a match needs 2 hosts, but the number of other running, \
-             uncordoned hosts is {target_count}"
+             uncordoned hosts of its compatibility class is {target_count}"
         );
         return Err(RequestError::new(ErrorCode::NoCapacity, message));
     }

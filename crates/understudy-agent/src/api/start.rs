@@ -19,6 +19,7 @@ use understudy_protocol::token::generate_random_bytes;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
+use super::host_table::require_same_class;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
 use crate::node::StartError;
@@ -57,6 +58,9 @@ pub(super) async fn start_match(
     let summary = match &request.primary_host {
         Some(name) => {
             let host = state.read_schedulable_host(name).await?;
+            if let Some(backup_host) = &backup_host {
+                require_same_class(&host, backup_host)?;
+            }
             start_on_host(&state, &host, &request, LONG_PROBE_TIMEOUT).await?
         }
         None => place_match(&state, &request, backup_host).await?,
@@ -120,6 +124,11 @@ async fn place_match(
         avoid_racks: backup_host.iter().map(|host| host.identity.rack.clone()).collect(),
         exclude_agents: backup_host.iter().map(|host| host.identity.agent).collect(),
     };
+    if let Some(backup_host) = &backup_host {
+        let hosts = state.node.get_membership().list_hosts().into_iter();
+        let hosts = hosts.filter(|host| require_same_class(&host.record, backup_host).is_err());
+        placement.exclude_agents.extend(hosts.map(|host| host.record.identity.agent));
+    }
     let mut last_error = RequestError::new(
         ErrorCode::NoCapacity,
         format!(
