@@ -47,8 +47,9 @@ fn resolve_program(program: &str) -> Result<String> {
     if program.contains('/') {
         return resolve_path(Path::new(program));
     }
-    let path =
-        which::which(program).map_err(|_| anyhow!("program {program:?} was not found in PATH"))?;
+    let path = which::which(program).map_err(|_| {
+        anyhow!("program {program:?} was not found in PATH on this machine; give its absolute path")
+    })?;
     resolve_path(&path)
 }
 

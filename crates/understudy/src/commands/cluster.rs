@@ -141,6 +141,12 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
             };
             generate_fleet(&arguments.output_directory, &options)?;
             let directory = arguments.output_directory.display();
+            if arguments.output_directory.join("etcd").is_dir() {
+                print_line(format!(
+                    "Copy the content of {directory}/etcd/ADDRESS to /etc/etcd/understudy on each \
+                     etcd member, and etcd.env to /etc/default/etcd."
+                ))?;
+            }
             print_line(format!(
                 "Copy the content of {directory}/hosts/NAME to /etc/understudy on each host.\n\
                  Set {CONFIG_VARIABLE} to {directory}/admin.toml to operate the cluster."

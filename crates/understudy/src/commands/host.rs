@@ -1,5 +1,6 @@
 //! `understudy host`.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -8,11 +9,14 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 use understudy_operator::ApiClient;
+use understudy_operator::api::{HostInfo, HostState};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_optional, print_json, print_line, print_titled_table};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// The number of hosts that the warning about compatibility classes names for each class.
+const MAX_NAMED_HOST_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct HostArguments {
@@ -89,7 +93,9 @@ pub async fn run_command(arguments: HostArguments) -> Result<()> {
 }
 
 async fn print_hosts(client: &ApiClient) -> Result<()> {
-    let rows = client.list_hosts().await?.into_iter().map(|host| {
+    let hosts = client.list_hosts().await?;
+    let warning = describe_mixed_classes(&hosts);
+    let rows = hosts.into_iter().map(|host| {
         [
             host.name,
             host.rack,
@@ -105,7 +111,34 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
     print_titled_table(
         ["NAME", "RACK", "STATE", "PRIMARIES", "BACKUPS", "SPARES", "CAPACITY", "RESERVED", "API"],
         rows,
-    )
+    )?;
+    if let Some(warning) = warning {
+        eprintln!("{warning}");
+    }
+    Ok(())
+}
+
+/// Returns a warning if the running hosts have more than one compatibility class.
+fn describe_mixed_classes(hosts: &[HostInfo]) -> Option<String> {
+    let mut names_by_class = BTreeMap::<_, Vec<_>>::new();
+    for host in hosts.iter().filter(|host| host.state != HostState::Down) {
+        names_by_class.entry(&host.compatibility_class).or_default().push(host.name.as_str());
+    }
+    if names_by_class.len() < 2 {
+        return None;
+    }
+    let mut warning = format!(
+        "warning: the hosts have {} compatibility classes, and a match moves only within one:",
+        names_by_class.len()
+    );
+    for (class, names) in names_by_class {
+        let (named, omitted) = names.split_at(names.len().min(MAX_NAMED_HOST_COUNT));
+        warning += &format!("\n  {class}: {}", named.join(", "));
+        if !omitted.is_empty() {
+            warning += &format!(" and {} more", omitted.len());
+        }
+    }
+    Some(warning)
 }
 
 async fn print_replicas(client: &ApiClient, host: &str) -> Result<()> {
@@ -131,7 +164,11 @@ async fn drain_host(client: &ApiClient, host: &str, timeout: humantime::Duration
         never = track_progress(client, host, &progress_bar) => match never {},
         () = sleep(*timeout) => {
             let remaining_count = replica_count - progress_bar.position();
-            bail!("host {host} still holds {remaining_count} replicas after {timeout}");
+            bail!(
+                "host {host} still holds {remaining_count} replicas after {timeout}. A match needs \
+                 2 other hosts of the same compatibility class with room (see `understudy host \
+                 list`). The drain continues until `understudy host uncordon {host}`"
+            );
         }
     }
     progress_bar.finish_and_clear();
@@ -146,5 +183,43 @@ async fn track_progress(client: &ApiClient, host: &str, progress_bar: &ProgressB
         if let Ok(replicas) = client.list_replicas(host).await {
             progress_bar.set_position(replica_count.saturating_sub(replicas.len() as u64));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_host(number: usize, class: &str, state: HostState) -> HostInfo {
+        let address = ([127, 0, 0, 1], 7400).into();
+        HostInfo {
+            name: format!("h{number}"),
+            rack: "rack-1".into(),
+            state,
+            agent_id: number.to_string(),
+            primary_count: 0,
+            backup_count: 0,
+            spare_count: 0,
+            replica_capacity: 1,
+            memory_reserved_bytes: 0,
+            memory_capacity_bytes: 0,
+            compatibility_class: class.into(),
+            api_address: address,
+            peer_address: address,
+            player_address: address,
+        }
+    }
+
+    #[test]
+    fn warns_only_if_running_hosts_have_different_classes() {
+        let mut hosts: Vec<_> =
+            (1..=10).map(|number| create_host(number, "new", HostState::Up)).collect();
+        hosts.push(create_host(11, "old", HostState::Down));
+        assert_eq!(describe_mixed_classes(&hosts), None);
+
+        hosts.push(create_host(12, "old", HostState::Cordoned));
+        let warning = describe_mixed_classes(&hosts).unwrap();
+        let expected_lines = ["  new: h1, h2, h3, h4, h5, h6, h7, h8 and 2 more", "  old: h12"];
+        assert!(warning.lines().skip(1).eq(expected_lines), "{warning}");
     }
 }

@@ -33,9 +33,10 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
     }
     let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
     let describe_error = |error| match error {
-        ReplayError::MissingContent { .. } => {
-            anyhow!("{error}; give its directory with --content-dir")
-        }
+        ReplayError::MissingContent { .. } => anyhow!(
+            "{error} with that content; give --content-dir a directory that has it, such as a copy \
+             of STATE_DIRECTORY/content from a host of the match"
+        ),
         _ => anyhow!("cannot replay {path:?}: {error}"),
     };
     let mut replayer =

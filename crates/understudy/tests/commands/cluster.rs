@@ -141,7 +141,8 @@ fn init_creates_a_working_fleet_with_etcd_over_tls() {
             "cluster init --output-dir cluster --state-dir state --etcd https://{subnet}.9:12379 \
              --shard-count 1 --host node-{number},rack-{number},{subnet}.{number}"
         );
-        expect_success(&mut create_command(path, &arguments));
+        let instructions = expect_success(&mut create_command(path, &arguments));
+        assert!(instructions.contains("cluster/etcd/ADDRESS"), "{instructions}");
     }
     let member_directory = path.join(format!("cluster/etcd/{subnet}.9"));
     let settings = fs::read_to_string(member_directory.join("etcd.env")).unwrap();

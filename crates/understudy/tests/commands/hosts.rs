@@ -30,6 +30,18 @@ fn drains_and_uncordons_a_host() {
 }
 
 #[test]
+fn explains_a_drain_that_times_out() {
+    // The long timeout keeps the stopped host-3 as the only target of the drain.
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 60s");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    cluster.signal_host("host-3", Signal::STOP);
+    cluster.expect_failure(
+        "host drain host-1 --timeout 1s",
+        "The drain continues until `understudy host uncordon host-1`",
+    );
+}
+
+#[test]
 fn rolling_restart_with_sigterm_needs_no_takeover() {
     // A long timeout keeps a busy test machine from causing a takeover of its own.
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 10s");

@@ -62,7 +62,7 @@ fn failed_starts_name_the_cause_and_leave_nothing() {
     cluster.run_command("host cordon host-3");
     for (arguments, expected_text) in [
         ("-- ./absent", "absent on host host-"),
-        ("-- no-such-program", "was not found in PATH"),
+        ("-- no-such-program", "was not found in PATH on this machine"),
         ("-- ./notes.txt", "the file is not executable"),
         ("-- ./cluster", "it is not a regular file"),
         ("-- ./counter failing", "exited with code 3"),
@@ -170,6 +170,11 @@ fn keeps_the_output_files_and_recording_of_a_stopped_match() {
     assert_eq!(read_file("final/home/match/result.txt"), "finished");
     cluster.run_command("match recording one --output one.recording");
     assert!(cluster.run_command("replay one.recording").contains(&output));
+    fs::rename(cluster.get_path("counter"), cluster.get_path("moved")).unwrap();
+    cluster.expect_failure("replay one.recording", "STATE_DIRECTORY/content");
+    let content_directory = format!("cluster/hosts/{}/state/content", get_text(&summary["backup"]));
+    cluster.run_command(&format!("replay one.recording --content-dir {content_directory}"));
+    fs::rename(cluster.get_path("moved"), cluster.get_path("counter")).unwrap();
 
     cluster.expect_failure(
         "match start --name one --udp 7000 -- ./counter handling",
