@@ -61,3 +61,18 @@ Fourteen matches shared four local hosts for 100 s, through six silent host deat
 LuaJIT, Perl, Ruby, Go 1.26, Node 26, Deno, Java 25 and PyPy with one client each, Minetest idle, Freeciv with five
 computer players, and OpenArena with bots and map restarts. Each match had 4 to 6 failovers. None drifted or was
 preempted, and the longest gap at a client was 0.27 s.
+
+## Calibration in milliseconds
+
+Mumble needs 10 ms between two reads, and no deterministic charge suits both it and a tick. But it calibrates before it listens,
+when there is no tick to skip and no backup to agree with.
+
+| Option | Verdict |
+|---|---|
+| Charge 16 ms whenever a record is late | A start-up that is 1 ms late at each read would take 16 times as long. Not built |
+| Charge 1 ms a step while the records are late | The agent forgives lateness above 50 ms, so a longer target is never reached. Not built |
+| Let every record of the start-up pass the next timer | Built. The simulator's check that no record passes a timer failed for 2 seeds |
+| A clock read ends the step with no timer, so the next sample is real time | Chosen. Only records with the `StartUp` event allow it, so older recordings replay as before |
+
+Sampling at a fixed period could always miss the read that ends a measurement, and sampling at every read would starve loops that wait
+for two close reads. The reads are chosen by the multiples of the golden ratio.

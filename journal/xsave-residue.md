@@ -30,3 +30,8 @@ masks only the AVX in-use bit in it. The remaining difference was in no user doc
 digests, and in 22 of 600 runs under load. Its handler makes the first call of `write`, so the dynamic linker runs XSAVE while all
 XMM registers are zero, as Linux leaves them for a handler. The guess was that the SSE in-use bit then varies like the AVX bit. The
 bytes were not compared, but with one XMM register nonzero at every entry, which the ABI allows, 600 of 600 runs passed.
+
+**`xsave` is now emulated.** The remaining bit raised a false memory drift alert, and no option above removes it, because the hardware
+sets it. The loader now patches each `xsave` that decodes as an instruction, as it does `cpuid`, and the runtime writes the canonical
+area. `xsave_residue.c` no longer masks the bit. The cost is one trap, about 2 µs, for each lazily bound symbol. Selecting glibc's
+`fxsave` resolver through a tunable was rejected, since that also turns off its AVX routines.

@@ -93,6 +93,9 @@ pub enum Event<'a> {
         /// What this and any later primary tells the player.
         reason: CloseReason,
     },
+    /// The program does not listen on all its ports yet. Until it does, a clock read may end this step
+    /// with [`crate::output::StepStatus::wants_clock_sample`].
+    StartUp,
 }
 
 /// A borrowed, encoded record with its decoded header.

@@ -29,6 +29,9 @@ pub struct StepStatus {
     pub has_early_update: bool,
     /// A request that suspends the whole process. The next record must hold the result.
     pub file_request: Option<FileRequest>,
+    /// Whether a clock read waits for the next record, which is due at once. There is no `next_timer`,
+    /// so its sample is real time.
+    pub wants_clock_sample: bool,
     /// The answer to [`crate::log::Event::DigestMemory`]. It is not part of the output digest.
     pub memory_digest: Option<u64>,
     /// Whether a thread was preempted at a point that another replica cannot reproduce.

@@ -108,6 +108,11 @@ impl Clock {
         self.cpu_nanoseconds += nanoseconds;
     }
 
+    /// Advances the CPU clock alone.
+    pub fn add_computation(&mut self, nanoseconds: u64) {
+        self.cpu_nanoseconds += nanoseconds;
+    }
+
     /// Advances to `time` without work.
     pub fn advance_to(&mut self, time: GuestTime) {
         self.now = self.now.max(time);

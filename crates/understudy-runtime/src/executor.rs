@@ -68,6 +68,12 @@ impl<'a> Executor<'a> {
         let mut status = StepStatus { step: record.header.step, ..StepStatus::default() };
         let mut wants_memory_digest = false;
         if self.task.exit_status.is_none() {
+            if std::mem::take(&mut self.task.start_up.is_sample_requested) {
+                // The thread has computed until this sample, which its CPU clock shows too.
+                let elapsed = record.header.time.0.saturating_sub(self.task.clock.get_time().0);
+                self.task.clock.add_computation(elapsed);
+            }
+            self.task.start_up.is_active = false;
             self.task.clock.begin_step(&record.header);
             if std::mem::take(&mut self.task.is_waiting_for_real_time) {
                 self.task.threads.adapt_busy_waits(record.header.is_late);
@@ -77,6 +83,7 @@ impl<'a> Executor<'a> {
             for event in record.iterate_events() {
                 match event? {
                     Event::DigestMemory => wants_memory_digest = true,
+                    Event::StartUp => self.task.start_up.is_active = true,
                     Event::Signal(signal) => self.receive_signal(signal.into()),
                     event => self.call_kernel(|kernel, guest| kernel.apply_event(guest, &event)),
                 }
@@ -88,6 +95,7 @@ impl<'a> Executor<'a> {
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
         }
         status.file_request = self.file_request;
+        status.wants_clock_sample = self.task.start_up.is_sample_requested;
         status.was_preempted = self.was_preempted;
         status.exit_status = self.task.exit_status.clone();
         Ok(StepResult { status, wants_memory_digest })
@@ -106,7 +114,7 @@ impl<'a> Executor<'a> {
         let mut has_skipped_sleep = false;
         let initial_output_bytes = self.outputs.len();
         loop {
-            if self.task.exit_status.is_some() {
+            if self.task.exit_status.is_some() || self.task.start_up.is_sample_requested {
                 return (None, false);
             }
             let now = self.task.clock.get_time();

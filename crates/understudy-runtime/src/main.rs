@@ -18,6 +18,7 @@ mod sandbox;
 mod signals;
 mod snapshot;
 mod spin;
+mod start_up;
 mod syscalls;
 mod threads;
 mod timers;
@@ -39,8 +40,10 @@ const RETAINED_OUTPUT_BYTES: usize = 256 << 10;
 
 /// The agent must read an output before its timer, and at once if the process cannot continue.
 fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
-    let needs_agent =
-        status.file_request.is_some() || status.exit_status.is_some() || status.was_preempted;
+    let needs_agent = status.file_request.is_some()
+        || status.exit_status.is_some()
+        || status.was_preempted
+        || status.wants_clock_sample;
 
     Urgency {
         has_effects: SequenceDecoder::new(outputs)

@@ -21,6 +21,7 @@ use crate::futex::Futexes;
 use crate::loader::Image;
 use crate::memory::{AddressSpace, ContentSource};
 use crate::signals::ProcessSignals;
+use crate::start_up::StartUp;
 use crate::syscalls::Attributes;
 use crate::threads::Scheduler;
 use crate::timers::Timers;
@@ -61,6 +62,7 @@ pub struct Task {
     pub clock: Clock,
     /// Whether the last step ended because the clock had run ahead of its sample.
     pub is_waiting_for_real_time: bool,
+    pub start_up: StartUp,
     pub timers: Timers,
     pub random: ChaCha20Rng,
     pub attributes: Attributes,
@@ -136,6 +138,7 @@ impl Process {
             has_new_blocked_signal: false,
             clock: Clock::default(),
             is_waiting_for_real_time: false,
+            start_up: StartUp::default(),
             timers: Timers::default(),
             random: ChaCha20Rng::from_seed(seed),
             attributes: Attributes::default(),

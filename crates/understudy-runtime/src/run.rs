@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::clock::ClockKind;
-use crate::code::TrappedInstruction;
+use crate::code::{TrappedInstruction, XsaveError};
 use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, TICK_INTERVAL};
 use crate::executor::Executor;
@@ -31,6 +31,7 @@ const GENERAL_PROTECTION_TRAP: u64 = 13;
 const PAGE_FAULT_TRAP: u64 = 14;
 /// The write, user and instruction-fetch bits. The others depend on which pages are resident.
 const PAGE_FAULT_ERROR_BITS: u64 = 0b1_0110;
+const USER_WRITE_ERROR_BITS: u64 = 0b0_0110;
 const FETCH_ERROR_BIT: u64 = 0b1_0000;
 const SEGV_MAPERR: i32 = 1;
 const SEGV_ACCERR: i32 = 2;
@@ -54,8 +55,9 @@ impl Executor<'_> {
             return;
         }
 
-        let thread = self.task.threads.get_current_mut();
-        let clock_page = vdso::publish_clock(&self.task.clock, thread.busy_wait.get_read_cost());
+        let read_cost = self.task.threads.get_current().busy_wait.get_read_cost();
+        let traps_reads = self.task.start_up.covers_reads();
+        let clock_page = vdso::publish_clock(&self.task.clock, read_cost, traps_reads);
         let stop = self.run_until_stop();
         let thread = self.task.threads.get_current_mut();
         let read_nanoseconds = clock_page.get_consumed_nanoseconds();
@@ -165,12 +167,20 @@ impl Executor<'_> {
         }
     }
 
-    fn handle_fault(&mut self, fault: Fault) {
+    fn handle_fault(&mut self, mut fault: Fault) {
         let rip = self.task.threads.get_current().context.registers.rip;
-        if fault.trap_number == GENERAL_PROTECTION_TRAP
-            && let Some(instruction) = self.find_trapped_instruction(rip)
-        {
-            return self.emulate_instruction(instruction);
+        if fault.trap_number == GENERAL_PROTECTION_TRAP {
+            if let Some(instruction) = self.find_trapped_instruction(rip) {
+                return self.emulate_instruction(instruction);
+            }
+            match self.emulate_xsave() {
+                Ok(()) => return,
+                Err(XsaveError::NotEmulated) => {}
+                Err(XsaveError::Unwritable { address }) => {
+                    let (trap_number, error_code) = (PAGE_FAULT_TRAP, USER_WRITE_ERROR_BITS);
+                    fault = Fault { address, trap_number, error_code, ..fault };
+                }
+            }
         }
         let is_fetch =
             fault.trap_number == PAGE_FAULT_TRAP && fault.error_code & FETCH_ERROR_BIT != 0;

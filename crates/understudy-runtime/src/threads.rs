@@ -30,8 +30,9 @@ const SLICE_SYSCALL_COUNT: u32 = 1_024;
 pub enum WaitKind {
     /// A descriptor. The syscall is repeated after each wake-up.
     Descriptor,
-    /// A file result. The syscall is repeated in the next step, and no signal interrupts it.
-    File,
+    /// A file result or a clock sample. The syscall is repeated in the next step, and no signal
+    /// interrupts it.
+    NextRecord,
     /// A futex wake-up.
     Futex,
     /// The ownership of a priority-inheritance futex.

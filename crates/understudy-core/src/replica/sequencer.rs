@@ -279,6 +279,9 @@ impl Replica {
                 }
                 writer.write_event(&Event::FileResult(result));
             }
+            if !facts.unopened_ports.is_empty() {
+                writer.write_event(&Event::StartUp);
+            }
             while sequencer.pending_signals != 0 {
                 writer
                     .write_event(&Event::Signal(sequencer.pending_signals.trailing_zeros() as u8));
@@ -422,7 +425,10 @@ impl Replica {
         if timer_due_at.is_some_and(|due_at| turn.is_due(due_at)) {
             return Some(Trigger::Timer);
         }
-        if sequencer.start_seed.is_some() || sequencer.pending_signals != 0 {
+        if sequencer.start_seed.is_some()
+            || sequencer.pending_signals != 0
+            || facts.status.wants_clock_sample
+        {
             return Some(Trigger::Other);
         }
         let get_next_multiple = |interval| sequencer.appended_at.get_next_multiple(interval);

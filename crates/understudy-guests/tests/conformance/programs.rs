@@ -1,9 +1,10 @@
 //! One test for each behaviour. The comment at the start of each program says what it checks.
 
 use understudy_protocol::program::ExitStatus::{Exited, Signaled};
+use understudy_protocol::program::{Port, Transport};
 use understudy_supervisor::runner::RunnerOptions;
 
-use crate::harness::Guest;
+use crate::harness::{Guest, check_replay};
 
 macro_rules! define_tests {
     ($($(#[$attribute:meta])* $name:ident: $command:literal $(=> $status:expr)?,)*) => {$(
@@ -45,6 +46,7 @@ define_tests! {
     data_race: "data_race.c",
     thread_lifecycle: "thread_lifecycle.c" => Exited(7),
     thread_lifecycle_at_a_fixed_address: "thread_lifecycle.c -no-pie" => Exited(7),
+    xsave: "xsave.c",
     segment_bases: "segment_bases.c",
     exceptions: "exceptions.cpp",
     /// The kind of failure in shadow/shadow#1968.
@@ -83,6 +85,18 @@ define_tests! {
     small_stack: "small_stack.c",
     /// The kind of failure in google/gvisor#10849.
     misleading_code: "misleading_code.c",
+}
+
+#[test]
+fn a_calibration_before_listening_measures_real_time() {
+    let mut guest = Guest::build_command("slow_calibration.c");
+    guest.program.ports = vec![Port { transport: Transport::Udp, number: 4000 }];
+    let options = RunnerOptions { measures_start_up: true, ..RunnerOptions::default() };
+    let runner = guest.run_to_exit(options);
+    let transcript = runner.get_transcript();
+    let stderr = String::from_utf8_lossy(&transcript.stderr);
+    assert_eq!(transcript.status.exit_status, Some(Exited(0)), "{stderr}");
+    check_replay(&runner, 5);
 }
 
 #[test]

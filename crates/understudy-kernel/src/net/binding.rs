@@ -84,6 +84,11 @@ impl Socket {
 }
 
 impl Kernel {
+    /// Returns whether the program has yet to listen on one of its declared ports.
+    pub fn has_unopened_port(&self) -> bool {
+        self.network.declared_ports.values().any(|is_announced| !is_announced)
+    }
+
     pub(super) fn get_bound_sockets(&self, port: Port) -> &[FileId] {
         self.network.bindings.get(&port).map_or(&[], Vec::as_slice)
     }

@@ -31,6 +31,10 @@ struct Prefixes {
     has_vector_prefix: bool,
 }
 
+pub(super) fn is_rex_prefix(byte: u8) -> bool {
+    byte >> 4 == 4
+}
+
 /// Returns the instructions from the start of `code` up to the first that is invalid or cut off.
 pub(super) fn decode_instructions(code: &[u8]) -> impl Iterator<Item = Instruction> {
     std::iter::successors(decode_instruction(code, 0), |last| decode_instruction(code, last.end))

@@ -2,6 +2,7 @@
 //!
 //! A hot `syscall` becomes a jump to the call gate. `cpuid`, `rdtsc` and `rdtscp` become a trapping
 //! byte, so that the hardware traps, which slow every context switch of the host, can stay off.
+//! So does `xsave`, for which there is no hardware trap.
 //! Patches are state like any other: every replica makes them at the same point, and snapshots hold
 //! them. Only read-only mappings of files are patched.
 
@@ -9,6 +10,7 @@ mod decode;
 mod guard;
 mod scan;
 mod syscall_site;
+mod xsave;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -18,11 +20,12 @@ use understudy_protocol::prefetch::PrefetchList;
 
 use self::guard::Guard;
 use self::syscall_site::{JUMP_BYTES, STUB_BYTES};
+pub use self::xsave::XsaveError;
 use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
 use crate::memory::{Backing, Region};
 
-/// The first byte of `cpuid`, `rdtsc` and `rdtscp`.
+/// The first byte of `cpuid`, `rdtsc`, `rdtscp` and `xsave`.
 const ESCAPE_BYTE: u8 = 0x0f;
 /// `hlt`, which raises the same fault as the hardware traps.
 const TRAP_BYTE: u8 = 0xf4;

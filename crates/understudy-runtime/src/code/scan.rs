@@ -1,4 +1,4 @@
-//! Finds `cpuid`, `rdtsc` and `rdtscp` in the code of an ELF file.
+//! Finds `cpuid`, `rdtsc`, `rdtscp` and `xsave` in the code of an ELF file.
 //!
 //! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
 //! its functions, where a patch would corrupt the program. So a match is patched only if it is known
@@ -13,7 +13,8 @@ use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
 
 use super::TrappedInstruction;
-use super::decode::{MAX_INSTRUCTION_BYTES, decode_instructions};
+use super::decode::{MAX_INSTRUCTION_BYTES, decode_instructions, is_rex_prefix};
+use super::xsave::{XSAVE_OPCODE, is_xsave_modrm};
 
 /// How far before a match decoding starts if no function is known to contain it. Decoding from a
 /// wrong offset joins the true instruction stream within a few instructions.
@@ -56,6 +57,16 @@ fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
             }
         }
     }
+    // No hardware trap could back a guard, so an uncertain `xsave` is left as it is.
+    for index in memchr::memmem::find_iter(&file[range.clone()], &XSAVE_OPCODE) {
+        let offset = range.start + index;
+        if file.get(offset + XSAVE_OPCODE.len()).is_some_and(|modrm| is_xsave_modrm(*modrm))
+            && layout.as_ref().map(|layout| layout.classify_match(offset))
+                == Some(Verdict::Instruction)
+        {
+            scan.offsets.push(index as u64);
+        }
+    }
     scan
 }
 
@@ -65,9 +76,12 @@ fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
     let distance = offset - start;
     let instruction =
         decode_instructions(&file[start..]).find(|instruction| instruction.end > distance)?;
+    let is_xsave_with_rex = instruction.start + 1 == distance
+        && is_rex_prefix(file[offset - 1])
+        && file[offset..].starts_with(&XSAVE_OPCODE);
     Some(if instruction.prefix_end != distance {
         Verdict::NoInstruction
-    } else if instruction.start == distance {
+    } else if instruction.start == distance || is_xsave_with_rex {
         Verdict::Instruction
     } else {
         Verdict::Uncertain

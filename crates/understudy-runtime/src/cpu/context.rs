@@ -57,6 +57,14 @@ impl Registers {
         self.rflags = (self.rflags & GUEST_FLAGS) | FIXED_FLAGS;
     }
 
+    /// Returns the register with `number` in an instruction's encoding, which is below 16.
+    pub fn get_by_number(&self, number: u8) -> u64 {
+        let Self { rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, .. } = *self;
+        let Self { r8, r9, r10, r11, r12, r13, r14, r15, .. } = *self;
+        [rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+            [usize::from(number)]
+    }
+
     /// Returns the six syscall arguments.
     pub fn get_syscall_arguments(&self) -> [u64; 6] {
         [self.rdi, self.rsi, self.rdx, self.r10, self.r8, self.r9]

@@ -17,6 +17,8 @@ const LEGACY_COMPONENTS: u64 = 0b11;
 const X87_CONTROL: Range<usize> = 0..5;
 /// The opcode, address and operand address of the last x87 instruction, which `fnstenv` reveals.
 const X87_LAST_INSTRUCTION: Range<usize> = 6..24;
+/// The upper halves of those addresses, which the 32-bit format replaces with null selectors.
+const X87_SELECTORS: [Range<usize>; 2] = [12..16, 20..24];
 const MXCSR: Range<usize> = 24..28;
 const MXCSR_MASK: Range<usize> = 28..32;
 const X87_REGISTERS: Range<usize> = 32..160;
@@ -43,7 +45,7 @@ impl ExtendedState {
 
     /// Creates the state at the entry of a program or a signal handler, where the ABI leaves the vector
     /// registers unspecified. One is nonzero: with all zero, the SSE in-use bit depends on when the host
-    /// last switched contexts, and the XSAVE of the dynamic linker would copy it to the guest's stack.
+    /// last switched contexts, and an XSAVE that is not emulated would copy it to guest memory.
     pub fn create_for_entry() -> Self {
         let mut state = Self::new();
         state.0[XMM_REGISTERS.start + 14 * 16] = 1;
@@ -80,6 +82,32 @@ impl ExtendedState {
     /// Returns the canonical bytes: a function of the register values alone.
     pub fn to_bytes(&self) -> [u8; EXTENDED_STATE_BYTES] {
         Self::from_bytes(&self.0).0
+    }
+
+    /// Returns a canonical area, and the ranges of it that XSAVE writes for `requested_components`
+    /// to an area whose header holds `stored_components`.
+    pub fn save_components(
+        &self,
+        requested_components: u64,
+        stored_components: u64,
+        is_64_bit: bool,
+    ) -> ([u8; EXTENDED_STATE_BYTES], impl Iterator<Item = Range<usize>> + use<>) {
+        let requested = requested_components & get_host_cpu().components;
+        let mut area = self.to_bytes();
+        let components = stored_components & !requested | read_component_bits(&area) & requested;
+        area[COMPONENT_BITS].copy_from_slice(&components.to_le_bytes());
+        if !is_64_bit {
+            X87_SELECTORS.into_iter().for_each(|range| area[range].fill(0));
+        }
+        let legacy_ranges = [
+            (0b001, X87_CONTROL.start..X87_LAST_INSTRUCTION.end),
+            (0b110, MXCSR.start..MXCSR_MASK.end),
+            (0b001, X87_REGISTERS),
+            (0b010, XMM_REGISTERS),
+        ];
+        let ranges = legacy_ranges.into_iter().chain(get_host_cpu().iterate_components());
+        let ranges = ranges.filter(move |(bits, _)| requested & bits != 0).map(|(_, range)| range);
+        (area, ranges.chain([COMPONENT_BITS]))
     }
 
     /// Returns where the components after AVX are in the runtime's memory.

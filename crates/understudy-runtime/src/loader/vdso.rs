@@ -59,11 +59,13 @@ pub struct PublishedClock {
     limit: u64,
 }
 
-/// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read.
-pub fn publish_clock(clock: &Clock, read_cost: u64) -> PublishedClock {
+/// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read. With
+/// `traps_reads`, every read enters the runtime instead.
+pub fn publish_clock(clock: &Clock, read_cost: u64, traps_reads: bool) -> PublishedClock {
     let time = clock.get_time().0;
     let mean_cost = read_cost + MEAN_SURCHARGE_NANOSECONDS;
-    let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(mean_cost * MAX_READ_COUNT));
+    let read_count = if traps_reads { 0 } else { MAX_READ_COUNT };
+    let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(mean_cost * read_count));
     // SAFETY: A thread exists only after `map_vdso`, and the guest cannot unmap or protect the page.
     unsafe { CLOCK_DATA.write([time, limit, read_cost, clock.get_wall_offset()]) };
     PublishedClock { time, limit }

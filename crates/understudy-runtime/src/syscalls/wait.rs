@@ -15,15 +15,23 @@ fn encode_errno(Errno(errno): Errno) -> u64 {
     -i64::from(errno) as u64
 }
 
+fn is_clock_read(number: u32) -> bool {
+    matches!(number.into(), libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time)
+}
+
 impl Executor<'_> {
-    /// Attempts the syscall in the registers of the current thread.
+    /// Begins the syscall in the registers of the current thread.
     pub fn handle_syscall(&mut self) {
+        let number = self.task.threads.get_current().context.registers.rax as u32;
+        if !(is_clock_read(number) && self.request_clock_sample()) {
+            self.attempt_syscall();
+        }
+    }
+
+    fn attempt_syscall(&mut self) {
         let registers = &self.task.threads.get_current().context.registers;
         let (number, arguments) = (registers.rax as u32, registers.get_syscall_arguments());
-        let is_clock_read = matches!(
-            number.into(),
-            libc::SYS_clock_gettime | libc::SYS_gettimeofday | libc::SYS_time
-        );
+        let is_clock_read = is_clock_read(number);
         if !is_clock_read {
             self.task.clock.add_cost(SYSCALL_NANOSECONDS);
         }
@@ -45,7 +53,7 @@ impl Executor<'_> {
             Action::Block(wait) => self.begin_wait(wait),
             Action::RequestFile(request) => {
                 self.file_request = Some(request);
-                let wait = Wait { kind: WaitKind::File, deadline: None };
+                let wait = Wait { kind: WaitKind::NextRecord, deadline: None };
                 self.task.threads.get_current_mut().wait = Some(wait);
             }
             Action::Continue => {}
@@ -88,7 +96,7 @@ impl Executor<'_> {
         let has_expired =
             wait.deadline.is_some_and(|deadline| self.task.clock.get_remaining(deadline) == 0);
         match wait.kind {
-            WaitKind::Descriptor | WaitKind::File => self.handle_syscall(),
+            WaitKind::Descriptor | WaitKind::NextRecord => self.attempt_syscall(),
             WaitKind::Signal { mask, information_address }
                 if self.get_pending_mask() & mask != 0 || has_expired =>
             {
@@ -113,7 +121,7 @@ impl Executor<'_> {
         self.task.futexes.remove_waiter(id);
         let interruption = match wait.kind {
             WaitKind::Preemption => return,
-            WaitKind::FutexLock | WaitKind::File => return self.restart_syscall(),
+            WaitKind::FutexLock | WaitKind::NextRecord => return self.restart_syscall(),
             WaitKind::Descriptor => {
                 self.call_kernel(|kernel, guest| kernel.interrupt_syscall(guest, id))
             }

@@ -1,10 +1,8 @@
-// What XSAVE stores does not depend on when the CPU timer or a restore interrupted the thread. The
-// in-use bit of registers that are dirty but zero varies even natively (journal/xsave-residue.md).
+// What XSAVE stores does not depend on when the CPU timer or a restore interrupted the thread, although
+// natively the in-use bit of registers that are dirty but zero varies (journal/xsave-residue.md).
 #include <stdint.h>
 #include <stdio.h>
 #include <time.h>
-
-#define AVX_IN_USE 4
 
 static _Alignas(64) unsigned char area[16384];
 
@@ -18,8 +16,7 @@ int main(void) {
             if (index % 5000 == 3000) asm volatile("vzeroupper");
             // The components that the lazy-binding resolver of glibc saves on the stack.
             asm volatile("xsave64 %0" : "+m"(area) : "a"(0xee), "d"(0));
-            int is_dirty_zero = index % 5000 >= 2000 && index % 5000 < 3000;
-            digest = digest * 31 + (area[512] & ~(is_dirty_zero ? AVX_IN_USE : 0)) + area[576 + 3 * 16];
+            digest = digest * 31 + area[512] + area[576 + 3 * 16];
         }
         product *= 1.5L;
         nanosleep(&(struct timespec){.tv_nsec = 1000000}, NULL);

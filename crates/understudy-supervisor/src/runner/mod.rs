@@ -103,6 +103,9 @@ pub struct RunnerOptions {
     pub seed: [u8; 32],
     /// Whether the run follows the clocks of this host. Otherwise time jumps to the next timer.
     pub uses_real_time: bool,
+    /// Whether steps take their real duration until the program listens on all its ports, as in a
+    /// cluster. Two such runs differ.
+    pub measures_start_up: bool,
     /// Moves the match to a fresh process after every step whose number is a multiple of this.
     pub restore_interval: Option<u64>,
     /// Asks for a memory digest in every step whose number is a multiple of this.
@@ -121,6 +124,7 @@ pub struct LocalRunner {
     clock: MatchClock,
     started_at: Instant,
     virtual_time: HostTime,
+    port_count: usize,
     pending_events: Vec<u8>,
     /// For each player over TCP, the number of updates that the log has acknowledged.
     acknowledged_counts: Vec<(PlayerIndex, usize)>,
@@ -148,6 +152,7 @@ impl LocalRunner {
             clock: MatchClock::new(HostTime(0), wall_time),
             started_at: Instant::now(),
             virtual_time: HostTime(0),
+            port_count: program.ports.len(),
             pending_events: Vec::new(),
             acknowledged_counts: Vec::new(),
             missing_paths: BTreeSet::new(),
@@ -221,6 +226,9 @@ impl LocalRunner {
             true => WallTime::from(SystemTime::now()),
             false => VIRTUAL_START_TIME + self.get_elapsed_time(),
         };
+        let is_starting = self.options.measures_start_up
+            && self.transcript.status.step != Step(0)
+            && self.transcript.listening_ports.len() < self.port_count;
         let next_timer = self.transcript.status.next_timer;
         let header = self.clock.sample_header(self.get_host_time(), wall_time, next_timer);
         let is_due = |interval: Option<u64>| {
@@ -233,8 +241,15 @@ impl LocalRunner {
         if is_due(self.options.digest_interval) && header.step != Step(1) {
             writer.write_event(&Event::DigestMemory);
         }
+        if is_starting {
+            writer.write_event(&Event::StartUp);
+        }
 
+        let started_at = Instant::now();
         self.process.steps.run_record(&self.record, &mut self.output)?;
+        if is_starting {
+            self.virtual_time = self.virtual_time + started_at.elapsed();
+        }
         eprint!("{}", self.process.steps.take_diagnostics());
         self.transcript.apply_output(StepOutput::decode_bytes(&self.output)?)?;
         recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
@@ -319,7 +334,7 @@ impl LocalRunner {
     /// Returns when the next step is due, or `None` if the process waits for events only.
     fn get_due_time(&self) -> Option<HostTime> {
         let now = self.get_host_time();
-        if !self.pending_events.is_empty() {
+        if !self.pending_events.is_empty() || self.transcript.status.wants_clock_sample {
             return Some(now);
         }
         self.transcript.status.next_timer.map(|timer| self.clock.get_due_time(timer).max(now))

@@ -91,8 +91,12 @@ impl CheckArguments {
 pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     let (program, input) = (arguments.create_program_spec()?, arguments.read_input()?);
     let host = LocalHost::new()?;
-    let options =
-        RunnerOptions { host: Some(host.clone()), digest_interval: Some(1), ..Default::default() };
+    let options = RunnerOptions {
+        host: Some(host.clone()),
+        digest_interval: Some(1),
+        measures_start_up: true,
+        ..Default::default()
+    };
     let mut runner = LocalRunner::new(program.clone(), options)?;
     let result = run_program(&mut runner, &program.ports, input.as_deref(), *arguments.duration);
     if let Some(path) = &arguments.recording_path {

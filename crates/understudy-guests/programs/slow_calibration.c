@@ -1,0 +1,22 @@
+// Before it listens, a server doubles its work until one run takes 10 ms, as password hashes are
+// calibrated. Afterwards computing takes no time. It runs only under the runtime.
+#include "check.h"
+
+#include <netinet/in.h>
+
+static int64_t measure_work(clockid_t clock, long count) {
+    int64_t start = read_clock(clock);
+    for (volatile long index = 0; index < count; index++) {}
+    return read_clock(clock) - start;
+}
+
+int main(void) {
+    clockid_t clocks[] = {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_PROCESS_CPUTIME_ID};
+    for (size_t index = 0; index < COUNT_ELEMENTS(clocks); index++) {
+        for (long count = 1 << 16; measure_work(clocks[index], count) < 10 * MILLISECOND; count *= 2)
+            CHECK(count < 1L << 32);
+    }
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(4000)};
+    CHECK(bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&address, sizeof address) == 0);
+    for (int round = 0; round < 8; round++) CHECK(measure_work(CLOCK_MONOTONIC, 1 << 24) < MILLISECOND);
+}
