@@ -62,3 +62,28 @@ All were found by reading, and none was reproduced on a cluster. The exporter an
 | After them, in a minimal Debian 12 from `debootstrap`, with only Git, CA certificates and Rust | The script installed the rest, and the linters passed. A full disk then ended the build, so `cargo test` was run alone: 505 tests passed in 9 min 56 s |
 
 Neither run had a flaky test. That system had no running systemd, so the masking of services did not run.
+
+## The runtime and the virtual kernel
+
+A second model that wrote none of them read both crates, apart from the snapshot code and a few files of the file system. It looked for
+state that differs between replicas or is missing from a snapshot, for differences from Linux, and for unsound `unsafe`.
+
+| Defect | Fix |
+|---|---|
+| `MADV_DONTNEED` zeroed a private mapping of a written file, where Linux shows the file again | Such a region keeps its content |
+| A `MAP_FIXED` that failed at the memory limit had already detached the shared file in its range, so later stores never reached the file. It had also removed the `cpuid` patches there | The limits are checked first |
+| Sockets and pipes used a ring buffer, which a restore makes contiguous. A read into a partly unmapped buffer then wrote different bytes in the two replicas | The queue is always contiguous |
+| `FIONREAD` on standard input failed, although the program sees a pipe. A console loop that ignores the error could then block in `read` | It reports 0 |
+| The dynamic linker's `xsave` and Mumble's calibration | See [xsave-residue.md](xsave-residue.md) and [unseen-servers.md](unseen-servers.md) |
+
+Each has a test. Both crates kept a list of reported features, and two constants existed twice; there is now one of each. No state was missing
+from `Process`: the only skipped fields are the access cache and the scratch buffer.
+
+| Left as it is | Reason |
+|---|---|
+| `MADV_DONTNEED` keeps the program's own changes to a private mapping of a written file | Reverting them needs the file to stay referenced |
+| A shared mapping through a read-only descriptor of a host file does not see later writes through another descriptor | It maps the cache directly. A copy would cost the size of the file for every asset |
+| An absolute `timerfd` on the wall clock ignores later slewing | The error is at most 2% of the interval |
+| `mprotect` to executable turns both hardware traps on, although the pages could be scanned then | It would save about 28 µs a step for a JIT that toggles protection. Not built |
+| A guest that sets the alignment check flag and then enters the call gate can crash its own process | No compiler or C library sets it |
+| Each crate decodes `timespec` | The runtime counts in `u64` nanoseconds and the kernel in `Duration` |

@@ -76,3 +76,10 @@ when there is no tick to skip and no backup to agree with.
 
 Sampling at a fixed period could always miss the read that ends a measurement, and sampling at every read would starve loops that wait
 for two close reads. The reads are chosen by the multiples of the golden ratio.
+
+## Nine further servers
+
+Debian 12's Mumble, OpenTTD, Chocolate Doom, NATS, InspIRCd, beanstalkd, lighttpd, coturn and Unbound shared four local hosts, each with one
+scripted client that checked 20 replies a second through the proxy. Each host in turn was stopped and killed. Every match had 2 to 4
+reconfigurations; none drifted in outputs or memory or was preempted, and the longest gap was 0.18 s. Mumble started in 2.0 s. OpenTTD's
+client only queried it, and the server closed that connection after 4 s, so only its digests were checked through the failovers.

@@ -21,6 +21,11 @@ int main(void) {
     CHECK(pread(file, text, sizeof text, 63 * PAGE_BYTES) == sizeof text);
     dprintf(1, "%s, %s\n", read_text("table"), text);
 
+    // A private view of a written file shows the file again after its pages were dropped.
+    char *dropped_view = mmap(NULL, PAGE_BYTES, PROT_READ, MAP_PRIVATE, file, 0);
+    CHECK(madvise(dropped_view, PAGE_BYTES, MADV_DONTNEED) == 0);
+    dprintf(1, "%s\n", dropped_view);
+
     // A database maps more than the memory limit, and reads what it later writes.
     char *database_view = mmap(NULL, 10L << 30, PROT_READ, MAP_SHARED, file, 0);
     CHECK(database_view != MAP_FAILED && pwrite(file, "appended", 9, 100 * PAGE_BYTES) == 9);

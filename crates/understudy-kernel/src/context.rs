@@ -6,13 +6,9 @@ use crate::failure::*;
 use crate::guest::{Guest, ThreadId};
 use crate::kernel::Kernel;
 use crate::wait::Progress;
-use understudy_protocol::output::Output;
 
 /// The size of the reusable copy buffer. It holds the largest datagram.
 pub(crate) const SCRATCH_BYTES: usize = 64 << 10;
-
-/// The number of distinct unsupported features that are reported. Further ones are not.
-const MAX_REPORT_COUNT: usize = 64;
 
 const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize;
 
@@ -75,13 +71,8 @@ impl<'a> Context<'a> {
         result
     }
 
-    /// Emits [`Output::Unsupported`] on the first use of `feature`.
     pub fn report_unsupported(&mut self, feature: &str) {
-        let reported = &mut self.kernel.reported_features;
-        if reported.len() < MAX_REPORT_COUNT && !reported.contains(feature) {
-            reported.insert(feature.to_owned());
-            self.guest.emit_output(&Output::Unsupported(feature));
-        }
+        self.kernel.report_unsupported(self.guest, feature);
     }
 
     /// Reports `feature` as unsupported and fails with `failure`.

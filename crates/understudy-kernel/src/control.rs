@@ -84,6 +84,7 @@ impl Context<'_> {
             (Object::Node(file), NodeKind::Regular(data)) => {
                 Ok(data.size.wrapping_sub(file.offset) as usize)
             }
+            (_, NodeKind::Device(device)) if device.is_stream() => Ok(0),
             (Object::Epoll(_), _) => Err(EINVAL),
             _ => Err(ENOTTY),
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::log::Event;
+use understudy_protocol::output::Output;
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::{GuestTime, WallTime};
 
@@ -27,6 +28,9 @@ pub(crate) const MAX_WRITE_BYTES: usize = 1 << 20;
 /// A bound on the encoded outputs that one syscall emits.
 pub const MAX_SYSCALL_OUTPUT_BYTES: usize = 2 * MAX_WRITE_BYTES;
 
+/// The number of distinct unsupported features that are reported. Further ones are not.
+const MAX_REPORT_COUNT: usize = 512;
+
 /// All descriptors, sockets and files of one match.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Kernel {
@@ -41,7 +45,7 @@ pub struct Kernel {
     pub(crate) timers: BTreeSet<(GuestTime, FileId)>,
     pub(crate) signal_files: Vec<FileId>,
     pub(crate) inotify_files: Vec<FileId>,
-    pub(crate) reported_features: BTreeSet<String>,
+    reported_features: BTreeSet<String>,
     /// The memory limit of the match, which `/proc/meminfo` and `statfs` show as the total.
     pub(crate) memory_bytes: u64,
     #[serde(skip)]
@@ -130,6 +134,15 @@ impl Kernel {
             }
             Event::FileResult(ref result) => self.file_system.apply_result(result),
             _ => {}
+        }
+    }
+
+    /// Emits [`Output::Unsupported`] on the first use of `feature`.
+    pub fn report_unsupported(&mut self, guest: &mut dyn Guest, feature: &str) {
+        let reported = &mut self.reported_features;
+        if reported.len() < MAX_REPORT_COUNT && !reported.contains(feature) {
+            reported.insert(feature.to_owned());
+            guest.emit_output(&Output::Unsupported(feature));
         }
     }
 

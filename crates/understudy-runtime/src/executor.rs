@@ -1,7 +1,7 @@
 //! The step loop: applies the events of a record, then runs threads until all of them wait.
 
 use understudy_kernel::identity::PARENT_PROCESS_ID;
-use understudy_kernel::{Guest, Kernel, MAX_SYSCALL_OUTPUT_BYTES};
+use understudy_kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
 use understudy_protocol::codec::{DecodeError, SequenceDecoder};
 use understudy_protocol::files::FileRequest;
 use understudy_protocol::log::{Event, Record};
@@ -24,9 +24,6 @@ const MAX_SKIPPED_SLEEP_NANOSECONDS: u64 = 250_000;
 
 /// The outputs at which a step ends early. One more syscall, and the end of the step, still fit.
 const MAX_OUTPUT_BYTES: usize = MAX_STEP_OUTPUT_BYTES - 2 * MAX_SYSCALL_OUTPUT_BYTES;
-
-/// The bound on reports of unsupported features. Later ones are dropped.
-const MAX_REPORTED_FEATURE_COUNT: usize = 512;
 
 /// The process during one step.
 pub struct Executor<'a> {
@@ -195,10 +192,6 @@ impl<'a> Executor<'a> {
 
     /// Reports the first use of an unsupported `feature`.
     pub fn report_unsupported(&mut self, feature: &str) {
-        let reported = &mut self.task.reported_features;
-        if reported.len() < MAX_REPORTED_FEATURE_COUNT && !reported.contains(feature) {
-            reported.insert(feature.to_owned());
-            self.emit_output(&Output::Unsupported(feature));
-        }
+        self.call_kernel(|kernel, guest| kernel.report_unsupported(guest, feature));
     }
 }

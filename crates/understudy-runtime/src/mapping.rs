@@ -15,6 +15,8 @@ const COPY_BYTES: u64 = 64 << 10;
 impl Executor<'_> {
     /// Maps `region` over whatever its range holds.
     pub fn map_region(&mut self, region: Region) -> Result<(), Errno> {
+        // A refused mapping must leave the patches and shared files of its range in place.
+        self.memory.check_capacity(region.get_range(), region.get_committed_bytes())?;
         self.release_range(region.get_range());
         self.memory.map_region(region.clone(), self.content)?;
         if region.protection.is_executable() {
@@ -26,12 +28,15 @@ impl Executor<'_> {
     /// Maps `file` from `offset` as the anonymous `region`. Pages after the end of the file are zero.
     pub fn map_file(
         &mut self,
-        region: Region,
+        mut region: Region,
         file: &MappableFile,
         offset: u64,
     ) -> Result<(), Errno> {
         if let Some(content) = &file.content {
             return self.map_content(region, content, offset);
+        }
+        if region.kind != RegionKind::Shared {
+            region.kind = RegionKind::FileCopy;
         }
         let range = region.get_range();
         let length = range.end - range.start;

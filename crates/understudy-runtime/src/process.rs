@@ -1,7 +1,5 @@
 //! The whole state of a match process, and its interface to the step channel.
 
-use std::collections::BTreeSet;
-
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -66,8 +64,6 @@ pub struct Task {
     pub timers: Timers,
     pub random: ChaCha20Rng,
     pub attributes: Attributes,
-    /// The unsupported features that were reported.
-    pub reported_features: BTreeSet<String>,
     pub hang_timeout_seconds: u32,
     pub exit_status: Option<ExitStatus>,
     host_cpu: HostCpu,
@@ -142,7 +138,6 @@ impl Process {
             timers: Timers::default(),
             random: ChaCha20Rng::from_seed(seed),
             attributes: Attributes::default(),
-            reported_features: BTreeSet::new(),
             hang_timeout_seconds: program.hang_timeout_seconds,
             exit_status: None,
             host_cpu: get_host_cpu().clone(),

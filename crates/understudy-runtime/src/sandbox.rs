@@ -14,9 +14,8 @@ use seccompiler::{
     SeccompRule, TargetArch,
 };
 
+use crate::cpu::ARCH_SET_CPUID;
 use crate::snapshot::TRACKER_IOCTLS;
-
-const ARCH_SET_CPUID: u64 = 0x1012;
 
 /// The syscalls that are allowed with any arguments. Both sockets are connected Unix sockets, for
 /// which Linux ignores or refuses a destination address.

@@ -61,6 +61,11 @@ fn threads_that_spin_on_memory_switch_at_the_same_point_in_every_replica() {
 }
 
 #[test]
+fn a_refused_mapping_keeps_the_shared_file_in_its_range() {
+    assert_eq!(run_repeatably("refused_mapping", &[], 1), "stored\n");
+}
+
+#[test]
 fn a_busy_wait_ends_within_a_tenth_of_a_millisecond_of_its_deadline() {
     for kind in ["clock", "poll", "yield", "sleep"] {
         let lateness_microseconds: u64 = run_repeatably("busy_wait", &[kind], 100).parse().unwrap();

@@ -188,7 +188,6 @@ impl Kernel {
     /// for `/dev/zero`.
     pub fn prepare_mapping(
         &mut self,
-        _guest: &mut dyn Guest,
         descriptor: i32,
         protection: i32,
         is_shared: bool,

@@ -210,3 +210,31 @@ fn blocks_a_fifo_reader_until_a_writer_has_opened_it() {
     assert_eq!(drain_woken_threads(&mut machine), [THREAD]);
     assert_eq!(machine.attempt_syscall(THREAD, SYS_read, arguments), Outcome::Done(0));
 }
+
+#[test]
+fn reports_no_readable_byte_on_standard_input() {
+    let (mut machine, mut byte_count) = (create_machine(), -1_i32);
+    assert_eq!(run_syscall!(machine, SYS_ioctl, 0, FIONREAD, &raw mut byte_count), 0);
+    assert_eq!(byte_count, 0);
+}
+
+#[test]
+fn a_read_that_faults_writes_the_same_bytes_after_a_restore() {
+    let [first, second] = [false, true].map(|restores| {
+        let mut machine = create_machine();
+        let [reader, writer] = create_pipe(&mut machine);
+        let mut bytes = [7_u8; 64];
+        // In a ring buffer of 64 bytes, the remaining bytes would wrap around after 4.
+        assert_eq!(run_syscall!(machine, SYS_write, writer, bytes.as_ptr(), 64), 64);
+        assert_eq!(run_syscall!(machine, SYS_read, reader, bytes.as_mut_ptr(), 60), 60);
+        assert_eq!(run_syscall!(machine, SYS_write, writer, bytes.as_ptr(), 32), 32);
+        if restores {
+            machine.restore_kernel();
+        }
+        machine.guest.private_memory = Some(vec![0; 4096 + 16]);
+        let outcome = machine.attempt_syscall(THREAD, SYS_read, pack_arguments!(reader, 4096, 36));
+        assert_eq!(outcome, Outcome::Done(negate_errno(EFAULT)));
+        machine.guest.private_memory.take().unwrap().split_off(4096)
+    });
+    assert_eq!(first, second);
+}

@@ -72,7 +72,7 @@ fn keeps_a_shared_mapping_coherent_with_reads_and_writes() {
     run_syscall!(machine, SYS_ftruncate, descriptor, 8192);
     let file = machine
         .kernel
-        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_READ | PROT_WRITE, true)
+        .prepare_mapping(descriptor as i32, PROT_READ | PROT_WRITE, true)
         .unwrap()
         .unwrap();
     let mut memory = vec![0u8; 8192];
@@ -98,11 +98,7 @@ fn loses_no_change_of_overlapping_mappings() {
     let mut machine = create_machine();
     let descriptor = machine.open_path("shared", O_CREAT | O_RDWR);
     machine.write_bytes(descriptor, b"...");
-    let file = machine
-        .kernel
-        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_READ, true)
-        .unwrap()
-        .unwrap();
+    let file = machine.kernel.prepare_mapping(descriptor as i32, PROT_READ, true).unwrap().unwrap();
     let mut views = [[0u8; 4096]; 2];
     for view in &mut views {
         machine.kernel.read_file(&mut machine.guest, file.handle, 0, view);
@@ -126,11 +122,8 @@ fn loses_no_change_of_overlapping_mappings() {
 fn refuses_to_alias_anonymous_memory() {
     let mut machine = create_machine();
     let descriptor = run_syscall!(machine, SYS_memfd_create, c"ring".as_ptr(), 0);
-    let file = machine
-        .kernel
-        .prepare_mapping(&mut machine.guest, descriptor as i32, PROT_WRITE, true)
-        .unwrap()
-        .unwrap();
+    let file =
+        machine.kernel.prepare_mapping(descriptor as i32, PROT_WRITE, true).unwrap().unwrap();
     let results = [0x1000..0x2000, 0x2000..0x3000].map(|addresses| {
         machine.kernel.add_shared_mapping(&mut machine.guest, file.handle, addresses, 0, true)
     });

@@ -9,6 +9,7 @@ mod switch;
 pub use context::{Context, Registers};
 pub use extended_state::{EXTENDED_STATE_BYTES, ExtendedState};
 pub use setup::{
-    InstructionTraps, TICK_INTERVAL, get_resident_bytes, install_traps, set_instruction_traps,
+    ARCH_SET_CPUID, HWCAP2_FSGSBASE, InstructionTraps, TICK_INTERVAL, get_resident_bytes,
+    install_traps, set_instruction_traps,
 };
 pub use switch::{CALL_GATE, Exit, Fault, get_tick_count, run_guest, step_guest};

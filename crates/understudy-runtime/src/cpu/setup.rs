@@ -24,9 +24,9 @@ const SIGNAL_STACK_BYTES: usize = 64 << 10;
 
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const PR_SYS_DISPATCH_ON: u64 = 1;
-const ARCH_SET_CPUID: i32 = 0x1012;
+pub const ARCH_SET_CPUID: u64 = 0x1012;
 const SA_RESTORER: i32 = 0x0400_0000;
-const HWCAP2_FSGSBASE: u64 = 2;
+pub const HWCAP2_FSGSBASE: u64 = 2;
 
 static MEMORY_STATISTICS: OnceLock<File> = OnceLock::new();
 

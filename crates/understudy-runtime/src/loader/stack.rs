@@ -8,12 +8,11 @@ use understudy_kernel::identity::{GROUP_ID, USER_ID};
 use zerocopy::IntoBytes;
 
 use super::Command;
+use crate::cpu::HWCAP2_FSGSBASE;
 use crate::cpu::cpuid::LEAF_1_EDX;
 use crate::memory::{AddressSpace, PAGE_BYTES, STACK_END, VDSO_START};
 use crate::signals::SIGNAL_FRAME_BYTES;
 use crate::syscalls::CLOCK_TICKS_PER_SECOND;
-
-const HWCAP2_FSGSBASE: u64 = 2;
 
 /// Where the parts of the initial stack are.
 #[derive(Debug, Default, Serialize, Deserialize)]

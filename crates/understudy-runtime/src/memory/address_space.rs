@@ -171,7 +171,7 @@ impl AddressSpace {
     }
 
     /// Checks that the limits allow replacing `range` with regions that commit `committed_bytes`.
-    fn check_capacity(&self, range: Range<u64>, committed_bytes: u64) -> Result<(), Errno> {
+    pub fn check_capacity(&self, range: Range<u64>, committed_bytes: u64) -> Result<(), Errno> {
         let released_bytes: u64 = self
             .iterate_overlapping(range.clone())
             .filter(|region| region.get_committed_bytes() > 0)

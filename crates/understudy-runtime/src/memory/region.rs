@@ -58,6 +58,8 @@ pub enum RegionKind {
     Sparse,
     /// A mapping with `MAP_SHARED`. `MADV_DONTNEED` keeps its content.
     Shared,
+    /// A private mapping of a written file. `MADV_DONTNEED` keeps its content, which has no backing.
+    FileCopy,
     /// The `brk` heap.
     Heap,
     /// The stack of the main thread.

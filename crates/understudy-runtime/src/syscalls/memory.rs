@@ -30,7 +30,7 @@ fn get_page_range(address: u64, length: u64, errno: Errno) -> Result<Range<u64>,
 /// Returns whether `MADV_DONTNEED` resets `region`. A read-only file may be code with patches.
 fn is_discardable(region: &Region) -> bool {
     let is_code = !region.protection.is_writable() && region.backing != Backing::Anonymous;
-    !is_code && !matches!(region.kind, RegionKind::Shared | RegionKind::Stub)
+    !is_code && !matches!(region.kind, RegionKind::Shared | RegionKind::FileCopy | RegionKind::Stub)
 }
 
 /// One thread runs at a time, so every barrier has already happened.
@@ -82,10 +82,10 @@ impl Executor<'_> {
             0 if offset.saturating_add(length) > i64::MAX as u64 => {
                 return Err(Errno(libc::EOVERFLOW));
             }
-            0 => self.call_kernel(|kernel, guest| {
+            0 => {
                 let is_shared = kind == RegionKind::Shared;
-                kernel.prepare_mapping(guest, descriptor as i32, protection.0, is_shared)
-            })?,
+                self.get_kernel().prepare_mapping(descriptor as i32, protection.0, is_shared)?
+            }
             _ => None,
         };
         let region = Region::new(self.place_mapping(address, length, flags)?, protection, kind);
