@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, PROBE_INTERVAL};
+use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, POLL_INTERVAL};
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
 use understudy_core::replica::{ReplicaContext, Role};
 use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
@@ -277,7 +277,7 @@ impl World {
         let next_poll_at = agent.clock.get_true_time(agent.detector.get_next_deadline());
         let pending_probes = agent.heartbeats.iter().filter(|(.., heartbeat)| is_probe(heartbeat));
         let next_poll_at = pending_probes.fold(next_poll_at, |earliest, (arrival, ..)| {
-            earliest.min(arrival + PROBE_INTERVAL.as_nanos() as u64 / 2)
+            earliest.min(arrival + POLL_INTERVAL.as_nanos() as u64 / 2)
         });
         self.wake_detector(host, next_poll_at);
 
@@ -299,7 +299,7 @@ impl World {
             let Some(agent) = &mut self.hosts[receiver].agent else { return };
             agent.heartbeats.push((arrival, sender, beat.clone()));
             if is_probe(&beat) && agent.paused_until <= arrival {
-                self.wake_detector(receiver, arrival + PROBE_INTERVAL.as_nanos() as u64 / 2);
+                self.wake_detector(receiver, arrival + POLL_INTERVAL.as_nanos() as u64 / 2);
             }
         }
     }

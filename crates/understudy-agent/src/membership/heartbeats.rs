@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use understudy_core::detector::{PROBE_INTERVAL, PeerHealth};
+use understudy_core::detector::{POLL_INTERVAL, PeerHealth};
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::codec::{decode_value, encode_into};
@@ -79,7 +79,7 @@ impl HeartbeatThread {
                     self.shared.link_pool.remove_links(agent);
                 }
             }
-            std::thread::sleep((deadline - read_host_time()).min(PROBE_INTERVAL));
+            std::thread::sleep((deadline - read_host_time()).min(POLL_INTERVAL));
         }
     }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use understudy_protocol::time::HostTime;
 
+use super::POLL_INTERVAL;
+use super::intervals::Intervals;
 use super::peer::Peer;
-use super::{OVERDUE_SILENCE, PROBE_INTERVAL};
 
 /// The extension of the timeout after a pause, or while a few peers in several racks are silent.
 const SHORT_EXTENSION: Duration = Duration::from_millis(100);
@@ -33,7 +34,7 @@ impl ActiveClock {
 
     /// Advances to `now`, and returns the part of the step that was a stall.
     pub(super) fn advance_time(&mut self, now: HostTime, deadline: HostTime) -> Duration {
-        let stall = now - self.observed_at.max(deadline + PROBE_INTERVAL);
+        let stall = now - self.observed_at.max(deadline + POLL_INTERVAL);
         self.active_time = self.active_time + (now - self.observed_at - stall);
         self.observed_at = self.observed_at.max(now);
         stall
@@ -80,7 +81,7 @@ impl LocalHealth {
             }
         }
         // An extension outlasts its evidence, since peers return a few probes apart after an outage.
-        let until = active_now + OVERDUE_SILENCE;
+        let until = active_now + Intervals::from_timeout(base_timeout).overdue_silence;
         if has_independent_silences {
             self.short_until = self.short_until.max(until);
         }

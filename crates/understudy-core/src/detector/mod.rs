@@ -5,6 +5,7 @@
 //! decrease between calls. A verdict only starts a reconfiguration; no promise but the recovery
 //! time depends on it being right.
 
+mod intervals;
 mod local_health;
 mod peer;
 
@@ -17,20 +18,15 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
+use self::intervals::Intervals;
 use self::local_health::{ActiveClock, LocalHealth};
 use self::peer::Peer;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The interval between heartbeats to each peer.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
-
-/// The interval between probes to an overdue peer. The driver must read its socket this often.
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(5);
-
-/// The silence after which a peer is probed.
-const OVERDUE_SILENCE: Duration = Duration::from_millis(30);
+/// The driver must read its socket this often. It is the shortest interval between probes.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The number of peers above which further watchers get no answer, about four times the largest
 /// fleet. Hosts that this one watches are always tracked.
@@ -65,6 +61,7 @@ pub struct Detector {
     local_record: HostRecord,
     local_load: HostLoad,
     base_timeout: Duration,
+    intervals: Intervals,
     clock: ActiveClock,
     local_health: LocalHealth,
     peers: BTreeMap<AgentId, Peer>,
@@ -86,6 +83,7 @@ impl Detector {
             local_record,
             local_load: HostLoad::default(),
             base_timeout,
+            intervals: Intervals::from_timeout(base_timeout),
             clock: ActiveClock::new(now),
             local_health: LocalHealth::default(),
             peers: BTreeMap::new(),
@@ -126,7 +124,7 @@ impl Detector {
         let peer = self
             .peers
             .entry(host.agent)
-            .or_insert_with(|| Peer::new(active_now, host.peer_address));
+            .or_insert_with(|| Peer::new(active_now, host.peer_address, self.intervals));
         peer.add_watch(active_now, host);
         if host.peer_address == self.local_record.identity.peer_address {
             peer.mark_replaced();
@@ -169,7 +167,9 @@ impl Detector {
                 let is_probe = report.is_probe;
                 self.peers
                     .entry(sender)
-                    .or_insert_with(|| Peer::new(active_now, heartbeat.reply_address))
+                    .or_insert_with(|| {
+                        Peer::new(active_now, heartbeat.reply_address, self.intervals)
+                    })
                     .handle_report(now, active_now, self.base_timeout, report);
                 is_probe
             }
@@ -205,9 +205,9 @@ impl Detector {
 
         let is_round_due = now >= self.next_round_at;
         if is_round_due {
-            let scheduled_at = self.next_round_at + HEARTBEAT_INTERVAL;
+            let scheduled_at = self.next_round_at + self.intervals.heartbeat;
             self.next_round_at =
-                if scheduled_at > now { scheduled_at } else { now + HEARTBEAT_INTERVAL };
+                if scheduled_at > now { scheduled_at } else { now + self.intervals.heartbeat };
         }
         self.next_deadline = self.next_round_at;
         let status = self.get_local_status();

@@ -7,7 +7,8 @@ use understudy_protocol::heartbeat::{HeartbeatReport, HostStatus};
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::time::HostTime;
 
-use super::{OVERDUE_SILENCE, PROBE_INTERVAL, PeerHealth, PeerReport};
+use super::intervals::Intervals;
+use super::{PeerHealth, PeerReport};
 
 /// The interval between probes to a failed peer. Packets to an address that does not resolve stay
 /// charged to the socket's send buffer for seconds, so they must be few.
@@ -39,6 +40,7 @@ const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
 #[derive(Debug)]
 pub(super) struct Peer {
     address: SocketAddr,
+    intervals: Intervals,
     rack: String,
     watch_count: usize,
     health: PeerHealth,
@@ -64,9 +66,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(active_now: HostTime, address: SocketAddr) -> Self {
+    pub(super) fn new(active_now: HostTime, address: SocketAddr, intervals: Intervals) -> Self {
         Self {
             address,
+            intervals,
             rack: String::new(),
             watch_count: 0,
             health: PeerHealth::Alive,
@@ -129,7 +132,7 @@ impl Peer {
         self.is_reply_due |= report.is_probe;
         self.latest_report = Some((now, report));
 
-        if self.get_silence(active_now) < OVERDUE_SILENCE {
+        if self.get_silence(active_now) < self.intervals.overdue_silence {
             // A silence that the largest timeout would not have covered was a pause, not noise.
             let silence = std::mem::take(&mut self.episode_silence);
             if silence < base_timeout * 2 && silence > self.get_noise(active_now) {
@@ -157,7 +160,7 @@ impl Peer {
             return None;
         } else if self.is_replaced {
             PeerHealth::Failed
-        } else if silence < OVERDUE_SILENCE {
+        } else if silence < self.intervals.overdue_silence {
             PeerHealth::Alive
         } else if silence >= self.get_timeout(active_now, base_timeout) + extension {
             PeerHealth::Failed
@@ -186,13 +189,14 @@ impl Peer {
     ) -> Option<HeartbeatReport> {
         let has_elapsed = |interval| self.last_sent_at.is_none_or(|time| now - time >= interval);
         let is_probe = self.is_watched()
-            && (self.latest_report.is_none() || self.get_silence(active_now) >= OVERDUE_SILENCE);
+            && (self.latest_report.is_none()
+                || self.get_silence(active_now) >= self.intervals.overdue_silence);
         let is_due = if self.health == PeerHealth::Failed {
             let is_recent = self.get_silence(active_now) < RECENT_FAILURE_SILENCE;
             (is_round_due && is_recent) || has_elapsed(FAILED_PROBE_INTERVAL)
         } else {
             (is_round_due && (self.is_watched() || self.is_watcher()))
-                || (is_probe && has_elapsed(PROBE_INTERVAL))
+                || (is_probe && has_elapsed(self.intervals.probe))
         };
         if self.is_replaced || !(std::mem::take(&mut self.is_reply_due) || is_due) {
             return None;
@@ -218,7 +222,10 @@ impl Peer {
     /// Returns the time until a probe or a verdict may be due.
     pub(super) fn get_probe_delay(&self, active_now: HostTime) -> Option<Duration> {
         self.is_judged().then(|| {
-            OVERDUE_SILENCE.saturating_sub(self.get_silence(active_now)).max(PROBE_INTERVAL)
+            self.intervals
+                .overdue_silence
+                .saturating_sub(self.get_silence(active_now))
+                .max(self.intervals.probe)
         })
     }
 

@@ -1,9 +1,8 @@
 //! Verdicts and their delays, in simulated milliseconds.
 
-use std::time::Duration;
-
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_core::detector::PeerHealth::{Alive, Failed, Suspected};
 use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector};
@@ -303,4 +302,32 @@ fn first_heartbeat_makes_an_unlisted_host_a_partner() {
     placement.synchronize_detector(network.get_time(), &mut network.detectors[0]);
     assert!(placement.list_partners().eq([&network.records[1].identity]));
     assert_eq!(network.detectors[0].list_reports().count(), 1);
+}
+
+#[test]
+fn longer_timeout_sends_fewer_heartbeats_and_survives_loss() {
+    let mut network = Network::create_cell_with_timeouts(&[Duration::from_millis(300); 5], 5, 1);
+    network.sent_count = 0;
+    network.run_for(6000);
+    assert_eq!(network.sent_count, 5 * 4 * 6000 / 60);
+
+    network.set_host_paths(0, PathConditions { loss_probability: 0.05, ..Default::default() });
+    network.run_for(60_000);
+    assert!(network.verdicts.iter().all(|verdict| verdict.health != Failed));
+    network.kill_host(1);
+    network.run_for(400);
+    let failed_at = network.find_verdict(2, 1, Failed).unwrap();
+    assert!((240..=320).contains(&failed_at), "failed after {failed_at} ms");
+}
+
+#[test]
+fn hosts_with_different_timeouts_do_not_suspect_each_other() {
+    let timeouts = [100, 100, 300, 60_000].map(Duration::from_millis);
+    let mut network = Network::create_cell_with_timeouts(&timeouts, 4, 2);
+    network.run_for(60_000);
+    assert!(network.verdicts.is_empty(), "{:?}", network.verdicts);
+    network.kill_host(3);
+    network.run_for(200);
+    let failed_at = network.find_verdict(0, 3, Failed).unwrap();
+    assert!(failed_at <= 110, "failed after {failed_at} ms");
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, PROBE_INTERVAL, PeerHealth};
+use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, POLL_INTERVAL, PeerHealth};
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostRecord;
@@ -42,13 +42,26 @@ pub struct Network {
 impl Network {
     /// Creates hosts that watch nobody.
     pub fn create_idle(host_count: usize, rack_count: usize, seed: u64) -> Self {
+        Self::create_idle_with_timeouts(
+            &vec![DEFAULT_FAILURE_TIMEOUT; host_count],
+            rack_count,
+            seed,
+        )
+    }
+
+    fn create_idle_with_timeouts(
+        failure_timeouts: &[Duration],
+        rack_count: usize,
+        seed: u64,
+    ) -> Self {
+        let host_count = failure_timeouts.len();
         let records = create_records(host_count, rack_count);
         let mut random = fastrand::Rng::with_seed(seed);
         let start_times: Vec<_> =
             records.iter().map(|_| HostTime(random.u64(..20_000_000))).collect();
         Self {
-            detectors: (records.iter().zip(start_times))
-                .map(|(record, time)| Detector::new(time, record.clone(), DEFAULT_FAILURE_TIMEOUT))
+            detectors: (records.iter().zip(start_times).zip(failure_timeouts))
+                .map(|((record, time), timeout)| Detector::new(time, record.clone(), *timeout))
                 .collect(),
             records,
             paths: vec![vec![PathConditions::default(); host_count]; host_count],
@@ -63,7 +76,20 @@ impl Network {
 
     /// Creates one cell, and runs it for about a second.
     pub fn create_cell(host_count: usize, rack_count: usize, seed: u64) -> Self {
-        let mut network = Self::create_idle(host_count, rack_count, seed);
+        Self::create_cell_with_timeouts(
+            &vec![DEFAULT_FAILURE_TIMEOUT; host_count],
+            rack_count,
+            seed,
+        )
+    }
+
+    /// Creates one cell with a host for each of `failure_timeouts`, and runs it for about a second.
+    pub fn create_cell_with_timeouts(
+        failure_timeouts: &[Duration],
+        rack_count: usize,
+        seed: u64,
+    ) -> Self {
+        let mut network = Self::create_idle_with_timeouts(failure_timeouts, rack_count, seed);
         let now = network.get_time();
         for detector in &mut network.detectors {
             detector.set_partners(now, network.records.iter().map(|record| &record.identity));
@@ -128,7 +154,7 @@ impl Network {
         self.verdicts.extend(detector.take_health_changes().into_iter().map(|(agent, health)| {
             Verdict { millisecond: elapsed, observer: host, subject: agent.0 as usize, health }
         }));
-        self.wake_times[host] = detector.get_next_deadline().min(now + PROBE_INTERVAL);
+        self.wake_times[host] = detector.get_next_deadline().min(now + POLL_INTERVAL);
     }
 
     /// Returns when `observer` first reached `health` for `subject` in the latest run.

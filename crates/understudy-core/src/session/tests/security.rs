@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use understudy_client::{CloseReason, DisconnectReason, MAX_PACKET_BYTES, Port};
 use understudy_protocol::ids::{MatchId, Step};
+use understudy_protocol::player::classify_packet;
 use understudy_protocol::player::message::{ClientStatus, DataFlags};
 use understudy_protocol::player::packet::{PacketBuilder, PacketHeader, PacketType, SessionKey};
-use understudy_protocol::player::classify_packet;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::{ConnectToken, TokenClaims};
 
