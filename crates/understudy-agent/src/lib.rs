@@ -6,6 +6,7 @@ pub mod heap;
 mod host;
 mod load;
 mod locator;
+mod match_history;
 mod match_locks;
 mod match_store;
 pub mod membership;

@@ -1,5 +1,7 @@
 //! The Prometheus metrics of an agent. No metric has a label for each match.
 
+use std::sync::atomic::Ordering;
+
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -74,6 +76,10 @@ pub struct HostSample {
     pub player_count: usize,
     /// Whether the arbiter answered a read.
     pub is_arbiter_reachable: bool,
+    /// The number of requests that the agent has sent to etcd.
+    pub etcd_request_count: u64,
+    /// The number of other hosts in the cell, with each of which the agent keeps a link and heartbeats.
+    pub partner_count: usize,
     /// Whether the host refuses new replicas.
     pub is_cordoned: bool,
     /// The largest number of primaries and backups together.
@@ -93,6 +99,8 @@ pub struct Metrics {
     unstaged_primaries: Gauge,
     players: Gauge,
     arbiter_reachable: Gauge,
+    etcd_requests: Counter,
+    partners: Gauge,
     cordoned: Gauge,
     replica_capacity: Gauge,
     memory_capacity_bytes: Gauge,
@@ -158,6 +166,8 @@ impl Default for Metrics {
             unstaged_primaries: "Primaries of started matches on this host that have no staged spare",
             players: "Players of the primaries on this host",
             arbiter_reachable: "Whether the arbiter answered a read during this scrape",
+            etcd_requests: "Requests sent to etcd, with resends and status probes",
+            partners: "Other hosts in the cell of this one",
             cordoned: "Whether this host refuses new replicas",
             replica_capacity: "Largest number of primaries and backups together",
             memory_capacity_bytes: "Memory that replicas and spares may reserve",
@@ -252,6 +262,8 @@ impl Metrics {
         set_gauge(&self.unstaged_primaries, sample.unstaged_primary_count);
         set_gauge(&self.players, sample.player_count);
         set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);
+        self.etcd_requests.inner().fetch_max(sample.etcd_request_count, Ordering::Relaxed);
+        set_gauge(&self.partners, sample.partner_count);
         set_gauge(&self.cordoned, sample.is_cordoned);
         set_gauge(&self.replica_capacity, sample.replica_capacity);
         set_gauge(&self.memory_capacity_bytes, sample.memory_capacity_bytes);

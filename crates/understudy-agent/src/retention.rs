@@ -10,6 +10,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
 use crate::host::{Host, run_blocking};
+use crate::match_history::HistoryArchive;
 use crate::shard::collect_from_replicas;
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,15 +82,20 @@ async fn delete_records(arbiter: &Arbiter, match_id: MatchId, name: &str) -> any
     Ok(())
 }
 
-/// Deletes the status under `name`, unless it belongs to another match than `match_id`.
+/// Deletes the status and the history under `name`, unless they belong to another match than `match_id`.
 pub(crate) async fn delete_status(
     arbiter: &Arbiter,
     match_id: MatchId,
     name: &str,
 ) -> Result<(), ArbiterError> {
-    if let Some(status) = arbiter.get_record::<MatchStatus>(name).await?
-        && status.value.id == match_id
-    {
+    let (status, archive) = tokio::try_join!(
+        arbiter.get_record::<MatchStatus>(name),
+        arbiter.get_record::<HistoryArchive>(name)
+    )?;
+    if let Some(archive) = archive.filter(|archive| archive.value.id == match_id) {
+        arbiter.delete_record::<HistoryArchive>(name, Some(archive.revision)).await?;
+    }
+    if let Some(status) = status.filter(|status| status.value.id == match_id) {
         arbiter.delete_record::<MatchStatus>(name, Some(status.revision)).await?;
     }
     Ok(())

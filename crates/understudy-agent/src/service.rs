@@ -1,9 +1,12 @@
 //! The life of an agent process: from its configuration to a drained exit.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::ErrorKind;
+use std::net::UdpSocket;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use tokio::net::TcpListener;
@@ -17,6 +20,10 @@ use crate::api::ApiState;
 use crate::heap::configure_allocator;
 use crate::metrics::Metrics;
 use crate::node::Node;
+
+/// After this time, an address or a state directory that is in use is an error.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
+const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
@@ -39,6 +46,7 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let credentials = HostCredentials::load_files(&config.credentials_directory)?;
     let arbiter = Arbiter::connect_client(&config.arbiter).await?;
+    wait_for_predecessor(config).await;
     let listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
@@ -72,6 +80,28 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     }
     tracing::info!("agent is drained");
     Ok(())
+}
+
+/// Waits until the addresses and the state directory are free, or for `PREDECESSOR_TIMEOUT`. A killed
+/// agent holds them until the kernel has released its memory.
+async fn wait_for_predecessor(config: &AgentConfig) {
+    let is_in_use = || {
+        let tcp_errors = [config.api_address, config.peer_address]
+            .map(|it| std::net::TcpListener::bind(it).err());
+        let udp_errors =
+            [config.peer_address, config.player_address].map(|it| UdpSocket::bind(it).err());
+        let lock_result = File::open(&config.state_directory).map(|directory| directory.try_lock());
+        tcp_errors
+            .iter()
+            .chain(&udp_errors)
+            .flatten()
+            .any(|error| error.kind() == ErrorKind::AddrInUse)
+            || matches!(lock_result, Ok(Err(TryLockError::WouldBlock)))
+    };
+    let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
+    while is_in_use() && Instant::now() < deadline {
+        tokio::time::sleep(PREDECESSOR_POLL_INTERVAL).await;
+    }
 }
 
 /// Creates the directory, and excludes other agents from it until the returned file is closed.

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_arbiter::{Arbiter, ArbiterError, Versioned};
 use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::{MatchStatus, ReconfigurationReport};
 
 use crate::host::Host;
-
-/// The bound on the history of a match. The oldest report is dropped.
-const MAX_HISTORY_LENGTH: usize = 16;
+use crate::match_history::{MAX_STATUS_HISTORY_LENGTH, archive_history, merge_history};
 
 /// The delay of each write. It merges bursts of changes, and lets the claims of a failover go first.
 const WRITE_DELAY: Duration = Duration::from_millis(200);
+
+/// The delay of the first write of a new match, which the request that starts it usually precedes.
+const FIRST_WRITE_DELAY: Duration = Duration::from_secs(1);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -28,11 +29,14 @@ impl StatusPublisher {
         let (latest, mut receiver) = watch::channel(status);
         let arbiter = host.arbiter.clone();
         host.runtime.spawn(async move {
+            let mut is_new_match = receiver.borrow().epoch <= Epoch(1);
             while receiver.changed().await.is_ok() {
-                // The request that starts a match waits for its first spare.
-                let is_awaited =
-                    |status: &MatchStatus| status.epoch == Epoch(1) && status.spare_host.is_some();
-                let _ = tokio::time::timeout(WRITE_DELAY, receiver.wait_for(is_awaited)).await;
+                if std::mem::take(&mut is_new_match) {
+                    let reconfiguration = receiver.wait_for(|status| status.epoch > Epoch(1));
+                    let _ = tokio::time::timeout(FIRST_WRITE_DELAY, reconfiguration).await;
+                }
+                // The wait ends early only if the publisher is dropped.
+                let _ = tokio::time::timeout(WRITE_DELAY, receiver.wait_for(|_| false)).await;
                 let status = receiver.borrow_and_update().clone();
                 if write_status(&arbiter, &name, &status).await.is_err()
                     && receiver.has_changed().is_ok()
@@ -58,37 +62,51 @@ impl StatusPublisher {
     }
 }
 
-fn merge_history(
-    history: &mut Vec<ReconfigurationReport>,
-    reports: impl IntoIterator<Item = ReconfigurationReport>,
-) {
-    history.extend(reports);
-    history.sort_by_key(|report| report.epoch);
-    history.dedup_by_key(|report| report.epoch);
-    history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
-}
-
-/// Stores `status` with the history of earlier primaries, unless a later primary has written.
-pub(crate) async fn write_status(
+/// Stores the status of a match that has just started, in one request if the name has none.
+pub(crate) async fn write_first_status(
     arbiter: &Arbiter,
     name: &str,
     status: &MatchStatus,
 ) -> Result<(), ArbiterError> {
-    let mut stored = arbiter.get_record::<MatchStatus>(name).await?;
+    replace_status(arbiter, name, status, None).await
+}
+
+async fn write_status(
+    arbiter: &Arbiter,
+    name: &str,
+    status: &MatchStatus,
+) -> Result<(), ArbiterError> {
+    replace_status(arbiter, name, status, arbiter.get_record(name).await?).await
+}
+
+/// Stores `status` with the history of earlier primaries, unless a later primary has written.
+/// `stored` is what the arbiter is presumed to hold.
+async fn replace_status(
+    arbiter: &Arbiter,
+    name: &str,
+    status: &MatchStatus,
+    mut stored: Option<Versioned<MatchStatus>>,
+) -> Result<(), ArbiterError> {
     loop {
         let mut merged = status.clone();
-        if let Some(previous) =
-            stored.as_ref().map(|stored| &stored.value).filter(|previous| previous.id == status.id)
-        {
+        let previous =
+            stored.as_ref().map(|it| &it.value).filter(|previous| previous.id == status.id);
+        if let Some(previous) = previous {
             merge_history(&mut merged.history, previous.history.iter().cloned());
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }
-            if *previous == merged {
-                return Ok(());
-            }
+        }
+        let older_count = merged.history.len().saturating_sub(MAX_STATUS_HISTORY_LENGTH);
+        let older_reports: Vec<_> = merged.history.drain(..older_count).collect();
+        archive_history(arbiter, name, status.id, &older_reports).await?;
+        if previous == Some(&merged) {
+            return Ok(());
         }
         let expected = stored.map_or(Revision(0), |stored| stored.revision);
         stored = arbiter.compare_and_swap(name, expected, &merged).await?;
+        if stored.as_ref().is_some_and(|stored| stored.value == merged) {
+            return Ok(());
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! Measures claim bursts, listing and member loss on a local etcd cluster and the built-in server.
-//! Every result is checked. Usage: `measure [bursts | listing | member-loss]`.
+//! Every result is checked. Usage: `measure [bursts | listing | member-loss | fleet-start N]`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
@@ -11,15 +12,27 @@ use understudy_arbiter::{
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId, Revision};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::records::{
-    HostIdentity, MatchDescriptor, MatchRecord, Member, ReconfigurationCause, StoredRecord,
+    HostIdentity, HostLiveness, HostLoad, HostRecord, MatchDescriptor, MatchRecord, Member,
+    ReconfigurationCause, StoredRecord,
 };
 use understudy_protocol::time::WallTime;
 
 const TRIAL_COUNT: usize = 7;
 const LISTED_RECORD_COUNT: usize = 60_000;
+/// A phase of a fleet start that takes longer has collapsed.
+const PHASE_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// The calls that have failed as unavailable.
+static TIMEOUT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    if let [mode, client_count] = &arguments[..]
+        && mode == "fleet-start"
+    {
+        return measure_fleet_start(client_count.parse()?).await;
+    }
     let mut etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?;
     let directory = tempfile::tempdir()?;
     let socket_path = directory.path().join("socket");
@@ -28,7 +41,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     tokio::spawn(async move { serve_builtin(&socket_path, &database_path).await });
     let backends = [("etcd", etcd.get_config()), ("built-in", builtin)];
     println!("record size: {} bytes", create_record(0, Epoch(1)).encode_record().len());
-    match std::env::args().nth(1).as_deref() {
+    match arguments.first().map(String::as_str) {
         Some("bursts") => {
             for (backend, config) in &backends {
                 for (client_count, claim_count) in [(1, 1), (20, 300), (380, 6000)] {
@@ -42,22 +55,24 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
         }
         Some("member-loss") => measure_member_loss(&mut etcd).await?,
-        _ => return Err("expected one argument: bursts, listing or member-loss".into()),
+        _ => return Err("expected bursts, listing, member-loss or fleet-start N".into()),
     }
     Ok(())
 }
 
+fn create_identity() -> HostIdentity {
+    HostIdentity {
+        agent: AgentId(fastrand::u64(..)),
+        name: format!("host{}", fastrand::u32(..400)),
+        rack: format!("rack{}", fastrand::u32(..20)),
+        peer_address: ([192, 0, 2, 1], 7400).into(),
+        player_address: ([192, 0, 2, 1], 7401).into(),
+    }
+}
+
 fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
-    let create_member = || Member {
-        replica: ReplicaId(fastrand::u64(..)),
-        host: HostIdentity {
-            agent: AgentId(fastrand::u64(..)),
-            name: format!("host{}", fastrand::u32(..400)),
-            rack: format!("rack{}", fastrand::u32(..20)),
-            peer_address: ([192, 0, 2, 1], 7400).into(),
-            player_address: ([192, 0, 2, 1], 7401).into(),
-        },
-    };
+    let create_member =
+        || Member { replica: ReplicaId(fastrand::u64(..)), host: create_identity() };
     let descriptor = MatchDescriptor {
         id: MatchId(fastrand::u64(..)),
         name: format!("match{index:05}"),
@@ -95,7 +110,7 @@ async fn claim_next_epoch(arbiter: &Arbiter, index: usize) {
 async fn retry_call<T, F: Future<Output = Result<T, ArbiterError>>>(call: impl Fn() -> F) -> T {
     loop {
         match call().await {
-            Err(error @ ArbiterError::Unavailable(_)) => eprintln!("{error}"),
+            Err(ArbiterError::Unavailable(_)) => _ = TIMEOUT_COUNT.fetch_add(1, Ordering::Relaxed),
             result => return result.expect("the arbiter accepts the call"),
         }
     }
@@ -192,6 +207,54 @@ async fn measure_member_loss(etcd: &mut LocalEtcd) -> Result<(), Box<dyn std::er
         print_summary(&label, durations);
     }
     Ok(())
+}
+
+/// Does the arbiter calls of an agent that starts.
+async fn join_fleet(arbiter: Arbiter, index: usize) {
+    let record = HostRecord {
+        identity: HostIdentity { name: format!("host{index}"), ..create_identity() },
+        api_address: ([192, 0, 2, 1], 7402).into(),
+        compatibility_class: format!("peer1-{:032x}", 0),
+        replica_capacity: 400,
+        memory_capacity_bytes: 64 << 30,
+        is_cordoned: false,
+    };
+    let name = &record.identity.name;
+    let liveness = HostLiveness { agent: record.identity.agent, load: HostLoad::default() };
+    retry_call(|| arbiter.put_expiring_record(name, &liveness, Duration::from_secs(10))).await;
+    retry_call(|| arbiter.put_record(name, &record)).await;
+    let hosts = retry_call(|| arbiter.list_records::<HostRecord>(ListOptions::default())).await;
+    assert!(hosts.records.iter().any(|(_, stored)| stored.value == record));
+    retry_call(|| arbiter.list_records::<HostLiveness>(ListOptions::default())).await;
+}
+
+/// All clients connect over TLS and register at once, and then each claims 16 matches at once.
+async fn measure_fleet_start(client_count: usize) -> Result<(), Box<dyn std::error::Error>> {
+    let options = LocalEtcdOptions { use_tls: true, ..LocalEtcdOptions::default() };
+    let etcd = LocalEtcd::start_cluster(options).await?;
+    let started_at = Instant::now();
+    let clients = connect_clients(&etcd.get_config(), client_count).await?;
+    let joins: JoinSet<_> = clients
+        .iter()
+        .cloned()
+        .zip(0..)
+        .map(|(arbiter, index)| join_fleet(arbiter, index))
+        .collect();
+    let result = tokio::time::timeout(PHASE_TIMEOUT, joins.join_all()).await;
+    print_phase("registration", result.ok().map(|_| started_at.elapsed()));
+    let claim_count = client_count * 16;
+    for _ in 0..3 {
+        let claims = run_claims(&clients, claim_count, claim_count);
+        let duration = tokio::time::timeout(PHASE_TIMEOUT, claims).await.ok();
+        print_phase(&format!("{claim_count} claims"), duration);
+        duration.ok_or("etcd has collapsed")?;
+    }
+    Ok(())
+}
+
+fn print_phase(label: &str, duration: Option<Duration>) {
+    let result = duration.map_or("not finished".into(), |duration| format!("{duration:.1?}"));
+    println!("{label}: {result}, {} timeouts", TIMEOUT_COUNT.swap(0, Ordering::Relaxed));
 }
 
 fn print_summary(label: &str, mut durations: Vec<Duration>) {

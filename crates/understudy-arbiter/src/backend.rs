@@ -39,6 +39,14 @@ impl Backend {
         }
     }
 
+    /// Returns the number of requests that were sent to etcd, or 0 for the built-in server.
+    pub(crate) fn count_etcd_requests(&self) -> u64 {
+        match self {
+            Self::Etcd(client) => client.count_requests(),
+            Self::Builtin(_) => 0,
+        }
+    }
+
     /// Returns each endpoint with its latest failure.
     pub(crate) fn describe_endpoints(&self) -> String {
         match self {

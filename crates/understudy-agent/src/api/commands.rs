@@ -121,21 +121,25 @@ async fn terminate_program(
     name: String,
     grace_period: Duration,
 ) -> ApiResult<MatchInfo> {
-    let id = state.read_match(&name, None).await?.get_record().descriptor.id.to_string();
+    let mut view = state.read_match(&name, None).await?;
+    let id = view.get_record().descriptor.id.to_string();
     let phases = [(SIGTERM, grace_period), (SIGKILL, COMMAND_TIMEOUT)];
     for (signal, phase_timeout) in phases.into_iter().filter(|(_, timeout)| !timeout.is_zero()) {
-        match deliver_signal(&state, state.read_match(&name, Some(&id)).await?, signal).await {
+        match deliver_signal(&state, view, signal).await {
             // A conflict means that the match is over already.
             Err(error) if !error.has_code(ErrorCode::Conflict) => return Err(error),
             _ => {}
         }
         let signaled_at = Instant::now();
-        while signaled_at.elapsed() < phase_timeout {
-            let view = state.read_match(&name, Some(&id)).await?;
+        loop {
+            sleep((signaled_at.elapsed() / 2).clamp(POLL_INTERVAL / 2, POLL_INTERVAL * 10)).await;
+            view = state.read_match(&name, Some(&id)).await?;
             if view.require_running().is_err() {
                 return Ok(view.summarize_match());
             }
-            sleep((signaled_at.elapsed() / 4).clamp(POLL_INTERVAL / 10, POLL_INTERVAL * 10)).await;
+            if signaled_at.elapsed() >= phase_timeout {
+                break;
+            }
         }
     }
     let message = format!("match {name} has not ended {COMMAND_TIMEOUT:?} after SIGKILL");

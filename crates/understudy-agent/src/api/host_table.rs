@@ -7,7 +7,10 @@ use futures_util::future::try_join_all;
 use understudy_arbiter::{ListOptions, Versioned};
 use understudy_core::detector::PeerHealth;
 use understudy_operator::api::{ErrorCode, HostInfo, HostState};
-use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::ids::Revision;
+use understudy_protocol::records::{
+    HostIdentity, HostLiveness, HostLoad, HostRecord, MatchRecord, MatchStatus,
+};
 
 use super::error::{ApiResult, RequestError};
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL};
@@ -114,9 +117,35 @@ impl ApiState {
             .collect())
     }
 
-    pub(super) async fn read_named_hosts(&self, names: &[&str]) -> ApiResult<HostTable> {
-        let entries = try_join_all(names.iter().map(|name| self.find_host(name))).await?;
+    /// Returns the hosts of the members and of the spare. It calls the arbiter only if heartbeats do
+    /// not show that all of them run.
+    pub(super) async fn read_match_hosts(
+        &self,
+        record: &MatchRecord,
+        status: Option<&MatchStatus>,
+    ) -> ApiResult<HostTable> {
+        let spare_name = status.and_then(|status| status.spare_host.as_ref());
+        let names =
+            [&record.primary.host.name, &record.backup.host.name].into_iter().chain(spare_name);
+        let heard_hosts: Option<HostTable> =
+            names.clone().map(|name| self.find_heard_host(name)).collect();
+        let has_members = |hosts: &HostTable| {
+            [&record.primary, &record.backup]
+                .iter()
+                .all(|member| hosts.get_condition(&member.host) == AgentCondition::Live)
+        };
+        if let Some(hosts) = heard_hosts.filter(has_members) {
+            return Ok(hosts);
+        }
+        let entries = try_join_all(names.map(|name| self.find_host(name))).await?;
         Ok(entries.into_iter().flatten().collect())
+    }
+
+    /// Returns the host `name` if heartbeats show that it runs. The entry has no revision.
+    fn find_heard_host(&self, name: &str) -> Option<HostEntry> {
+        let value = self.node.get_membership().find_heard_host(name)?;
+        let record = Versioned { value, revision: Revision(0) };
+        Some(HostEntry { record, condition: AgentCondition::Live, load: HostLoad::default() })
     }
 
     /// Returns the host `name`. It is an error if it is not registered.

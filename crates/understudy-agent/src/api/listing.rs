@@ -1,21 +1,23 @@
 //! The handlers that list and describe matches.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::try_join_all;
 use understudy_operator::api::{
     ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, Overview, RecentFailover,
 };
-use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
 use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
 use super::{ApiState, SharedState};
+use crate::match_history::{HistoryArchive, MAX_STATUS_HISTORY_LENGTH, merge_history};
 
 /// Four requests to the arbiter, whose transfer and decoding overlap only within one page.
 const MAX_PAGE_LENGTH: usize = 32_768;
@@ -74,7 +76,15 @@ pub(super) async fn get_match(
     State(state): SharedState,
     PathName(name): PathName,
 ) -> ApiResult<Json<MatchDetails>> {
-    let view = state.read_match(&name, None).await?;
+    let mut view = state.read_match(&name, None).await?;
+    // A report enters the archive before it leaves the status, so this order of reads misses none.
+    if let Some(status) = &mut view.stored.status
+        && status.history.len() >= MAX_STATUS_HISTORY_LENGTH
+        && let Some(archive) = state.arbiter.get_record::<HistoryArchive>(&name).await?
+        && archive.value.id == status.id
+    {
+        merge_history(&mut status.history, archive.value.reports);
+    }
     Ok(Json(describe_match(view.get_record(), view.stored.status.as_ref(), &view.hosts)))
 }
 
@@ -104,22 +114,48 @@ async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
         for stored in &page.matches {
             let record = &stored.record.value;
             *match_counts.entry(derive_state(record, &page.hosts)).or_default() += 1;
-            let reports = stored.status.iter().flat_map(|status| &status.history);
-            recent_failovers.extend(
-                reports.filter(|report| report.cause != ReconfigurationCause::Start).map(
-                    |report| {
-                        let name = record.descriptor.name.clone();
-                        RecentFailover { name, failover: describe_failover(report) }
-                    },
-                ),
-            );
         }
-        recent_failovers.sort_by_key(|recent| Reverse(recent.failover.completed_at));
-        recent_failovers.truncate(RECENT_FAILOVER_COUNT);
+        let statuses = page.matches.iter().filter_map(|stored| {
+            Some((stored.record.value.descriptor.name.as_str(), stored.status.as_ref()?))
+        });
+        for (name, status) in statuses {
+            recent_failovers.extend(list_failovers(name, &status.history));
+        }
+        keep_latest_failovers(&mut recent_failovers);
         start_after = page.next_start_after;
         if start_after.is_none() {
+            add_archived_failovers(state, &mut recent_failovers).await?;
             let hosts = state.describe_hosts(page.hosts);
             return Ok((Overview { hosts, match_counts, recent_failovers }, page_count));
         }
     }
+}
+
+/// Adds older failovers of the matches in `failovers`. No other match can have a recent one.
+async fn add_archived_failovers(
+    state: &ApiState,
+    failovers: &mut Vec<RecentFailover>,
+) -> ApiResult<()> {
+    let names: BTreeSet<_> = failovers.iter().map(|recent| recent.name.clone()).collect();
+    let reads = names.iter().map(|name| state.arbiter.get_record::<HistoryArchive>(name));
+    for (name, archive) in names.iter().zip(try_join_all(reads).await?) {
+        failovers.extend(archive.iter().flat_map(|it| list_failovers(name, &it.value.reports)));
+    }
+    keep_latest_failovers(failovers);
+    Ok(())
+}
+
+fn list_failovers(
+    name: &str,
+    reports: &[ReconfigurationReport],
+) -> impl Iterator<Item = RecentFailover> {
+    let reports = reports.iter().filter(|report| report.cause != ReconfigurationCause::Start);
+    reports
+        .map(|report| RecentFailover { name: name.to_owned(), failover: describe_failover(report) })
+}
+
+fn keep_latest_failovers(failovers: &mut Vec<RecentFailover>) {
+    failovers.sort_by_key(|recent| Reverse(recent.failover.completed_at));
+    failovers.dedup();
+    failovers.truncate(RECENT_FAILOVER_COUNT);
 }

@@ -78,6 +78,8 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
             .count(),
         player_count: primaries.map(|replica| replica.player_count).sum(),
         is_arbiter_reachable: liveness.is_ok(),
+        etcd_request_count: state.arbiter.count_etcd_requests(),
+        partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,
         replica_capacity: record.replica_capacity,
         memory_capacity_bytes: record.memory_capacity_bytes,

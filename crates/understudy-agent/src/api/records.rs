@@ -89,10 +89,7 @@ impl ApiState {
             tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
         let Some(record) = record else { return Ok(None) };
         let stored = StoredMatch::new(record, status);
-        let MatchRecord { primary, backup, .. } = &stored.record.value;
-        let mut names = vec![primary.host.name.as_str(), &backup.host.name];
-        names.extend(stored.status.as_ref().and_then(|status| status.spare_host.as_deref()));
-        let hosts = self.read_named_hosts(&names).await?;
+        let hosts = self.read_match_hosts(&stored.record.value, stored.status.as_ref()).await?;
         let stored = self.settle_orphan(stored, &hosts).await?;
         Ok(stored.map(|stored| MatchView { stored, hosts }))
     }

@@ -20,6 +20,7 @@ use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
+use super::summary::summarize_match;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
 use crate::node::StartError;
@@ -45,11 +46,14 @@ pub(super) async fn start_match(
     JsonBody(request): JsonBody<StartMatchRequest>,
 ) -> ApiResult<Json<MatchInfo>> {
     request.validate_values().map_err(RequestError::reject_request)?;
-    if let Some(summary) = find_earlier_start(&state, &request).await? {
-        return Ok(Json(summary));
-    }
     if is_forwarded {
         return start_locally(&state, &request).await.map(Json);
+    }
+    // The chosen host looks for an earlier start too, but a named host may have failed since.
+    if (request.primary_host.is_some() || request.backup_host.is_some())
+        && let Some(summary) = find_earlier_start(&state, &request).await?
+    {
+        return Ok(Json(summary));
     }
     let backup_host = match &request.backup_host {
         Some(name) => Some(state.read_schedulable_host(name).await?),
@@ -140,8 +144,8 @@ async fn place_match(
     for _ in 0..MAX_PLACEMENT_ATTEMPT_COUNT {
         let Some(identity) = choose_primary(state, &placement).await else { break };
         placement.exclude_agents.push(identity.agent);
-        let Some(host) = state.arbiter.get_record(&identity.name).await? else { continue };
-        match start_on_host(state, &host.value, request, SHORT_PROBE_TIMEOUT).await {
+        let Some(host) = state.node.get_membership().find_host(identity.agent) else { continue };
+        match start_on_host(state, &host, request, SHORT_PROBE_TIMEOUT).await {
             Err(error)
                 if error.has_code(ErrorCode::NoCapacity)
                     || error.has_code(ErrorCode::HostUnavailable) =>
@@ -188,6 +192,9 @@ async fn start_on_host(
 }
 
 async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
+    if let Some(summary) = find_earlier_start(state, request).await? {
+        return Ok(summary);
+    }
     let (checked_request, host_name) = (request.clone(), state.host_name.clone());
     tokio::task::spawn_blocking(move || check_paths(&checked_request, &host_name)).await??;
 
@@ -205,7 +212,13 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
     let program = request.create_program_spec();
     let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await
     {
-        Ok(_) => return wait_until_protected(state, &request.name, Duration::ZERO).await,
+        Ok((record, status)) => {
+            let hosts = state.read_match_hosts(&record, Some(&status)).await?;
+            return match summarize_match(&record, Some(&status), &hosts) {
+                summary if summary.state == MatchState::Protected => Ok(summary),
+                _ => wait_until_protected(state, &request.name, Duration::ZERO).await,
+            };
+        }
         Err(error) => error,
     };
     let (code, console_tail) = match &error {

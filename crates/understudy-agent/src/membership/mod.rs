@@ -128,7 +128,7 @@ impl Drop for WatchGuard {
 }
 
 impl Membership {
-    /// Starts heartbeats, registers this host and reads the host list. It waits up to 10 s for an
+    /// Starts heartbeats, registers this host and reads the host list. It waits up to 60 s for an
     /// unavailable arbiter.
     ///
     /// `handle_health_change` runs on the heartbeat thread, with no lock held, whenever the verdict
@@ -221,6 +221,21 @@ impl Membership {
     /// Returns all registered hosts, this one included, ordered by name.
     pub fn list_hosts(&self) -> Vec<HostSummary> {
         self.work.shared.lock_placement().list_hosts()
+    }
+
+    /// Returns the latest known registration of `agent`.
+    pub fn find_host(&self, agent: AgentId) -> Option<HostRecord> {
+        self.work.shared.lock_placement().find_host(agent)
+    }
+
+    /// Returns the registration of the host `name`, if it is this one or its heartbeats arrive.
+    pub fn find_heard_host(&self, name: &str) -> Option<HostRecord> {
+        self.work.shared.lock_placement().find_heard_host(name)
+    }
+
+    /// Returns the number of other hosts in the cell of this one.
+    pub fn count_partners(&self) -> usize {
+        self.work.shared.lock_placement().list_partners().count()
     }
 
     /// Returns a host for `request`, or `None` if no suitable one has room at present. The choice is

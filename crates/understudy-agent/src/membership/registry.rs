@@ -16,8 +16,11 @@ use crate::clock::read_host_time;
 /// A liveness record survives two missed renewals.
 const LIVENESS_TIME_TO_LIVE: Duration = Duration::from_secs(10);
 
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Long enough for etcd to serve a whole fleet that starts at once.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The bounds of the delay between attempts to join. It doubles each time.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// The interval between reads of changed host records is this per host, with `MIN_POLL_INTERVAL` as
 /// its floor. The fleet as a whole then makes 40 such requests a second at any size.
@@ -35,6 +38,24 @@ const HOSTS_PER_PRIMARY_CHOICE: usize = 4;
 /// Returns `interval` within 20%, so that hosts that start together do not stay in phase.
 fn add_jitter(interval: Duration) -> Duration {
     interval.mul_f64(0.8 + 0.4 * fastrand::f64())
+}
+
+/// Repeats `call` while the arbiter is unavailable and `deadline` has not passed.
+async fn retry_until(
+    deadline: Instant,
+    mut call: impl AsyncFnMut() -> Result<(), ArbiterError>,
+) -> Result<(), ArbiterError> {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        match call().await {
+            Err(error @ ArbiterError::Unavailable(_)) if Instant::now() < deadline => {
+                tracing::warn!(%error, "registering the host failed; retrying");
+                sleep(add_jitter(delay)).await;
+                delay = MAX_RETRY_DELAY.min(delay * 2);
+            }
+            result => return result,
+        }
+    }
 }
 
 async fn put_liveness(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
@@ -118,20 +139,11 @@ impl HostListFollower {
     /// the other, and introduces itself by heartbeat.
     pub(super) async fn join_cluster(&mut self) -> Result<(), ArbiterError> {
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        loop {
-            let attempt = async {
-                put_liveness(&self.shared, &self.arbiter).await?;
-                put_host_record(&self.shared, &self.arbiter).await?;
-                self.read_host_records().await?;
-                self.read_liveness_records().await
-            };
-            match attempt.await {
-                Err(ArbiterError::Unavailable(_)) if Instant::now() < deadline => {
-                    sleep(add_jitter(RETRY_DELAY)).await;
-                }
-                result => return result,
-            }
-        }
+        let (shared, arbiter) = (self.shared.clone(), self.arbiter.clone());
+        retry_until(deadline, async || put_liveness(&shared, &arbiter).await).await?;
+        retry_until(deadline, async || put_host_record(&shared, &arbiter).await).await?;
+        retry_until(deadline, async || self.read_host_records().await).await?;
+        retry_until(deadline, async || self.read_liveness_records().await).await
     }
 
     pub(super) async fn follow_host_list(mut self) {

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::program::ProgramSpec;
-use understudy_protocol::records::{MatchDescriptor, MatchRecord};
+use understudy_protocol::records::{MatchDescriptor, MatchRecord, MatchStatus};
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
@@ -23,7 +23,7 @@ use crate::match_store::MatchStore;
 use crate::membership::Membership;
 use crate::shard::{Command, Slot, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
-use crate::status_publisher::write_status;
+use crate::status_publisher::write_first_status;
 
 /// The time in which a request that found this host removed has finished recording losses.
 const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
@@ -110,7 +110,7 @@ impl Node {
         descriptor: MatchDescriptor,
         program: ProgramSpec,
         backup_host: Option<String>,
-    ) -> Result<MatchRecord, StartError> {
+    ) -> Result<(MatchRecord, MatchStatus), StartError> {
         let host = &self.host;
         let refuse =
             |reason| StartError::NoCapacity(format!("host {:?} is {reason}", host.identity.name));
@@ -145,9 +145,9 @@ impl Node {
             .map_err(|_| StartError::ProcessFailed("the replica was removed".into()))??;
         // The publisher repeats this write, so its failure only delays the spare in listings.
         if record.end.is_none() {
-            let _ = write_status(&host.arbiter, &record.descriptor.name, &status).await;
+            let _ = write_first_status(&host.arbiter, &record.descriptor.name, &status).await;
         }
-        Ok(record)
+        Ok((record, status))
     }
 
     /// Logs `signal` for the match, whose primary is on this host, and returns once that is committed.

@@ -81,6 +81,11 @@ impl Arbiter {
         Ok(Self { shared: Arc::new(shared) })
     }
 
+    /// Returns the number of requests that this client has sent to etcd, with resends and probes.
+    pub fn count_etcd_requests(&self) -> u64 {
+        self.shared.backend.count_etcd_requests()
+    }
+
     /// Returns the record of `name`. The read is linearizable.
     pub async fn get_record<T: StoredRecord>(
         &self,

@@ -20,9 +20,9 @@ use crate::request::{
     Transaction, Write,
 };
 
-const HEDGE_DELAY: Duration = Duration::from_millis(100);
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Longer than `HEDGE_DELAY`, since a page is expensive and no takeover waits for one.
-const SCAN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+const SCAN_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 const MAX_KEY_PREFIX_BYTES: usize = 256;
 
@@ -68,6 +68,10 @@ impl EtcdClient {
 
     pub(crate) fn describe_endpoints(&self) -> String {
         self.cluster.describe_endpoints()
+    }
+
+    pub(crate) fn count_requests(&self) -> u64 {
+        self.cluster.count_requests()
     }
 
     pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {

@@ -1,13 +1,16 @@
 //! The choice of a member for each request, and hedged resends.
 //!
-//! Requests go to the leader, so the loss of a follower costs nothing. A request that a follower
-//! forwards to a dead leader is lost without an error, so resends run on a timer, and earlier
+//! Requests go to the leader, so the loss of a follower costs nothing. A request to a dead leader is
+//! lost without an error, but resends on a short timer would multiply the load of a leader that is
+//! only slow. So a client that waits asks the other members for their status, which is cheap, and
+//! resends when one of them has become the leader. A long timer covers every other loss. Earlier
 //! attempts stay open in case they are only slow.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -20,16 +23,32 @@ use crate::request::Rejection;
 /// The time between probes that keep a channel connected and locate the leader.
 /// 400 clients cause 100 status requests a second on each member.
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than the latency of an overloaded member, so that probes do not pile up there.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The bounds of the time between probes while a request waits. It is an eighth of the wait so far.
+const MIN_URGENT_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_URGENT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
 
+/// Where requests go first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Route {
+    /// The member that last answered first, or that last reported to be the leader.
+    index: usize,
+    /// The latest term of which a member has reported to be the leader.
+    term: u64,
+}
+
 /// The members of one etcd cluster.
 pub(super) struct Cluster {
     members: Vec<Arc<Member>>,
-    /// The index of the member that last answered first, or that last reported to be the leader.
-    preferred_index: Arc<AtomicUsize>,
+    route: watch::Sender<Route>,
+    /// For each member, ends the wait before its next probe.
+    probe_requests: Vec<Arc<Notify>>,
     /// Dropping it ends the tasks.
     _probe_tasks: JoinSet<()>,
 }
@@ -37,12 +56,22 @@ pub(super) struct Cluster {
 impl Cluster {
     pub(super) fn start_probes(members: Vec<Member>) -> Self {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
-        let preferred_index = Arc::new(AtomicUsize::new(fastrand::usize(..members.len())));
+        let route = watch::Sender::new(Route { index: fastrand::usize(..members.len()), term: 0 });
+        let probe_requests: Vec<Arc<Notify>> = members.iter().map(|_| Arc::default()).collect();
         let mut probe_tasks = JoinSet::new();
-        for (index, member) in members.iter().enumerate() {
-            probe_tasks.spawn(probe_periodically(member.clone(), index, preferred_index.clone()));
+        for (index, (member, request)) in members.iter().zip(&probe_requests).enumerate() {
+            probe_tasks.spawn(probe_periodically(
+                member.clone(),
+                index,
+                route.clone(),
+                request.clone(),
+            ));
         }
-        Self { members, preferred_index, _probe_tasks: probe_tasks }
+        Self { members, route, probe_requests, _probe_tasks: probe_tasks }
+    }
+
+    pub(super) fn count_requests(&self) -> u64 {
+        self.members.iter().map(|member| member.get_request_count()).sum()
     }
 
     pub(super) fn describe_endpoints(&self) -> String {
@@ -57,7 +86,10 @@ impl Cluster {
         request: M,
     ) -> Result<M::Response, Rejection> {
         let member_count = self.members.len();
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut route_changes = self.route.subscribe();
+        let mut route = *route_changes.borrow();
+        let first_index = route.index;
+        let started_at = Instant::now();
         let mut attempts = JoinSet::new();
         let (mut hedge_count, mut failure_count) = (0_u32, 0);
         let mut is_first_attempt_open = true;
@@ -69,6 +101,12 @@ impl Cluster {
             attempts.spawn(async move { (index, sent_at, member.send_request(request).await) });
 
             let delay = add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
+            // The first leader that a client learns of is no news if the request went there.
+            let is_new_route = |new: &Route| {
+                *new != route && (new.index != index || (route.term != 0 && new.term != route.term))
+            };
+            let route_change =
+                async { route_changes.wait_for(is_new_route).await.map(|new_route| *new_route) };
             tokio::select! {
                 biased;
                 Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
@@ -76,7 +114,7 @@ impl Cluster {
                         Ok(response) => {
                             hedge_delay.record_response(sent_at, Instant::now());
                             if responder_index != first_index {
-                                self.preferred_index.store(responder_index, Ordering::Relaxed);
+                                self.route.send_modify(|route| route.index = responder_index);
                             }
                             return Ok(response);
                         }
@@ -95,9 +133,14 @@ impl Cluster {
                         sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
                     }
                 }
+                Ok(new_route) = route_change => {
+                    (route, index) = (new_route, new_route.index);
+                    continue;
+                }
                 () = sleep(delay) => {
                     hedge_count += 1;
                 }
+                never = self.request_probes(index, started_at) => match never {},
             }
 
             index = (index + 1) % member_count;
@@ -107,20 +150,42 @@ impl Cluster {
             }
         }
     }
+
+    /// Has each member but `silent_index` probed repeatedly, for a request that began at `started_at`.
+    async fn request_probes(&self, silent_index: usize, started_at: Instant) -> Infallible {
+        loop {
+            let interval = started_at.elapsed() / 8;
+            sleep(add_jitter(interval.clamp(MIN_URGENT_PROBE_INTERVAL, MAX_URGENT_PROBE_INTERVAL)))
+                .await;
+            let others =
+                self.probe_requests.iter().enumerate().filter(|(index, _)| *index != silent_index);
+            others.for_each(|(_, request)| request.notify_waiters());
+        }
+    }
 }
 
-async fn probe_periodically(member: Arc<Member>, index: usize, preferred_index: Arc<AtomicUsize>) {
+async fn probe_periodically(
+    member: Arc<Member>,
+    index: usize,
+    route: watch::Sender<Route>,
+    probe_request: Arc<Notify>,
+) {
     loop {
-        match timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
+        let interval = match timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
             Ok(Ok(leader_term)) => {
-                if leader_term.is_some() {
-                    preferred_index.store(index, Ordering::Relaxed);
-                }
-                sleep(add_jitter(PROBE_INTERVAL)).await;
+                // A deposed leader may still report its old term.
+                route.send_if_modified(|route| match leader_term {
+                    Some(term) if term >= route.term => {
+                        std::mem::replace(route, Route { index, term }) != *route
+                    }
+                    _ => false,
+                });
+                PROBE_INTERVAL
             }
-            Ok(Err(_)) => sleep(add_jitter(PROBE_TIMEOUT)).await,
-            Err(_) => member.replace_channel(),
-        }
+            _ => PROBE_RETRY_DELAY,
+        };
+        // Either outcome starts the next probe.
+        _ = timeout(add_jitter(interval), probe_request.notified()).await;
     }
 }
 

@@ -1,14 +1,13 @@
 //! The time before a request is resent.
 //!
-//! Resends help after an election and add load when etcd is only slow. The latency of the attempt
-//! that was answered separates the cases: it is short after an election and long under overload.
+//! These resends cover a lost request or an unreachable leader, and add load when etcd is only slow.
+//! The latency of the attempt that was answered separates the cases: it is long under overload.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-/// The number of resends before the delay starts to double. At 100 ms they cover an election.
-const FAST_HEDGE_COUNT: u32 = 4;
-const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Longer than the timeout of a call, so that a call to an overloaded member is sent once.
+const MAX_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a latency sample applies, so that a past overload does not slow a later failover.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
@@ -34,7 +33,7 @@ impl HedgeDelay {
             Some((received_at, latency)) if now - received_at < SAMPLE_LIFETIME => latency,
             _ => Duration::ZERO,
         };
-        let backoff_factor = 2_u32.saturating_pow(hedge_count.saturating_sub(FAST_HEDGE_COUNT));
+        let backoff_factor = 2_u32.saturating_pow(hedge_count);
         self.minimum.max(latency * 3).saturating_mul(backoff_factor).min(MAX_DELAY)
     }
 }
@@ -46,10 +45,10 @@ mod tests {
     const MINIMUM: Duration = Duration::from_millis(100);
 
     #[test]
-    fn backs_off_after_fast_resends() {
+    fn backs_off_after_each_resend() {
         let delay = HedgeDelay::new(MINIMUM);
-        let delays = [0, 4, 5, 6, 100].map(|count| delay.get_delay(Instant::now(), count));
-        assert_eq!(delays, [MINIMUM, MINIMUM, MINIMUM * 2, MINIMUM * 4, MAX_DELAY]);
+        let delays = [0, 1, 2, 100].map(|count| delay.get_delay(Instant::now(), count));
+        assert_eq!(delays, [MINIMUM, MINIMUM * 2, MINIMUM * 4, MAX_DELAY]);
     }
 
     #[test]

@@ -3,8 +3,10 @@
 use std::error::Error;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
 use tonic::client::Grpc;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Request, Status};
@@ -14,20 +16,23 @@ use super::messages::{Method, StatusRequest};
 use crate::config::TlsFiles;
 use crate::error::ArbiterError;
 
+/// The limit on the TCP handshake. The TLS handshake has none: an overloaded member completes it late,
+/// and a new one would only add to its load.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A connection is replaced once the kernel of the member has acknowledged nothing for this long. After
+/// a partition, the old one would stay silent until TCP's retransmission backoff ends.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The largest response: a scan page whose records average 32 KiB.
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 
 pub(crate) struct Member {
     url: String,
-    endpoint: Endpoint,
-    state: Mutex<MemberState>,
-}
-
-struct MemberState {
     channel: Channel,
-    last_failure: Option<String>,
+    last_failure: Mutex<Option<String>>,
+    request_count: AtomicU64,
 }
 
 /// Validates the configuration and returns one unconnected member per URL.
@@ -53,9 +58,12 @@ pub(crate) async fn create_members(
         let endpoint = create_endpoint(url, tls_config.clone()).map_err(|cause| {
             ArbiterError::InvalidConfig(format!("etcd endpoint {url:?}: {cause}"))
         })?;
-        let channel = endpoint.connect_lazy();
-        let state = Mutex::new(MemberState { channel, last_failure: None });
-        Ok(Member { url: url.clone(), endpoint, state })
+        Ok(Member {
+            url: url.clone(),
+            channel: endpoint.connect_with_connector_lazy(create_connector()),
+            last_failure: Mutex::default(),
+            request_count: AtomicU64::new(0),
+        })
     };
     urls.iter().map(create_member).collect()
 }
@@ -66,10 +74,20 @@ async fn read_pem(path: &Path) -> Result<Vec<u8>, ArbiterError> {
     })
 }
 
+fn create_connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT));
+    connector.set_keepalive(Some(ACKNOWLEDGEMENT_TIMEOUT));
+    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    connector
+}
+
 fn create_endpoint(url: &str, tls_config: Option<ClientTlsConfig>) -> Result<Endpoint, String> {
-    let endpoint = Endpoint::from_shared(url.to_owned())
-        .map_err(|error| describe_root_cause(&error))?
-        .connect_timeout(CONNECT_TIMEOUT);
+    let endpoint =
+        Endpoint::from_shared(url.to_owned()).map_err(|error| describe_root_cause(&error))?;
     match (endpoint.uri().scheme_str(), tls_config) {
         (Some("http"), None) => Ok(endpoint),
         (Some("https"), Some(tls_config)) => endpoint
@@ -83,15 +101,16 @@ fn create_endpoint(url: &str, tls_config: Option<ClientTlsConfig>) -> Result<End
 impl Member {
     /// Sends `request` once. There is no timeout; dropping the future cancels the request.
     pub(super) async fn send_request<M: Method>(&self, request: M) -> Result<M::Response, Status> {
-        let channel = self.state.lock().unwrap().channel.clone();
-        let mut client = Grpc::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let mut client =
+            Grpc::new(self.channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let result = async {
             client.ready().await.map_err(|error| Status::from_error(error.into()))?;
             let path = M::PATH.parse().expect("method paths are valid");
             client.unary(Request::new(request), path, ProstCodec::default()).await
         }
         .await;
-        self.state.lock().unwrap().last_failure = result.as_ref().err().map(describe_status);
+        *self.last_failure.lock().unwrap() = result.as_ref().err().map(describe_status);
         Ok(result?.into_inner())
     }
 
@@ -100,20 +119,18 @@ impl Member {
     pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
         let status = self.send_request(StatusRequest {}).await?;
         if status.leader == 0 {
-            self.state.lock().unwrap().last_failure = Some("no leader".into());
+            *self.last_failure.lock().unwrap() = Some("no leader".into());
         }
         Ok((status.leader == status.header.member_id).then_some(status.raft_term))
     }
 
-    /// Makes later requests use a new connection. After a partition, the old one would stay silent
-    /// until TCP's retransmission backoff ends.
-    pub(super) fn replace_channel(&self) {
-        self.state.lock().unwrap().channel = self.endpoint.connect_lazy();
+    pub(super) fn get_request_count(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed)
     }
 
     pub(super) fn describe_last_failure(&self) -> String {
-        let state = self.state.lock().unwrap();
-        format!("{}: {}", self.url, state.last_failure.as_deref().unwrap_or("no response"))
+        let last_failure = self.last_failure.lock().unwrap();
+        format!("{}: {}", self.url, last_failure.as_deref().unwrap_or("no response"))
     }
 
     pub(super) fn describe_failure(&self, status: &Status) -> String {

@@ -17,7 +17,7 @@ use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_protocol::time::WallTime;
 
 use super::{get_default_match_count, parse_seconds, parse_unix_time};
-use crate::clock::{NEVER, read_wall_time};
+use crate::clock::read_wall_time;
 use crate::load::Load;
 use crate::load::churn::run_churn;
 use crate::load::operations::OperationLog;
@@ -32,6 +32,8 @@ use crate::testbed::Executables;
 
 /// How long the reports of the agents may delay the final recording.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+
+const START_FILE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// One of several equal parts of the matches, written `INDEX/COUNT`.
 #[derive(Debug, Clone, Copy)]
@@ -97,6 +99,9 @@ pub struct LoadArguments {
     /// When the measurement begins [default: once all bots play]
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = parse_unix_time)]
     start_at: Option<WallTime>,
+    /// A file that is polled until it holds that time
+    #[arg(long, value_name = "FILE", conflicts_with = "start_at")]
+    start_at_file: Option<PathBuf>,
     /// The length of the measurement
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     duration: Duration,
@@ -135,10 +140,30 @@ struct ShareRun<'a> {
 }
 
 async fn sleep_until_time(time: WallTime) {
-    if time == NEVER { pending().await } else { sleep(time - read_wall_time()).await }
+    sleep(time - read_wall_time()).await;
 }
 
 impl ShareRun<'_> {
+    /// Returns the agreed start of the measurement once it is known, or `None` if there is to be none.
+    async fn get_agreed_start(&self) -> Option<WallTime> {
+        let Some(path) = &self.arguments.start_at_file else { return self.arguments.start_at };
+        loop {
+            let text = std::fs::read_to_string(path).unwrap_or_default();
+            if let Ok(time) = parse_unix_time(text.trim()) {
+                return Some(time);
+            }
+            sleep(START_FILE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns `delay` after the agreed start of the measurement, or never if there is none.
+    async fn sleep_past_agreed_start(&self, delay: Duration) {
+        match self.get_agreed_start().await {
+            Some(time) => sleep_until_time(time + delay).await,
+            None => pending().await,
+        }
+    }
+
     /// Returns the matches in the order in which their starts succeed.
     fn start_matches(&self) -> impl Stream<Item = StartedMatch> {
         let LoadArguments { share, start_rate, start_concurrency, .. } = *self.arguments;
@@ -176,16 +201,15 @@ impl ShareRun<'_> {
         load: &mut Load,
         hosts: &mut BTreeMap<String, HostRecording>,
     ) -> Result<()> {
-        let LoadArguments { start_at, duration, .. } = *self.arguments;
         let mut starts = pin!(self.start_matches().fuse());
         if self.arguments.load.access == Access::Proxy {
             load.add_matches(starts.as_mut().collect().await, Access::Proxy).await?;
         }
         let is_ready = tokio::select! {
             result = self.join_matches(load, &mut starts) => result.map(|()| true)?,
-            () = sleep_until_time(start_at.unwrap_or(NEVER)) => false,
+            () = self.sleep_past_agreed_start(Duration::ZERO) => false,
         };
-        let started_at = start_at.unwrap_or_else(read_wall_time);
+        let started_at = self.get_agreed_start().await.unwrap_or_else(read_wall_time);
         sleep_until_time(started_at).await;
         load.begin_measurement().await?;
 
@@ -195,7 +219,7 @@ impl ShareRun<'_> {
         });
         let join_late_matches =
             async { if is_ready { Ok(()) } else { self.join_matches(load, &mut starts).await } };
-        let ended_at = started_at + duration;
+        let ended_at = started_at + self.arguments.duration;
         let background =
             async { tokio::join!(join_all(samplers), self.run_churn(started_at, ended_at)) };
         let work = async {
@@ -243,10 +267,9 @@ pub async fn run_load(
             (host.name.clone(), HostRecording { rack: host.rack.clone(), samples: Vec::new() })
         })
         .collect();
-    let agreed_end = arguments.start_at.map_or(NEVER, |start_at| start_at + arguments.duration);
     let outcome = tokio::select! {
         result = run.play_matches(&mut load, &mut hosts) => result,
-        () = sleep_until_time(agreed_end) => Ok(()),
+        () = run.sleep_past_agreed_start(arguments.duration) => Ok(()),
         error = wait_for_interruption() => {
             report.notes.push(format!("the measurement was {error}"));
             Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, HostLoad};
 use understudy_protocol::time::HostTime;
 
 use super::Placement;
@@ -13,8 +13,8 @@ use crate::detector::PeerHealth;
 /// What a host is chosen for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// A new match, on any host of the fleet, this one included. It is refused if it would use the
-    /// room that is reserved for the loss of a rack.
+    /// A new match, in the cell of this host unless that has more than its share. It is refused if it
+    /// would use the room that is reserved for the loss of a rack.
     Primary,
     /// A backup of a replica on this host. It is in another rack whenever one has a live host that
     /// is neither cordoned nor excluded, and may use the reserve.
@@ -42,6 +42,9 @@ const SAMPLE_COUNT: usize = 2;
 /// The random factor on compared utilizations. Many agents choose from the same outdated loads, and
 /// without it they would all prefer a host that is ahead by one replica.
 const UTILIZATION_JITTER: f64 = 0.2;
+
+/// A cell keeps new matches while its primaries exceed the mean of the fleet by at most this fraction.
+const CELL_TOLERANCE: f64 = 0.02;
 
 impl Placement {
     /// Chooses a host with room, and counts the choice against it until its load reflects it.
@@ -84,8 +87,34 @@ impl Placement {
                     )
             });
         select_best_tier(candidates.map(|(host, _)| host), |host| {
-            (request.avoid_racks.contains(&host.record.identity.rack), host.is_avoided(now))
+            // Within the cell, heartbeats carry current loads and connections are few.
+            let is_remote = !self.is_cell_overloaded && !self.is_in_cell(host);
+            let is_in_avoided_rack = request.avoid_racks.contains(&host.record.identity.rack);
+            (is_in_avoided_rack, host.is_avoided(now), is_remote)
         })
+    }
+
+    fn is_in_cell(&self, host: &Host) -> bool {
+        host.is_partner || host.record.identity.agent == self.local_agent
+    }
+
+    /// Returns whether the cell has more than its share of the primaries in `loads`, which are all
+    /// of about the same age.
+    pub(super) fn detect_cell_overload(&self, loads: &BTreeMap<AgentId, HostLoad>) -> bool {
+        let compute_utilization = |is_cell_only: bool| {
+            let (mut primary_count, mut capacity) = (0.0, 0.0);
+            for (agent, host) in &self.hosts {
+                if let Some(load) = loads.get(agent)
+                    && !host.is_cordoned()
+                    && (!is_cell_only || self.is_in_cell(host))
+                {
+                    primary_count += f64::from(load.primary_count);
+                    capacity += host.get_capacity();
+                }
+            }
+            primary_count / capacity
+        };
+        compute_utilization(true) > compute_utilization(false) * (1.0 + CELL_TOLERANCE)
     }
 
     /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.

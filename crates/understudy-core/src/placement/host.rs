@@ -122,6 +122,11 @@ impl Host {
         self.expected_load
     }
 
+    /// Returns the registration, with the latest known cordon state.
+    pub(super) fn get_current_record(&self) -> HostRecord {
+        HostRecord { is_cordoned: self.is_cordoned(), ..HostRecord::clone(&self.record) }
+    }
+
     pub(super) fn get_rack(&self) -> &str {
         &self.record.identity.rack
     }

@@ -50,6 +50,8 @@ pub struct Placement {
     hosts: BTreeMap<AgentId, Host>,
     partners: Vec<AgentId>,
     are_partners_outdated: bool,
+    /// Whether the cell had more than its share of the primaries in the latest liveness records.
+    is_cell_overloaded: bool,
     /// The hosts that have a report, this one included.
     observed_agents: Vec<AgentId>,
     /// The earliest time for the next rebalancing advice.
@@ -66,6 +68,7 @@ impl Placement {
             hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
             partners: Vec::new(),
             are_partners_outdated: false,
+            is_cell_overloaded: false,
             observed_agents: Vec::new(),
             next_rebalance_at: now + rebalance::SETTLING_TIME,
             random: fastrand::Rng::with_seed(seed),
@@ -135,6 +138,7 @@ impl Placement {
                 host.set_load(measured_at, load);
             }
         }
+        self.is_cell_overloaded = self.detect_cell_overload(&loads);
     }
 
     /// Adds the hosts that have introduced themselves to `detector`, makes it watch the current
@@ -215,10 +219,7 @@ impl Placement {
     /// Returns all registered hosts, ordered by name.
     pub fn list_hosts(&self) -> Vec<HostSummary> {
         let summarize_host = |host: &Host| HostSummary {
-            record: HostRecord {
-                is_cordoned: host.is_cordoned(),
-                ..HostRecord::clone(&host.record)
-            },
+            record: host.get_current_record(),
             health: match host.report {
                 Some(report) => report.health,
                 None if host.has_liveness => PeerHealth::Alive,
@@ -230,6 +231,18 @@ impl Placement {
         let mut summaries: Vec<_> = self.hosts.values().map(summarize_host).collect();
         summaries.sort_by(|left, right| left.record.identity.name.cmp(&right.record.identity.name));
         summaries
+    }
+
+    /// Returns the registration of `agent`, with the latest known cordon state.
+    pub fn find_host(&self, agent: AgentId) -> Option<HostRecord> {
+        self.hosts.get(&agent).map(Host::get_current_record)
+    }
+
+    /// Returns the same for the host `name`, if it is this one or its heartbeats arrive.
+    pub fn find_heard_host(&self, name: &str) -> Option<HostRecord> {
+        let mut hosts = self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent));
+        let host = hosts.find(|host| host.is_heard() && host.record.identity.name == name);
+        host.map(Host::get_current_record)
     }
 
     /// Returns the number of registered hosts.

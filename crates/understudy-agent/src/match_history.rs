@@ -1,0 +1,61 @@
+//! The older part of the failover history of a match. It has a key of its own, so that the size of a
+//! listing does not grow with the histories.
+
+use serde::{Deserialize, Serialize};
+use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_protocol::ids::{MatchId, Revision};
+use understudy_protocol::records::{ReconfigurationReport, StoredRecord};
+
+/// The bound on the history of a match. The oldest report is dropped.
+const MAX_HISTORY_LENGTH: usize = 16;
+
+/// The latest reports, which stay in the status. A start and a first failover then need no archive.
+pub(crate) const MAX_STATUS_HISTORY_LENGTH: usize = 2;
+
+/// The reports that have left the status of a match.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HistoryArchive {
+    /// The archive is obsolete if this differs from the identifier of the match.
+    pub id: MatchId,
+    /// Oldest first.
+    pub reports: Vec<ReconfigurationReport>,
+}
+
+impl StoredRecord for HistoryArchive {
+    const KEY_PREFIX: &'static str = "history/";
+}
+
+/// Adds `reports` to `history`, which then is ordered, bounded and free of duplicates.
+pub(crate) fn merge_history(
+    history: &mut Vec<ReconfigurationReport>,
+    reports: impl IntoIterator<Item = ReconfigurationReport>,
+) {
+    history.extend(reports);
+    history.sort_by_key(|report| report.epoch);
+    history.dedup_by_key(|report| report.epoch);
+    history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
+}
+
+/// Adds `reports` to the archive of the match `id`, which is named `name`.
+pub(crate) async fn archive_history(
+    arbiter: &Arbiter,
+    name: &str,
+    id: MatchId,
+    reports: &[ReconfigurationReport],
+) -> Result<(), ArbiterError> {
+    if reports.is_empty() {
+        return Ok(());
+    }
+    let mut stored = arbiter.get_record::<HistoryArchive>(name).await?;
+    loop {
+        let previous =
+            stored.as_ref().map(|stored| &stored.value).filter(|archive| archive.id == id);
+        let mut merged = previous.cloned().unwrap_or(HistoryArchive { id, reports: Vec::new() });
+        merge_history(&mut merged.reports, reports.iter().cloned());
+        if previous == Some(&merged) {
+            return Ok(());
+        }
+        let expected = stored.map_or(Revision(0), |stored| stored.revision);
+        stored = arbiter.compare_and_swap(name, expected, &merged).await?;
+    }
+}
