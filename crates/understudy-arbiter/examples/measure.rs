@@ -242,6 +242,7 @@ async fn measure_fleet_start(client_count: usize) -> Result<(), Box<dyn std::err
         .collect();
     let result = tokio::time::timeout(PHASE_TIMEOUT, joins.join_all()).await;
     print_phase("registration", result.ok().map(|_| started_at.elapsed()));
+    println!("{} requests", clients.iter().map(Arbiter::count_etcd_requests).sum::<u64>());
     let claim_count = client_count * 16;
     for _ in 0..3 {
         let claims = run_claims(&clients, claim_count, claim_count);

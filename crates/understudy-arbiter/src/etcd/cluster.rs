@@ -15,14 +15,15 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
+use super::congestion::Congestion;
 use super::hedge_delay::HedgeDelay;
 use super::member::Member;
 use super::messages::Method;
 use crate::request::Rejection;
 
 /// The time between probes that keep a channel connected and locate the leader.
-/// 400 clients cause 100 status requests a second on each member.
-const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// 400 clients cause 25 status requests a second on each member.
+const PROBE_INTERVAL: Duration = Duration::from_secs(16);
 /// Longer than the latency of an overloaded member, so that probes do not pile up there.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -47,6 +48,7 @@ struct Route {
 pub(super) struct Cluster {
     members: Vec<Arc<Member>>,
     route: watch::Sender<Route>,
+    congestion: Arc<Congestion>,
     /// For each member, ends the wait before its next probe.
     probe_requests: Vec<Arc<Notify>>,
     /// Dropping it ends the tasks.
@@ -58,6 +60,7 @@ impl Cluster {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
         let route = watch::Sender::new(Route { index: fastrand::usize(..members.len()), term: 0 });
         let probe_requests: Vec<Arc<Notify>> = members.iter().map(|_| Arc::default()).collect();
+        let congestion = Arc::new(Congestion::new(members.len()));
         let mut probe_tasks = JoinSet::new();
         for (index, (member, request)) in members.iter().zip(&probe_requests).enumerate() {
             probe_tasks.spawn(probe_periodically(
@@ -65,9 +68,10 @@ impl Cluster {
                 index,
                 route.clone(),
                 request.clone(),
+                congestion.clone(),
             ));
         }
-        Self { members, route, probe_requests, _probe_tasks: probe_tasks }
+        Self { members, route, congestion, probe_requests, _probe_tasks: probe_tasks }
     }
 
     pub(super) fn count_requests(&self) -> u64 {
@@ -90,6 +94,7 @@ impl Cluster {
         let mut route = *route_changes.borrow();
         let first_index = route.index;
         let started_at = Instant::now();
+        self.congestion.record_request(started_at);
         let mut attempts = JoinSet::new();
         let (mut hedge_count, mut failure_count) = (0_u32, 0);
         let mut is_first_attempt_open = true;
@@ -97,10 +102,17 @@ impl Cluster {
         loop {
             let member = self.members[index].clone();
             let request = request.clone();
-            let sent_at = Instant::now();
-            attempts.spawn(async move { (index, sent_at, member.send_request(request).await) });
+            // A call that times out meanwhile sends nothing, which sheds load.
+            let send_delay =
+                self.congestion.get_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
+            attempts.spawn(async move {
+                if !send_delay.is_zero() {
+                    sleep(send_delay).await;
+                }
+                (index, Instant::now(), member.send_request(request).await)
+            });
 
-            let delay = add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
+            let delay = send_delay + add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
             // The first leader that a client learns of is no news if the request went there.
             let is_new_route = |new: &Route| {
                 *new != route && (new.index != index || (route.term != 0 && new.term != route.term))
@@ -112,6 +124,7 @@ impl Cluster {
                 Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
                     let status = match result {
                         Ok(response) => {
+                            self.congestion.record_response();
                             hedge_delay.record_response(sent_at, Instant::now());
                             if responder_index != first_index {
                                 self.route.send_modify(|route| route.index = responder_index);
@@ -169,10 +182,13 @@ async fn probe_periodically(
     index: usize,
     route: watch::Sender<Route>,
     probe_request: Arc<Notify>,
+    congestion: Arc<Congestion>,
 ) {
     loop {
+        let sent_at = Instant::now();
         let interval = match timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
             Ok(Ok(leader_term)) => {
+                congestion.record_probe(index, sent_at.elapsed());
                 // A deposed leader may still report its old term.
                 route.send_if_modified(|route| match leader_term {
                     Some(term) if term >= route.term => {
@@ -184,6 +200,10 @@ async fn probe_periodically(
             }
             _ => PROBE_RETRY_DELAY,
         };
+        let delay = congestion.get_delay(Instant::now());
+        if !delay.is_zero() {
+            sleep(add_jitter(delay)).await;
+        }
         // Either outcome starts the next probe.
         _ = timeout(add_jitter(interval), probe_request.notified()).await;
     }

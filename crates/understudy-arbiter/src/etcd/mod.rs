@@ -2,6 +2,7 @@
 
 mod client;
 mod cluster;
+mod congestion;
 mod hedge_delay;
 mod member;
 mod messages;
