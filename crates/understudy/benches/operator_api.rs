@@ -127,7 +127,9 @@ async fn copy_records(cluster: &LocalCluster, arguments: &Arguments) -> Result<(
     let config = AgentConfig::load_file(cluster.get_host_directory("host-1").join("agent.toml"))?;
     let arbiter = Arbiter::connect_client(&config.arbiter).await?;
     let record = arbiter.get_record::<MatchRecord>("real-0").await?.context("no record")?.value;
-    let status = arbiter.get_record::<MatchStatus>("real-0").await?.context("no status")?.value;
+    let mut status = arbiter.get_record::<MatchStatus>("real-0").await?.context("no status")?.value;
+    // A status holds two reports at most; older ones have a key that no listing reads.
+    status.history.extend_from_within(..);
     let write_copy = async |index: usize| {
         let (name, mut record) = (format!("copy-{index}"), record.clone());
         record.descriptor.name.clone_from(&name);

@@ -2,15 +2,14 @@
 //!
 //! Requests go to the leader, so the loss of a follower costs nothing. A request to a dead leader is
 //! lost without an error, but resends on a short timer would multiply the load of a leader that is
-//! only slow. So a client that waits asks the other members for their status, which is cheap, and
-//! resends when one of them has become the leader. A long timer covers every other loss. Earlier
+//! only slow. So a client that waits sends a follower one linearizable read, which completes when there
+//! is a leader, and resends only if the term has changed. A long timer covers every other loss. Earlier
 //! attempts stay open in case they are only slow.
 
-use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -18,7 +17,7 @@ use tonic::{Code, Status};
 use super::congestion::Congestion;
 use super::hedge_delay::HedgeDelay;
 use super::member::Member;
-use super::messages::Method;
+use super::messages::{Method, RangeRequest};
 use crate::request::Rejection;
 
 /// The time between probes that keep a channel connected and locate the leader.
@@ -28,9 +27,11 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(16);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The bounds of the time between probes while a request waits. It is an eighth of the wait so far.
-const MIN_URGENT_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_URGENT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The wait before the first check of the term, which is shorter than an election. It doubles after
+/// each check that finds the same leader.
+const TERM_CHECK_DELAY: Duration = Duration::from_millis(100);
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
@@ -44,13 +45,18 @@ struct Route {
     term: u64,
 }
 
+/// The state that requests and probes share.
+struct Shared {
+    route: Mutex<Route>,
+    congestion: Congestion,
+    /// Ends the wait of each member before its next probe.
+    probe_request: Notify,
+}
+
 /// The members of one etcd cluster.
 pub(super) struct Cluster {
     members: Vec<Arc<Member>>,
-    route: watch::Sender<Route>,
-    congestion: Arc<Congestion>,
-    /// For each member, ends the wait before its next probe.
-    probe_requests: Vec<Arc<Notify>>,
+    shared: Arc<Shared>,
     /// Dropping it ends the tasks.
     _probe_tasks: JoinSet<()>,
 }
@@ -58,20 +64,16 @@ pub(super) struct Cluster {
 impl Cluster {
     pub(super) fn start_probes(members: Vec<Member>) -> Self {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
-        let route = watch::Sender::new(Route { index: fastrand::usize(..members.len()), term: 0 });
-        let probe_requests: Vec<Arc<Notify>> = members.iter().map(|_| Arc::default()).collect();
-        let congestion = Arc::new(Congestion::new(members.len()));
+        let shared = Arc::new(Shared {
+            route: Mutex::new(Route { index: fastrand::usize(..members.len()), term: 0 }),
+            congestion: Congestion::new(members.len()),
+            probe_request: Notify::new(),
+        });
         let mut probe_tasks = JoinSet::new();
-        for (index, (member, request)) in members.iter().zip(&probe_requests).enumerate() {
-            probe_tasks.spawn(probe_periodically(
-                member.clone(),
-                index,
-                route.clone(),
-                request.clone(),
-                congestion.clone(),
-            ));
+        for (index, member) in members.iter().enumerate() {
+            probe_tasks.spawn(probe_periodically(member.clone(), index, shared.clone()));
         }
-        Self { members, route, congestion, probe_requests, _probe_tasks: probe_tasks }
+        Self { members, shared, _probe_tasks: probe_tasks }
     }
 
     pub(super) fn count_requests(&self) -> u64 {
@@ -90,21 +92,24 @@ impl Cluster {
         request: M,
     ) -> Result<M::Response, Rejection> {
         let member_count = self.members.len();
-        let mut route_changes = self.route.subscribe();
-        let mut route = *route_changes.borrow();
-        let first_index = route.index;
-        let started_at = Instant::now();
-        self.congestion.record_request(started_at);
+        let Shared { route, congestion, probe_request } = &*self.shared;
+        let Route { index: first_index, mut term } = *route.lock().unwrap();
+        congestion.record_request(Instant::now());
         let mut attempts = JoinSet::new();
         let (mut hedge_count, mut failure_count) = (0_u32, 0);
         let mut is_first_attempt_open = true;
         let mut index = first_index;
+        // While its attempt is open, the first member is probably silent.
+        let select_next_index = |index: usize, is_first_attempt_open: bool| {
+            let next_index = (index + 1) % member_count;
+            let is_skipped = next_index == first_index && is_first_attempt_open;
+            (next_index + usize::from(is_skipped)) % member_count
+        };
         loop {
             let member = self.members[index].clone();
             let request = request.clone();
             // A call that times out meanwhile sends nothing, which sheds load.
-            let send_delay =
-                self.congestion.get_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
+            let send_delay = congestion.get_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
             attempts.spawn(async move {
                 if !send_delay.is_zero() {
                     sleep(send_delay).await;
@@ -113,99 +118,86 @@ impl Cluster {
             });
 
             let delay = send_delay + add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
-            // The first leader that a client learns of is no news if the request went there.
-            let is_new_route = |new: &Route| {
-                *new != route && (new.index != index || (route.term != 0 && new.term != route.term))
+            if congestion.is_stalled(Instant::now()) {
+                probe_request.notify_waiters();
+            }
+            let next_index = select_next_index(index, is_first_attempt_open);
+            let election = async {
+                sleep(send_delay).await;
+                wait_for_election(&self.members[next_index], term).await
             };
-            let route_change =
-                async { route_changes.wait_for(is_new_route).await.map(|new_route| *new_route) };
             tokio::select! {
-                biased;
-                Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
-                    let status = match result {
-                        Ok(response) => {
-                            self.congestion.record_response();
-                            hedge_delay.record_response(sent_at, Instant::now());
-                            if responder_index != first_index {
-                                self.route.send_modify(|route| route.index = responder_index);
+                            biased;
+                            Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
+                                let status = match result {
+                                    Ok(response) => {
+                                        congestion.record_response();
+                                        hedge_delay.record_response(sent_at, Instant::now());
+                                        if responder_index != first_index {
+                                            route.lock().unwrap().index = responder_index;
+            probe_request.notify_waiters();
+                                        }
+                                        return Ok(response);
+                                    }
+                                    Err(status) => status,
+                                };
+                                if !is_retryable(&status) {
+                                    let member = &self.members[responder_index];
+                                    return Err(Rejection(member.describe_failure(&status)));
+                                }
+                                if responder_index == first_index {
+                                    is_first_attempt_open = false;
+                                }
+                                failure_count += 1;
+                                if failure_count % member_count == 0 {
+                                    let round = (failure_count / member_count - 1).min(5);
+                                    sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
+                                }
                             }
-                            return Ok(response);
+                            new_term = election => term = new_term,
+                            () = sleep(delay) => {
+                                hedge_count += 1;
+                            }
                         }
-                        Err(status) => status,
-                    };
-                    if !is_retryable(&status) {
-                        let member = &self.members[responder_index];
-                        return Err(Rejection(member.describe_failure(&status)));
-                    }
-                    if responder_index == first_index {
-                        is_first_attempt_open = false;
-                    }
-                    failure_count += 1;
-                    if failure_count % member_count == 0 {
-                        let round = (failure_count / member_count - 1).min(5);
-                        sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
-                    }
-                }
-                Ok(new_route) = route_change => {
-                    (route, index) = (new_route, new_route.index);
-                    continue;
-                }
-                () = sleep(delay) => {
-                    hedge_count += 1;
-                }
-                never = self.request_probes(index, started_at) => match never {},
-            }
-
-            index = (index + 1) % member_count;
-            // The first member is probably silent, and another attempt there would waste a delay.
-            if index == first_index && is_first_attempt_open {
-                index = (index + 1) % member_count;
-            }
-        }
-    }
-
-    /// Has each member but `silent_index` probed repeatedly, for a request that began at `started_at`.
-    async fn request_probes(&self, silent_index: usize, started_at: Instant) -> Infallible {
-        loop {
-            let interval = started_at.elapsed() / 8;
-            sleep(add_jitter(interval.clamp(MIN_URGENT_PROBE_INTERVAL, MAX_URGENT_PROBE_INTERVAL)))
-                .await;
-            let others =
-                self.probe_requests.iter().enumerate().filter(|(index, _)| *index != silent_index);
-            others.for_each(|(_, request)| request.notify_waiters());
+            index = select_next_index(index, is_first_attempt_open);
         }
     }
 }
 
-async fn probe_periodically(
-    member: Arc<Member>,
-    index: usize,
-    route: watch::Sender<Route>,
-    probe_request: Arc<Notify>,
-    congestion: Arc<Congestion>,
-) {
+/// Returns a later term than `term` once `member` knows of a leader in one. `term` is 0 if unknown.
+async fn wait_for_election(member: &Member, term: u64) -> u64 {
+    // The key is outside every prefix that a record has.
+    let request = RangeRequest { key: vec![0], count_only: true, ..Default::default() };
+    let mut delay = TERM_CHECK_DELAY;
+    loop {
+        sleep(add_jitter(delay)).await;
+        match member.send_request(request.clone()).await {
+            Ok(response) if response.header.raft_term > term => return response.header.raft_term,
+            Err(status) if status.message().contains("leader changed") => return term + 1,
+            _ => delay = delay.saturating_mul(2),
+        }
+    }
+}
+
+async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Shared>) {
     loop {
         let sent_at = Instant::now();
         let interval = match timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
             Ok(Ok(leader_term)) => {
-                congestion.record_probe(index, sent_at.elapsed());
+                shared.congestion.record_probe(index, sent_at.elapsed());
+                let mut route = shared.route.lock().unwrap();
                 // A deposed leader may still report its old term.
-                route.send_if_modified(|route| match leader_term {
-                    Some(term) if term >= route.term => {
-                        std::mem::replace(route, Route { index, term }) != *route
-                    }
-                    _ => false,
-                });
+                if let Some(term) = leader_term.filter(|&term| term >= route.term) {
+                    *route = Route { index, term };
+                }
                 PROBE_INTERVAL
             }
             _ => PROBE_RETRY_DELAY,
         };
-        let delay = congestion.get_delay(Instant::now());
-        if !delay.is_zero() {
-            sleep(add_jitter(delay)).await;
-        }
+        let probe_request = shared.probe_request.notified();
+        sleep(add_jitter(MIN_PROBE_INTERVAL + shared.congestion.get_delay(Instant::now()))).await;
         // Either outcome starts the next probe.
-        _ = timeout(add_jitter(interval), probe_request.notified()).await;
+        _ = timeout(add_jitter(interval), probe_request).await;
     }
 }
 

@@ -46,13 +46,18 @@ impl Congestion {
         state.latency = latency.min(previous_latency);
     }
 
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        self.0.lock().unwrap().stalled_since.is_some_and(|since| now - since >= STALL_THRESHOLD)
+    }
+
     /// Returns the mean delay of a request or a probe.
     pub(super) fn get_delay(&self, now: Instant) -> Duration {
-        let state = self.0.lock().unwrap();
-        if state.stalled_since.is_none_or(|since| now - since < STALL_THRESHOLD) {
-            return Duration::ZERO;
+        let excess_latency = self.0.lock().unwrap().latency.saturating_sub(TOLERATED_LATENCY);
+        if self.is_stalled(now) {
+            MAX_DELAY.min(excess_latency * DELAY_FACTOR)
+        } else {
+            Duration::ZERO
         }
-        (state.latency.saturating_sub(TOLERATED_LATENCY) * DELAY_FACTOR).min(MAX_DELAY)
     }
 }
 

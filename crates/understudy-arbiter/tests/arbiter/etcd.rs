@@ -140,3 +140,18 @@ async fn refuses_invalid_configuration() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn sends_few_requests_to_members_that_do_not_answer() {
+    let etcd = start_etcd().await;
+    let arbiter = connect_client(&etcd.get_config()).await;
+    put_claim(&arbiter, "m", &create_claim(1, "a")).await;
+    (0..3).for_each(|index| etcd.stop_member(index).unwrap());
+    let initial_count = arbiter.count_etcd_requests();
+    for _ in 0..2 {
+        arbiter.get_record::<Claim>("m").await.unwrap_err();
+    }
+    // Each call has three attempts with one check of the term, and each member has one probe.
+    let request_count = arbiter.count_etcd_requests() - initial_count;
+    assert!(request_count <= 2 * 6 + 3, "{request_count} requests");
+}

@@ -1,6 +1,7 @@
 //! The choice of a host for a new primary, backup or spare.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad};
@@ -46,6 +47,11 @@ const UTILIZATION_JITTER: f64 = 0.2;
 /// A cell keeps new matches while its primaries exceed the mean of the fleet by at most this fraction.
 const CELL_TOLERANCE: f64 = 0.02;
 
+/// The mean interval of the new matches that one agent may keep in its cell, and the length of a burst.
+/// A faster agent would overload the cell before the liveness records show it.
+const CELL_CHOICE_INTERVAL: Duration = Duration::from_millis(200);
+const CELL_CHOICE_BURST_COUNT: u32 = 16;
+
 impl Placement {
     /// Chooses a host with room, and counts the choice against it until its load reflects it.
     pub fn choose_host(
@@ -60,6 +66,9 @@ impl Placement {
         };
         let host = sample_host(&mut random, &candidates, request.purpose)?;
         let identity = host.record.identity.clone();
+        if request.purpose == Purpose::Primary && self.prefers_cell(now) {
+            self.cell_budget_full_at = self.cell_budget_full_at.max(now) + CELL_CHOICE_INTERVAL;
+        }
         self.hosts.get_mut(&identity.agent)?.record_choice(
             now,
             request.purpose,
@@ -88,10 +97,15 @@ impl Placement {
             });
         select_best_tier(candidates.map(|(host, _)| host), |host| {
             // Within the cell, heartbeats carry current loads and connections are few.
-            let is_remote = !self.is_cell_overloaded && !self.is_in_cell(host);
+            let is_remote = self.prefers_cell(now) && !self.is_in_cell(host);
             let is_in_avoided_rack = request.avoid_racks.contains(&host.record.identity.rack);
             (is_in_avoided_rack, host.is_avoided(now), is_remote)
         })
+    }
+
+    fn prefers_cell(&self, now: HostTime) -> bool {
+        !self.is_cell_overloaded
+            && self.cell_budget_full_at - now < CELL_CHOICE_INTERVAL * CELL_CHOICE_BURST_COUNT
     }
 
     fn is_in_cell(&self, host: &Host) -> bool {

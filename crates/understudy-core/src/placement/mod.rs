@@ -52,6 +52,8 @@ pub struct Placement {
     are_partners_outdated: bool,
     /// Whether the cell had more than its share of the primaries in the latest liveness records.
     is_cell_overloaded: bool,
+    /// When this agent may again keep a whole burst of new matches in its cell.
+    cell_budget_full_at: HostTime,
     /// The hosts that have a report, this one included.
     observed_agents: Vec<AgentId>,
     /// The earliest time for the next rebalancing advice.
@@ -69,6 +71,7 @@ impl Placement {
             partners: Vec::new(),
             are_partners_outdated: false,
             is_cell_overloaded: false,
+            cell_budget_full_at: now,
             observed_agents: Vec::new(),
             next_rebalance_at: now + rebalance::SETTLING_TIME,
             random: fastrand::Rng::with_seed(seed),

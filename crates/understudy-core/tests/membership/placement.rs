@@ -81,6 +81,23 @@ fn balances_and_repairs_400_hosts_with_all_as_entry_hosts() {
 }
 
 #[test]
+fn balances_and_repairs_400_hosts_with_some_as_entry_hosts() {
+    check_fleet(400, 20, 30);
+    check_fleet(400, 20, 100);
+}
+
+#[test]
+fn keeps_most_starts_in_the_cell_of_their_entry_host() {
+    let mut fleet = Fleet::new(create_records(100, 20), 1);
+    fleet.start_matches(50, 100);
+    let is_local = |(placed, entry_host): (&Match, usize)| {
+        placed.primary == entry_host || fleet.is_partner(entry_host, placed.primary)
+    };
+    let local_count = fleet.matches.iter().zip((0..100).cycle()).filter(|&it| is_local(it)).count();
+    assert!(local_count * 10 >= fleet.matches.len() * 9, "{local_count}");
+}
+
+#[test]
 fn balances_and_repairs_1000_hosts() {
     check_fleet(1000, 50, 10);
 }

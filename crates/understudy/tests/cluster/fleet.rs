@@ -1,11 +1,17 @@
-//! `bench load` in several shares, and `bench merge`.
+//! What a large fleet relies on: `bench load` in shares, bounded statuses and quick restarts.
 
 use std::io::{BufRead, BufReader, Read};
+use std::net::UdpSocket;
 use std::process::{Child, ChildStderr, Stdio};
 use std::time::Duration;
 
+use arena::profile::Profile;
 use understudy_bench::clock::read_wall_time;
-use understudy_bench::testbed::Testbed;
+use understudy_bench::load::plan::LoadOptions;
+use understudy_bench::load::starter::MatchStarter;
+use understudy_bench::testbed::{DiskContent, Testbed};
+use understudy_bench::wait::wait_until;
+use understudy_operator::api::MigrateRequest;
 
 use crate::harness::TestContext;
 
@@ -63,4 +69,48 @@ async fn shares_outlive_a_failed_start_and_a_dead_agent_and_merge_into_one_repor
     assert_eq!(operations["start"]["failed_count"], 1);
     assert!(operations["churn_stop"]["latency"]["count"].as_u64().unwrap() > 0, "{operations:#}");
     assert!(context.output_directory.join("failure-1.svg").exists());
+}
+
+#[tokio::test]
+async fn history_keeps_the_reports_that_leave_the_status() {
+    let context = TestContext::acquire_context("history");
+    let mut testbed = context.start_testbed(4).await;
+    let starter = MatchStarter::connect_testbed(&testbed).unwrap();
+    let plan = LoadOptions::new(1, Profile::Small).plan_match("match", 0);
+    starter.start_program(&plan).await.unwrap();
+    let client = starter.get_client();
+    for _ in 0..4 {
+        let from_host = testbed.wait_until_settled().await.unwrap().remove(0).primary.unwrap();
+        client
+            .migrate_match(&plan.name, &MigrateRequest { from_host, to_host: None })
+            .await
+            .unwrap();
+    }
+
+    let check_history = async || {
+        let history = client.get_match(&plan.name).await?.history;
+        let epochs: Vec<_> = history.iter().map(|failover| failover.epoch).collect();
+        anyhow::ensure!(epochs == [1, 2, 3, 4, 5], "the history has the epochs {epochs:?}");
+        Ok(())
+    };
+    wait_until(check_history, Duration::from_secs(10)).await.unwrap();
+}
+
+#[tokio::test]
+async fn agent_waits_for_the_ports_of_its_predecessor() {
+    let context = TestContext::acquire_context("predecessor");
+    let mut testbed = context.start_testbed(3).await;
+    let client = MatchStarter::connect_testbed(&testbed).unwrap().get_client().clone();
+    let host = client.list_hosts().await.unwrap().remove(0);
+    testbed.kill_host(testbed.find_host(Some(&host.name)).unwrap(), DiskContent::Empty).unwrap();
+    let bind_port = async || Ok(UdpSocket::bind(host.player_address)?);
+    let socket = wait_until(bind_port, Duration::from_secs(10)).await.unwrap();
+    let release_port = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(socket);
+    };
+
+    let (result, ()) = tokio::join!(testbed.restart_hosts(), release_port);
+    result.unwrap();
+    assert_ne!(client.list_hosts().await.unwrap()[0].agent_id, host.agent_id);
 }
