@@ -336,6 +336,12 @@ async fn prepare_run(arguments: &LoadArguments) -> Result<ShareRun<'_>> {
     let mut starters: Vec<_> = (hosts.iter().filter(|host| host.state != HostState::Down))
         .map(|host| starter.prefer_agent(host.api_address))
         .collect();
+    // A slow first connection would send the starts to other agents too.
+    let client = starter.get_client();
+    join_all(
+        hosts.iter().map(async |host| client.select_agent(host.api_address).read_metrics().await),
+    )
+    .await;
     if starters.is_empty() {
         starters.push(starter);
     }
