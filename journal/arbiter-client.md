@@ -73,3 +73,39 @@ delayed duplicate creates the record again. A delayed put or unconditional delet
 
 Such a write requires that neither its key nor its fence changed after the latest revision that the client has seen.
 A stale client pays one more round trip. Takeovers expect a nonzero revision and never pay it.
+
+## Collapse under a whole fleet
+
+`simulator.md` suspected it, and `measure fleet-start N` shows it: N clients connect over TLS at once, do the four calls of an agent
+that starts, and then claim 16 matches each. The machine had a load average of 60 to 130 on its other cores, and each figure is one run.
+
+There were three causes, and the one that I expected, resends, was the smallest.
+
+1. A status probe that took 1 s replaced its connection. Once the queue of TLS handshakes exceeded 1 s, none ever completed. Now only the
+   kernel replaces a connection (`TCP_USER_TIMEOUT` and keepalives), which tells a slow member from an unreachable one.
+2. A starved cluster loses its leader, and elects none while every client keeps two requests in flight. With the first fix alone the
+   connections stayed up, and still no client of 400 registered. The latency of a status probe now sets a delay before each request, once
+   nothing has been answered for 1 s.
+3. A resend every 100 ms multiplied the work of a slow leader by up to nine. Resends now wait for an election, or for 500 ms.
+
+| Clients | Cores of etcd | Before | Polling the followers (the commit "Shed load while etcd is overloaded") | One read at a follower (chosen) |
+|---|---|---|---|---|
+| 100 | 1 for all members | Registered in 26 s | 3.7 s, without the delay of cause 2 | |
+| 400 | 1 for all members | None in 45 s | 19 s; claims 13 s | 23 s; claims 13 s |
+| 400 | 1 for each member | Not in 22 s | 15 s; claims 2.1 to 2.2 s | 16 s; claims 1.8 to 1.9 s |
+| 1,000 | 1 for all members | None in 45 s | | |
+| 1,000 | 1 for each member | | | 39 s; claims 9 to 13 s |
+
+With all members on one core, a second burst of claims had not finished after 9 and 17 s, when those runs were ended.
+
+**Finding the new leader.** I first polled the status of both followers every 50 ms. That is four times as many requests as the resends
+that it replaced, and a request over TLS costs etcd 3.4 nearly the same whatever it asks. A linearizable read at a follower instead stays
+open until the election ends, so a waiting client sends one. Median of 7 trials (range) in ms, one core for each member and one for all clients:
+
+| Fault | Before | After |
+|---|---|---|
+| Leader killed, 300 claims | 410 (302 to 816) | 355 (310 to 522) |
+| Leader stopped, 300 claims | 408 (297 to 492) | 363 (304 to 445) |
+| Leader stopped, 6,000 claims | 1,700 (1,200 to 1,900) | 1,800 (1,300 to 2,300) |
+
+The cost: a client that alone cannot reach the leader now waits 500 ms for its first resend, not 100 ms.

@@ -74,7 +74,7 @@ async fn shares_outlive_a_failed_start_and_a_dead_agent_and_merge_into_one_repor
 #[tokio::test]
 async fn history_keeps_the_reports_that_leave_the_status() {
     let context = TestContext::acquire_context("history");
-    let mut testbed = context.start_testbed(4).await;
+    let testbed = context.start_testbed(4).await;
     let starter = MatchStarter::connect_testbed(&testbed).unwrap();
     let plan = LoadOptions::new(1, Profile::Small).plan_match("match", 0);
     starter.start_program(&plan).await.unwrap();
