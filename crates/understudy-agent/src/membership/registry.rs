@@ -40,20 +40,26 @@ fn add_jitter(interval: Duration) -> Duration {
     interval.mul_f64(0.8 + 0.4 * fastrand::f64())
 }
 
-/// Repeats `call` while the arbiter is unavailable and `deadline` has not passed.
-async fn retry_until(
+/// The retries of the calls of a join.
+struct JoinBackoff {
     deadline: Instant,
-    mut call: impl AsyncFnMut() -> Result<(), ArbiterError>,
-) -> Result<(), ArbiterError> {
-    let mut delay = MIN_RETRY_DELAY;
-    loop {
-        match call().await {
-            Err(error @ ArbiterError::Unavailable(_)) if Instant::now() < deadline => {
+    delay: Duration,
+}
+
+impl JoinBackoff {
+    /// Returns whether the call that gave `result` must be repeated, after a delay if so.
+    async fn needs_retry(
+        &mut self,
+        result: Result<(), ArbiterError>,
+    ) -> Result<bool, ArbiterError> {
+        match result {
+            Err(error @ ArbiterError::Unavailable(_)) if Instant::now() < self.deadline => {
                 tracing::warn!(%error, "registering the host failed; retrying");
-                sleep(add_jitter(delay)).await;
-                delay = MAX_RETRY_DELAY.min(delay * 2);
+                sleep(add_jitter(self.delay)).await;
+                self.delay = MAX_RETRY_DELAY.min(self.delay * 2);
+                Ok(true)
             }
-            result => return result,
+            result => result.map(|()| false),
         }
     }
 }
@@ -138,12 +144,13 @@ impl HostListFollower {
     /// Registers this host and reads the others. Of two hosts that join at once, at least one reads
     /// the other, and introduces itself by heartbeat.
     pub(super) async fn join_cluster(&mut self) -> Result<(), ArbiterError> {
-        let deadline = Instant::now() + JOIN_TIMEOUT;
-        let (shared, arbiter) = (self.shared.clone(), self.arbiter.clone());
-        retry_until(deadline, async || put_liveness(&shared, &arbiter).await).await?;
-        retry_until(deadline, async || put_host_record(&shared, &arbiter).await).await?;
-        retry_until(deadline, async || self.read_host_records().await).await?;
-        retry_until(deadline, async || self.read_liveness_records().await).await
+        let mut backoff =
+            JoinBackoff { deadline: Instant::now() + JOIN_TIMEOUT, delay: MIN_RETRY_DELAY };
+        while backoff.needs_retry(put_liveness(&self.shared, &self.arbiter).await).await? {}
+        while backoff.needs_retry(put_host_record(&self.shared, &self.arbiter).await).await? {}
+        while backoff.needs_retry(self.read_host_records().await).await? {}
+        while backoff.needs_retry(self.read_liveness_records().await).await? {}
+        Ok(())
     }
 
     pub(super) async fn follow_host_list(mut self) {
