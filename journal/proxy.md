@@ -36,3 +36,28 @@ failure timeout and the later one did not, so the two do not isolate this change
 One overloaded run also reported corrupt output. The bots had received encrypted packets from another cluster
 on the machine, sent to ports that dead clients had used; the same run in a private network namespace
 reported none.
+
+## Draining the listeners
+
+One batch for each listener against 128 for the agent socket was the opposite mistake. A thread that had fallen behind
+read a tenth of the inputs. Acknowledgements then needed packets of their own and came late, so the agents
+retransmitted, and the thread stayed behind. A dropped input saves little, since inputs that are read together share
+a packet and a segmented send. A listener now gets 32 batches, and sessions are driven in the order of their listeners,
+so that the packets of a match are adjacent. The two changes were not measured apart.
+
+`bench cpu --via proxy --io drain --runs 1 --hosts 3 --duration 10` with one thread, on 4 cores shared with builds.
+The proxy got 0.4 to 0.65 cores, so 19 matches, its share of 150 with 8 threads, were at its limit:
+
+| `full` matches | Version | Inputs applied per second | Sends per second | Cores | Promises |
+|---|---|---|---|---|---|
+| 19 (38,000 inputs/s) | Before | 3,700, 28,000, 39,000, 43,100 | 37,000 to 52,000 | 0.41 to 0.62 | Violated in the first run, which got the least CPU |
+| 19 | After | 38,900, 38,000, 37,100 | 41,000 to 43,000 | 0.52 to 0.65 | Held |
+| 30 (60,000 inputs/s) | Before | 9,000, 7,000 | 48,000 to 52,000 | 0.55 to 0.62 | 3,008 and 1,920 lost inputs, 5 and 19 gaps |
+| 30 | After | 49,000, 39,400 | 33,000 to 38,000 | 0.54 to 0.64 | 3 and 3 lost inputs, 194 and 133 gaps |
+
+A rate above the offered one is a backlog that drained. A lasting overload breaks the promises in both versions; it now
+costs updates where it cost inputs.
+
+A message costs 7 to 9 µs here. `sendmmsg` is 58 to 69% of that, `recvmmsg` 10%, and user code about 25%. Each update
+goes to its own client address, so it cannot share a segmented send, and one loopback send costs 6 µs on this machine.
+That is a floor of 1.8 cores for a host's 288,000 updates a second. No step is linear in the number of sessions.
