@@ -35,7 +35,8 @@ The test suite covers the cgroup only on a directory of plain files. The real ch
 systemd 252: two agents under the packaged unit, and `untrusted_server.c` with `--memory-limit 64MiB` and `host-hold 1500000000`. Both
 agents were stopped with SIGSTOP once the allocation had started. Linux killed both replicas at 583 MiB of anonymous memory, against a
 `memory.max` of 584 MiB. A second match stayed in epoch 1, the cgroups of the dead processes were removed, and an agent that was
-killed came back with its delegation. The cost of 450 cgroups on a full host is not measured.
+killed came back with its delegation. The cost of 450 cgroups on a full host is not measured. The poll took 0.1% of a core
+in agents with 4 to 8 processes, in a development build; a full host reads about 2.4 times as often as before.
 
 ## Cached content
 
@@ -49,3 +50,11 @@ A process that ignored control requests held one of three staging turns, and the
 call was rejected: a step may legitimately take 60 s, and a process can answer each call in time and never finish the pass. A pass now
 loses its turn after 30 s and continues without one. The export lock is per match, and a process is killed 10 minutes after the end of
 its match. That last timeout has no test.
+
+## A dead seeder slowed staging for two minutes
+
+`bench faults --faults 70 --matches 8 --seed 3107` kept all promises with these changes, but two faults needed 112 and 123 s until
+every match was staged again, against at most 15 s for the others. In both, the host that died was seeding a migration, and no
+transfer logged an error. The target counts a seeding until its link ends, which for a silent sender is the idle timeout of 120 s, and
+until then each staging chunk on that host waited 300 ms. Staging now yields only if a seeding has started or moved a chunk in the last
+second. The cause is inferred from the logs and the code. The fix has a unit test, and the run was not repeated.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
 
 use super::TransferKind;
 
@@ -19,6 +20,10 @@ const MAX_TURN_TIME: Duration = Duration::from_secs(30);
 /// The longest wait of a staging chunk for seeding to end, so that staging cannot starve.
 const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 
+/// Staging does not yield to seedings that have moved no chunk for this long. One from a dead host
+/// lasts until the idle timeout of its link.
+const MAX_SEEDING_SILENCE: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct StagingQueue {
     running_count: usize,
@@ -30,6 +35,8 @@ struct StagingQueue {
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
     seeding_count: watch::Sender<usize>,
+    /// The latest start or chunk of any seeding.
+    seeding_advanced_at: Mutex<Option<Instant>>,
     staging: Mutex<StagingQueue>,
 }
 
@@ -44,11 +51,15 @@ struct StagingPermit<'a> {
 
 impl TransferScheduler {
     pub(super) fn begin_seeding(&self) -> SeedingGuard<'_> {
+        *self.seeding_advanced_at.lock() = Some(Instant::now());
         self.seeding_count.send_modify(|count| *count += 1);
         SeedingGuard(self)
     }
 
     pub(super) async fn yield_to_seeding(&self) {
+        if self.seeding_advanced_at.lock().is_none_or(|time| time.elapsed() > MAX_SEEDING_SILENCE) {
+            return;
+        }
         let mut seeding_count = self.seeding_count.subscribe();
         let _ =
             tokio::time::timeout(MAX_YIELD_TIME, seeding_count.wait_for(|count| *count == 0)).await;
@@ -56,8 +67,9 @@ impl TransferScheduler {
 
     /// Lets more urgent work go first, between two chunks of a transfer.
     pub(super) async fn yield_after_chunk(&self, kind: TransferKind) {
-        if kind == TransferKind::Staging {
-            self.yield_to_seeding().await;
+        match kind {
+            TransferKind::Staging => self.yield_to_seeding().await,
+            TransferKind::Seeding => *self.seeding_advanced_at.lock() = Some(Instant::now()),
         }
         // The claims of other matches share this thread.
         tokio::task::yield_now().await;
@@ -118,9 +130,25 @@ impl Drop for StagingPermit<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn staging_yields_only_to_a_seeding_that_advances() {
+        let scheduler = TransferScheduler::default();
+        let measure_yield = async || {
+            let started_at = Instant::now();
+            scheduler.yield_after_chunk(TransferKind::Staging).await;
+            started_at.elapsed()
+        };
+        let _seeding = scheduler.begin_seeding();
+        assert_eq!(measure_yield().await, MAX_YIELD_TIME);
+        sleep(MAX_SEEDING_SILENCE).await;
+        assert_eq!(measure_yield().await, Duration::ZERO);
+        scheduler.yield_after_chunk(TransferKind::Seeding).await;
+        assert_eq!(measure_yield().await, MAX_YIELD_TIME);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_long_pass_loses_its_turn_and_still_completes() {
