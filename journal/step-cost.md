@@ -33,3 +33,19 @@ kernel takes about as much as the runtime, for the futex, the pipe and the conte
 
 To renew `hot_code.ld`, profile a loaded host with `perf record`, and resolve the offsets in `memfd:understudy-runtime` with the
 symbols of the executable under `target/understudy-runtime`.
+
+## Real servers
+
+`scripts/measure_server_overhead.py --runs 1 --duration 5` on two cores, old and new alternately. The new build also has other work
+on the agents. CPU is relative to the unprotected server.
+
+| Server | Replicas before | Replicas after | With agents before | With agents after |
+|---|---|---|---|---|
+| redis | 2.40, 2.26, 1.86 | 1.74, 1.55, 1.91 | 5.17, 4.92, 4.10 | 4.31, 3.92, 4.86 |
+| openarena | 1.35, 1.55, 1.46 | 1.32, 1.46, 1.36 | 2.85, 3.60, 3.04 | 3.22, 3.45, 3.21 |
+| go | 0.73, 0.74, 0.72 | 0.65, 0.72, 0.79 | 1.50, 1.52, 1.40 | 1.38, 1.53, 1.68 |
+| python | 1.37, 1.40, 1.25 | 1.27, 1.05, 0.81 | 1.92, 1.98, 1.74 | 1.85, 1.54, 1.13 |
+| node | 1.77, 1.40, 1.48 | 1.34, 1.57, 1.77 | 2.41, 1.83, 1.92 | 1.85, 2.18, 2.33 |
+
+Each Redis request is a step of its own, so the wake-ups of two agents and two replicas decide its ratio. The runtime is
+13% of OpenArena's replicas; the agents take more than both replicas.
