@@ -109,3 +109,30 @@ open until the election ends, so a waiting client sends one. Median of 7 trials 
 | Leader stopped, 6,000 claims | 1,700 (1,200 to 1,900) | 1,800 (1,300 to 2,300) |
 
 The cost: a client that alone cannot reach the leader now waits 500 ms for its first resend, not 100 ms.
+
+**A delay that made things worse.** The first delay applied whenever probes were slow, up to 8 s. With 100 agents, 100 matches and etcd
+all on 4 cores, probes were slow because the machine was saturated, etcd kept its leader, and agents went a minute without one successful
+call: the delay outlasted the timeout of the call, and shedding relieved nothing. Requests are now delayed only while the probed member
+has no leader, and by 2 s at most. That version, at another time and so under other load of the machine:
+
+| Clients | Cores of etcd | Registered in | Three bursts of claims |
+|---|---|---|---|
+| 400 | 1 for all members | 14 s | 1.7 to 2.1 s |
+| 1,000 | 1 for each member | 27 s | 2.7 to 3.7 s |
+
+## Requests for each operation
+
+From etcd's own counters, with 8 or 12 local agents and one operation at a time, less the renewals of liveness records. One run each.
+
+| Operation | Before | After | Bytes to and from etcd, before and after, with the idle traffic |
+|---|---|---|---|
+| Start, tokens and one `match show` | 14.5 | 8.5 | 20,300; 11,400 |
+| Stop | 30 | 12.6 | 72,300; 33,600 |
+| Takeover, with its status updates | 6.4 | 6.9 | 8,100; 8,000 |
+
+An agent no longer reads host records that heartbeats confirm, the entry agent leaves the check for an earlier start to the chosen host,
+the first status is written once and without a read, and a stop polls from 25 ms instead of 5 ms. I did not change the takeover.
+500 starts a second on etcd remain unmeasured: four cores gave 67, with agents, matches and etcd on them.
+
+A status now keeps two reports, and older ones move to `history/NAME`. With 16 reports each, a listing of 60,000 matches would have
+moved about 280 MB of statuses. With two it took 1.55 to 2.00 s (five runs, no LTO), with etcd, 8 agents and the command on those four cores.

@@ -67,3 +67,29 @@ The arbiter client has no watch, and a filtered range still makes etcd visit eve
 per host (at least 0.5 s), which holds the fleet at 40 list requests a second, plus 10 for liveness. At 400
 hosts that is 10 s, too slow for a new host, so a host also sends its record in heartbeats until the receiver
 watches it. The load on a real etcd at 400 and 1,000 hosts is not measured.
+
+## Primaries in the cell of the entry agent
+
+With primaries drawn from the whole fleet, each entry agent ends up with an API connection to every host, and chooses from loads that are
+up to 43 s old. So an agent now keeps a new match in its cell, unless the latest liveness records show that cell 2% above the mean.
+That alone failed with one entry host: its cell received three seconds of all starts before any record showed it, and ended 19% above the
+mean. So an agent keeps at most 5 a second.
+
+| Hosts, entry hosts | Imbalance of replicas / primaries | Before |
+|---|---|---|
+| 400, 1 | 4.7% / 6.0% | 3.7% |
+| 400, 30 | 8.0% / 10.7% | Not run |
+| 400, 100 | 6.3% / 8.0% | Not run |
+| 400, 400 | 4.3% / 6.0% | 6.0% / 10.7% |
+| 1,000, 10 | 4.7% / 6.0% | 4.7% |
+
+## An idle host, measured
+
+Real agents and etcd on four cores, for 20 s or 10 s, one run each. 100 agents with the default timeout saturate those cores, so 400 were not tried.
+
+| Hosts | Failure timeout | Partners | TCP connections | CPU of the agent | etcd requests a second, without status probes |
+|---|---|---|---|---|---|
+| 10 | 100 ms | 9 | 21 | 3.0% | 3.2 |
+| 36 | 100 ms | 35 | 73 | 4.5% | 1.9 |
+| 100 | 100 ms | 33 | 65 to 69 | Saturated | |
+| 100 | 500 ms | | | 2.5% | 1.2 |

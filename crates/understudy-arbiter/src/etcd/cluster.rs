@@ -109,7 +109,8 @@ impl Cluster {
             let member = self.members[index].clone();
             let request = request.clone();
             // A call that times out meanwhile sends nothing, which sheds load.
-            let send_delay = congestion.get_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
+            let send_delay =
+                congestion.get_request_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
             attempts.spawn(async move {
                 if !send_delay.is_zero() {
                     sleep(send_delay).await;
@@ -182,12 +183,12 @@ async fn wait_for_election(member: &Member, term: u64) -> u64 {
 async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Shared>) {
     loop {
         let sent_at = Instant::now();
-        let interval = match timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
-            Ok(Ok(leader_term)) => {
-                shared.congestion.record_probe(index, sent_at.elapsed());
+        let interval = match timeout(PROBE_TIMEOUT, member.probe_status()).await {
+            Ok(Ok(status)) => {
+                shared.congestion.record_probe(index, sent_at.elapsed(), status.leader != 0);
                 let mut route = shared.route.lock().unwrap();
                 // A deposed leader may still report its old term.
-                if let Some(term) = leader_term.filter(|&term| term >= route.term) {
+                if let Some(term) = status.get_leader_term().filter(|&term| term >= route.term) {
                     *route = Route { index, term };
                 }
                 PROBE_INTERVAL
@@ -195,7 +196,8 @@ async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Share
             _ => PROBE_RETRY_DELAY,
         };
         let probe_request = shared.probe_request.notified();
-        sleep(add_jitter(MIN_PROBE_INTERVAL + shared.congestion.get_delay(Instant::now()))).await;
+        sleep(add_jitter(MIN_PROBE_INTERVAL + shared.congestion.get_probe_delay(Instant::now())))
+            .await;
         // Either outcome starts the next probe.
         _ = timeout(add_jitter(interval), probe_request).await;
     }

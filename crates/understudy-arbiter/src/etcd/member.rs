@@ -12,7 +12,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::messages::{Method, StatusRequest};
+use super::messages::{Method, StatusRequest, StatusResponse};
 use crate::config::TlsFiles;
 use crate::error::ArbiterError;
 
@@ -115,13 +115,17 @@ impl Member {
     }
 
     /// Asks the member for its status, which involves no other member and no disk.
-    /// Returns its term if it is the leader.
-    pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
+    pub(super) async fn probe_status(&self) -> Result<StatusResponse, Status> {
         let status = self.send_request(StatusRequest {}).await?;
         if status.leader == 0 {
             *self.last_failure.lock().unwrap() = Some("no leader".into());
         }
-        Ok((status.leader == status.header.member_id).then_some(status.raft_term))
+        Ok(status)
+    }
+
+    /// Returns the term of the member if it is the leader.
+    pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
+        Ok(self.probe_status().await?.get_leader_term())
     }
 
     pub(super) fn get_request_count(&self) -> u64 {

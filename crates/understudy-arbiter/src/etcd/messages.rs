@@ -201,3 +201,10 @@ pub(super) struct StatusResponse {
     #[prost(uint64, tag = "6")]
     pub raft_term: u64,
 }
+
+impl StatusResponse {
+    /// Returns the term of the member if it is the leader.
+    pub(super) fn get_leader_term(&self) -> Option<u64> {
+        (self.leader == self.header.member_id).then_some(self.raft_term)
+    }
+}
