@@ -71,7 +71,33 @@ idle host. A low priority for the spare cannot be undone without privileges when
 | `--kinds double-death`, side by side | 3,847, 4,164, 1,139, 2,507 | 2,837, 774, 2,023, 2,111 |
 | The double death among the twelve kinds of the cluster test | 3,076 to 3,800 (see freeze.md) | 1,959, 2,244, 2,541 |
 
-Restaging of the matches that had resumed used to compete with the whole snapshots of the others.
+Restaging of the matches that had resumed used to compete with the whole snapshots of the others. At 757bd0d the twelve kinds gave
+2,811, 1,889 and 1,801 ms. At bbf7777, in the build of the tests and at a load average of up to 150 on the other cores, they gave 2,755,
+2,061 and 2,795 ms; the last run was the test itself. P5 held in all nine, but the margin is thin when the sibling cores are busy.
+
+## 300 matches
+
+`bench failover --concentrate --matches 300 --failures 1`, release builds under `perf record -F 199`, three runs in a row on each of
+two fresh, otherwise idle 32-core VMs. The first column is the published figure of an earlier VM, so these runs did not alternate.
+
+| | 5cb859f | ca7217d (a900473) | a470ec1 (babb722, and tick groups) |
+|---|---|---|---|
+| p50 in ms | 354, 322, 325 | 323, 246, 253 | 305, 237, 248 |
+| p99 | 550, 407, 472 | 425, 305, 336 | 456, 302, 310 |
+| Maximum | 653, 460, 572 | 457, 323, 378 | 555, 312, 325 |
+| Lateness of the bots: p50; p99 | p99 over 500 | 33, 8, 4; 267, 227, 214 | 4, 2, 4; 166, 206, 196 |
+| Staged again in s | | 12.6, 7.4, 7.2 | 15.8, 14.0, 14.7 |
+
+**T2 is still missed**, by 2 to 10 ms in the later runs and by far in the first. The first run of a VM pays for memory that the hypervisor
+has never backed: clearing pages took 0.7 s of CPU in it, and was not among the top 14 symbols afterwards. The bound on unsent bytes did
+not cure that, although it was the reason for it, and babb722 gained less here than on three cores.
+
+Play takes 23 cores: 9.4 for the bots, 8.5 for the shards and 4.5 for the processes. From 50 ms to about 230 ms after the failure no core
+is idle. The tokio workers then use 2.5 s of CPU, 8 ms a match, and the match processes about 1 s. The bots get half of the CPU that they need
+in that time, and a bot that is over 250 ms late skips inputs, so the traffic during the freeze is below the full rate.
+
+What remains: the three page scans and two hashes of a seeding, the copies in rustls (a tenth of the workers' time), the page faults of
+fresh heap in both processes, and the 20 cores that are idle until the suspicion.
 
 ## Links
 
