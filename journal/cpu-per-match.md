@@ -97,3 +97,32 @@ at p99. Which sockets dropped them was not established. The capacity of one agen
 
 In one 3 s run of `bench latency` after the changes, protected tick updates took 2.1 ms at p99 and replies 4.6 ms. The
 medians were 0.64 and 2.5 ms above the unprotected game, whose own p99 was too noisy to subtract.
+
+## On a quiet machine
+
+`8a4e533` against `1d29771` ([tick-groups.md](tick-groups.md), and the prefetches in the runtime), alternating on an idle 32-core VM,
+with `bench cpu --runs 1 --duration 5`:
+
+| Measure | Before | After |
+|---|---|---|
+| Ratio, `--io drain` | 2.59, 2.47, 2.58 | 2.59, 2.41, 2.41 |
+| Ratio, `--io wake --ping-rate 60` | 1.86, 1.82, 1.76 | 1.55, 1.58, 1.66 |
+| MiB per replica, `--io drain` | 1.72, 1.65, 1.65 | 1.41, 1.41, 1.40 |
+
+**Both ratios still miss T9.** The agents alone cost 1.7 times the unprotected draining game. A profile on the busy machine gave these
+microseconds a tick, against 850 unprotected: `sendmmsg` 665, both games 400, user code of the shards 395, the runtime 270, scheduling 200,
+staging 115, `recvmmsg` 100 and heartbeats 65. No item of ours is large enough to close the gap alone.
+
+Two guesses were wrong:
+
+- **Running a step on the core of its shard.** As an upper bound, each shard and all its processes were pinned to one core. Relative to
+  the bots, the CPU time was 1.52 and 1.67 against 1.58 and 1.64 unpinned. That is no gain, so no policy was built. The test had one shard a
+  host on 4 cores; it was not repeated with idle cores to spare.
+- **Huge pages for the heap** gave 1.60 and 1.73 in the same runs.
+
+In the same runs, `bench failover --concentrate --matches 300` carried its full traffic of 1.25 million packets a second. The agent with
+150 primaries and 150 backups used 4.15 cores and its processes 2.04, against 4.36 and 2.28 before: **24 protected `full` matches per core.** No
+socket dropped a packet in steady play. Drops of 1,100 to 3,400 a second appeared only in the sample in which that agent was stopped. In one run
+of the old build the host of the VM withheld 102 s of CPU, and 20,000 to 59,000 packets a second were dropped, mostly at that agent's
+sockets. So the drops in "A full host" were most likely shards without CPU. T7 was not measured at this load, where the whole
+test keeps 25 of the 32 cores busy.

@@ -138,8 +138,8 @@ impl StepEnd {
     /// Starts to load the shared memory that the next step uses.
     pub fn prefetch_rings(&self) {
         prefetch_value(&self.shared.memory.deferral_horizon);
-        self.records.prefetch_ring(self.shared.memory.get_record_ring());
-        self.outputs.prefetch_ring(self.shared.memory.get_output_ring());
+        self.shared.memory.get_record_ring().prefetch_start();
+        self.shared.memory.get_output_ring().prefetch_start();
     }
 
     /// Queues `record`. A failure is reported by the next flush or poll.

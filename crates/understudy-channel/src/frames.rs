@@ -47,10 +47,6 @@ pub(crate) struct FrameWriter {
 }
 
 impl FrameWriter {
-    pub fn prefetch_ring(&self, ring: Ring<'_>) {
-        ring.prefetch_bytes(self.position);
-    }
-
     pub fn get_backlog_bytes(&self) -> usize {
         self.backlog.len()
     }
@@ -64,6 +60,9 @@ impl FrameWriter {
     ) -> Result<(), FrameError> {
         let length: usize = parts.iter().map(|part| part.len()).sum();
         let header = (u64::from(generation) << 32 | length as u64).to_le_bytes();
+        if ring.positions.read.load(SeqCst) == self.position {
+            ring.positions.origin.store(self.position, SeqCst);
+        }
         for part in [&header[..]].iter().chain(parts) {
             let copied_bytes = match self.backlog.is_empty() {
                 true => copy_prefix(ring, &mut self.position, part)?,
@@ -130,10 +129,6 @@ pub(crate) struct FrameReader {
 }
 
 impl FrameReader {
-    pub fn prefetch_ring(&self, ring: Ring<'_>) {
-        ring.prefetch_bytes(self.position);
-    }
-
     /// Replaces the content of `buffer`, with the payload of the next frame if that is complete.
     pub fn read_frame(
         &mut self,

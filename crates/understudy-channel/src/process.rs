@@ -99,8 +99,8 @@ impl ProcessChannel {
             }
             // EAGAIN and EINTR both call for another poll.
             let _ = futex::wait(&self.memory.is_process_sleeping, futex::Flags::empty(), 1, None);
-            self.records.prefetch_ring(self.memory.get_record_ring());
-            self.outputs.prefetch_ring(self.memory.get_output_ring());
+            self.memory.get_record_ring().prefetch_start();
+            self.memory.get_output_ring().prefetch_start();
             self.prefetch_list.prefetch_lines();
         }
     }

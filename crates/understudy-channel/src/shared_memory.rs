@@ -24,6 +24,9 @@ pub(crate) struct RingPositions {
     pub read: AtomicU32,
     /// Nonzero while the writer waits for free space.
     pub has_backlog: AtomicU32,
+    /// The position of the first byte of the ring. The writer moves it to each frame that finds the
+    /// ring empty, so that small frames reuse the same pages and cache lines.
+    pub origin: AtomicU32,
 }
 
 /// The layout of the mapping. Every bit pattern is a valid value, and zero is the initial one.
@@ -80,15 +83,15 @@ impl Ring<'_> {
     /// Returns the offset of `position` and how many of `length` bytes precede the wrap-around.
     fn split_span(&self, position: u32, length: usize) -> (usize, usize) {
         assert!(length <= self.get_capacity());
-        let offset = position as usize % self.get_capacity();
+        let origin = self.positions.origin.load(Ordering::SeqCst);
+        let offset = position.wrapping_sub(origin) as usize % self.get_capacity();
         (offset, length.min(self.get_capacity() - offset))
     }
 
-    /// Starts to load the positions and the first bytes from `position`.
-    pub fn prefetch_bytes(&self, position: u32) {
+    /// Starts to load the positions, and the start of a frame that has found the ring empty.
+    pub fn prefetch_start(&self) {
         prefetch_value(self.positions);
-        for distance in [0, 64, 128, 192] {
-            let offset = (position as usize + distance) % self.get_capacity();
+        for offset in [0, 64, 128, 192] {
             prefetch_line(self.bytes.get().cast::<u8>().wrapping_add(offset));
         }
     }

@@ -13,6 +13,7 @@ use understudy_protocol::time::GuestTime;
 use crate::agent::{AgentEnd, ChannelError, StepEnd, create_channel};
 use crate::content::ContentClient;
 use crate::descriptors::receive_descriptors;
+use crate::frames::{FrameReader, FrameWriter};
 use crate::process::{ProcessChannel, Request, Urgency};
 use crate::shared_memory::SharedMemory;
 
@@ -74,6 +75,25 @@ fn echoes_records_of_every_size_without_losing_a_wake_up() {
     }
     control.announce_request();
     process.join().unwrap();
+}
+
+#[test]
+fn restarts_a_ring_only_when_it_is_empty() {
+    let (memory, _) = SharedMemory::create_mapping().unwrap();
+    let ring = memory.get_record_ring();
+    let (mut writer, mut reader, mut buffer) =
+        (FrameWriter::default(), FrameReader::default(), Vec::new());
+    for round in 0..3 {
+        for payload in [[round; 2], [round + 10; 2]] {
+            writer.write_frame(ring, 0, &[&payload]).unwrap();
+            writer.flush_frames(ring).unwrap();
+        }
+        assert_eq!(ring.positions.origin.load(SeqCst), 20 * u32::from(round));
+        for expected in [[round; 2], [round + 10; 2]] {
+            reader.read_frame(ring, 2, &mut buffer).unwrap();
+            assert_eq!(buffer, expected);
+        }
+    }
 }
 
 #[test]
@@ -188,7 +208,10 @@ fn survives_corrupt_shared_memory() {
             let value = random.u32(..1 << scale);
             match random.u8(..4) {
                 0 => records.positions.read.store(value, SeqCst),
-                1 => outputs.positions.written.store(value, SeqCst),
+                1 => {
+                    outputs.positions.origin.store(value.rotate_left(7), SeqCst);
+                    outputs.positions.written.store(value, SeqCst);
+                }
                 2 => outputs.positions.has_backlog.store(value, SeqCst),
                 _ => outputs.write_bytes(random.u32(..64), &value.to_le_bytes()),
             }

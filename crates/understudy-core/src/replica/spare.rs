@@ -26,6 +26,9 @@ pub const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
 const REFRESH_TURNOVER_SECONDS: f64 = 64.0;
 const MIN_REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 
+/// A pass below this size costs more CPU than it saves time in a failover.
+const MIN_USEFUL_REFRESH_BYTES: u64 = 64 << 10;
+
 /// The delay between a failover and restaging, which leaves the links to the matches that still seed.
 const RESTAGING_DELAY: Duration = Duration::from_millis(300);
 
@@ -33,6 +36,20 @@ const RESTAGING_DELAY: Duration = Duration::from_millis(300);
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the time until the next pass, after one that sent `changed_bytes` of a match of `size_bytes`.
+fn compute_refresh_interval(changed_bytes: Option<u64>, size_bytes: u64) -> Duration {
+    match changed_bytes {
+        None => MIN_REFRESH_INTERVAL,
+        Some(..MIN_USEFUL_REFRESH_BYTES) => MAX_REFRESH_INTERVAL,
+        Some(changed_bytes) => {
+            let bytes_per_second =
+                (size_bytes as f64 / REFRESH_TURNOVER_SECONDS).max(MIN_REFRESH_BYTES_PER_SECOND);
+            Duration::from_secs_f64(changed_bytes as f64 / bytes_per_second)
+                .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct SpareState {
@@ -132,12 +149,9 @@ impl Replica {
             return;
         };
         // The first pass is the whole match, which says nothing about how fast it changes.
-        let changed_bytes = if spare.is_staged { byte_count } else { 0 };
+        let changed_bytes = spare.is_staged.then_some(byte_count);
         state.largest_pass_bytes = state.largest_pass_bytes.max(byte_count);
-        let bytes_per_second = (state.largest_pass_bytes as f64 / REFRESH_TURNOVER_SECONDS)
-            .max(MIN_REFRESH_BYTES_PER_SECOND);
-        let interval = Duration::from_secs_f64(changed_bytes as f64 / bytes_per_second)
-            .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
+        let interval = compute_refresh_interval(changed_bytes, state.largest_pass_bytes);
         state.next_pass_at = now + interval.mul_f32(0.75 + self.random.f32() / 4.0);
         state.excluded_agents.clear();
         if !std::mem::replace(&mut spare.is_staged, true) {
@@ -250,5 +264,21 @@ impl Replica {
             self.reconfiguration.candidate.as_ref().map(|candidate| &candidate.member.host),
             spare_host.or(self.spare.preferred_host.as_ref()),
         ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refreshes_seldom_after_a_very_small_or_a_very_large_pass() {
+        let cases =
+            [(None, 4), (Some(16), 16), (Some(64), 4), (Some(4_096), 8), (Some(32_768), 16)];
+        for (changed_kibibytes, expected_seconds) in cases {
+            let interval =
+                compute_refresh_interval(changed_kibibytes.map(|size| size << 10), 32 << 20);
+            assert_eq!(interval.as_secs(), expected_seconds, "{changed_kibibytes:?} KiB");
+        }
     }
 }
