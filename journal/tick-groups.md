@@ -21,7 +21,8 @@ between runs, so the CPU of the bots, which did not change, serves as the refere
 | Before (`8a4e533`) | 1.46 | 1.70 | 0.29 | 9,900, 20,100 | 12,800 |
 | Groups, shared datagrams, inputs that wait for the tick, priorities (`69e6a78`) | 0.99, 1.12 | 1.18, 1.27 | 0.29, 0.31 | 5,100, 13,400 | 3,000 |
 | The same without address randomisation | 1.13, 1.12 | 1.11, 1.09 | 0.32, 0.32 | 4,800, 13,300 | 3,100 |
-| Also deferred packets, prefetches and fewer memory digests (`1d29771`) | 0.82 | 0.81 | 0.29 | 4,100, 13,100 | 2,600 |
+| Also deferred packets, prefetches and fewer memory digests (`1d29771`) | 0.82, 0.73 | 0.81, 0.74 | 0.29, 0.29 | 4,100, 13,100 | 2,600 |
+| Also restarting rings, fewer refreshes, and the prefetches of the runtime | 0.63 | 0.54 | 0.29 | 3,500, 12,600 | 2,500 |
 
 On 40 VMs of 3 cores, each with 150 primaries, 150 backups and 39 partners, `1d29771` kept about 2.1 cores busy.
 
@@ -53,6 +54,21 @@ On 40 VMs of 3 cores, each with 150 primaries, 150 backups and 39 partners, `1d2
 - **Less periodic work.** A match in a group digests its memory every 4 s. A spare whose last pass was below 64 KiB is refreshed
   after 16 s: a pass of `small` moved 13 KiB, and cost 37 context switches and over 2 ms in the agents.
 - **Rings restart** at their first byte when they are empty, so a step reuses the same lines.
+
+## The cost in latency
+
+The last member of a group waits for the others. `bench latency --profile small --matches 30 --ping-rate 1`, alternating, on 4 cores of a
+machine at a load of 70 to 105, added these milliseconds to tick updates:
+
+| Version | p50 | p99 |
+|---|---|---|
+| Before | 0.45, 0.54 | 1.26, 1.45 |
+| After | 0.90, 0.90, 0.85 | 0.54, 2.03, 1.67, and 6.37 in a run before the series |
+
+So groups cost 0.4 ms at the median, and two of four runs missed T7. The p99 needs a quiet machine. `MAX_GROUP_COST` trades it against
+datagrams. `full` matches, which join no group, had 1.30 ms for ticks and 4.37 ms for replies in one run.
+
+The longer refresh interval also delays the discovery of a dead spare: one fault run needed 16.9 s until all matches were staged again.
 
 ## Not done
 
