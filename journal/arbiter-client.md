@@ -120,6 +120,9 @@ has no leader, and by 2 s at most. That version, at another time and so under ot
 | 400 | 1 for all members | 14 s | 1.7 to 2.1 s |
 | 1,000 | 1 for each member | 27 s | 2.7 to 3.7 s |
 
+On those saturated cores, with 40 matches, calls then succeeded but took a second, and one takeover after a rack loss took 3.2 s, which
+violates P5. With 60 agents on three cores and etcd on the fourth, claims took under 10 ms and every promise held.
+
 ## Requests for each operation
 
 From etcd's own counters, with 8 or 12 local agents and one operation at a time, less the renewals of liveness records. One run each.
