@@ -88,7 +88,7 @@ There were three causes, and the one that I expected, resends, was the smallest.
    nothing has been answered for 1 s.
 3. A resend every 100 ms multiplied the work of a slow leader by up to nine. Resends now wait for an election, or for 500 ms.
 
-| Clients | Cores of etcd | Before | Polling the followers (the commit "Shed load while etcd is overloaded") | One read at a follower (chosen) |
+| Clients | Cores of etcd | Before | Polling the followers (65151cb) | One read at a follower (chosen) |
 |---|---|---|---|---|
 | 100 | 1 for all members | Registered in 26 s | 3.7 s, without the delay of cause 2 | |
 | 400 | 1 for all members | None in 45 s | 19 s; claims 13 s | 23 s; claims 13 s |
