@@ -68,7 +68,7 @@ machine at a load of 70 to 105, added these milliseconds to tick updates:
 So groups cost 0.4 ms at the median, and two of four runs missed T7. The p99 needs a quiet machine. `MAX_GROUP_COST` trades it against
 datagrams. `full` matches, which join no group, had 1.30 ms for ticks and 4.37 ms for replies in one run.
 
-The longer refresh interval also delays the discovery of a dead spare: one fault run needed 16.9 s until all matches were staged again.
+One fault run needed 16.9 s until all matches were staged again. Probably a dead spare was noticed only at its next refresh.
 
 ## Not done
 
