@@ -109,3 +109,13 @@ longest freeze of 394 and 475 ms before, 297 and 402 ms after. A drain of 24 mat
 Two thirds of their time is in the kernel: 44% in `sendto`, of which a third is the delivery to the agent's socket, 14% in `recvmmsg`
 and 5% in `epoll_wait`. No function has more than 5%. It is cache misses on one socket per player. Connected sockets would save the
 route lookup, 3%, but receive from one host only. Nothing was changed.
+
+## The first pace was too slow on real links
+
+A fault run of a470ec1 on six 2-core VMs with 40 `skewed` matches broke P5 eight times, where 5cb859f had none. Matches had no spare 14 s
+after the preceding fault, and seedings moved 27 to 36 MB/s in all instead of 45. The cause was not isolated, and two of the changes above
+are suspects. Every handoff on those VMs exceeds 300 microseconds, so each pass paused for its full 3 s on top of its time on the link.
+And a writer that is woken at 136 KiB of unsent bytes has 3 ms to get a core.
+
+The pause is now a least interval between chunks, in which the time on the link counts, with a floor of 48 MiB/s for the three passes of a
+host instead of 31. The bound on unsent bytes is 1 MiB instead of 272 KiB. The figures above precede this.

@@ -32,7 +32,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The encrypted bytes that one syscall writes: a chunk of pages. A writer waits on overflow.
-pub(super) const WRITE_BUFFER_BYTES: usize = 136 << 10;
+const WRITE_BUFFER_BYTES: usize = 136 << 10;
 
 /// The socket beneath TLS.
 pub(super) type BufferedSocket = BufReader<TcpStream>;

@@ -11,7 +11,7 @@ use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 
-use super::framing::{FrameStream, WRITE_BUFFER_BYTES, buffer_socket};
+use super::framing::{FrameStream, buffer_socket};
 use super::tls::{get_host_name, verify_host_name};
 use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
 use crate::traffic_class::TrafficClass;
@@ -26,8 +26,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const STAGING_SEND_BUFFER_BYTES: usize = 128 << 10;
 
 /// Bounds the bytes that wait in the kernel, but not those in flight. Otherwise each seeding of a
-/// failover fills megabytes of fresh memory. A writer is woken at half of it, so a chunk then fits.
-const MAX_UNSENT_BYTES: u32 = 2 * WRITE_BUFFER_BYTES as u32;
+/// failover fills megabytes of fresh memory. A writer is woken at half of it, which leaves it 5 ms
+/// to get a core before a link of 100 MiB/s is idle.
+const MAX_UNSENT_BYTES: u32 = 1 << 20;
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
