@@ -27,7 +27,7 @@ const MAX_OUTPUT_BYTES: usize = MAX_STEP_OUTPUT_BYTES - 2 * MAX_SYSCALL_OUTPUT_B
 
 /// The process during one step.
 pub struct Executor<'a> {
-    /// `None` during a call of the kernel, which gets the executor as its [`Guest`].
+    /// `None` during a call of the kernel, which gets the executor as its `Guest`.
     kernel: Option<&'a mut Kernel>,
     pub task: &'a mut Task,
     pub memory: &'a mut AddressSpace,
