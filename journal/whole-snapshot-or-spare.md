@@ -45,3 +45,48 @@ again as the two members. Its CPU is within the noise on `full`, and 5% to 19% o
 The spare side also missed the 300 ms target in the maximum on `full`, and the 500 ms target at 1 Gbit/s.
 On `full` the mean seed reached 5 to 9 MiB where 2 MiB change, so some seeds seem to have been whole.
 That was not investigated here.
+
+## Reusing the pages on a host that returns
+
+On six VMs with 45 MB/s links, 40 `skewed` matches and a fault every 8 s, two thirds of them pauses or partitions of 3 to
+4 s, 30 to 40 matches had no spare most of the time. Failovers sent whole snapshots and froze for up to 3.1 s, once 5.2 s.
+The retired member was considered as the spare once, 300 ms after the failover, when its host still counted as failed.
+A spare on a failed host got `DropSpare`. So every pause restaged from nothing, although the host returned with its pages.
+
+The primary now remembers two former hosts for 15 s and keeps watching them. Whole staging starts as before, so a dead
+host costs no time, and is cancelled when a former host returns. Waiting for the host instead would save up to one pause
+of link traffic, and delay restaging after every death; it was not built. Two further changes keep the pages:
+
+- A retired member stays for 20 s instead of 5 s. In a partition from its peers it retires long before it is reachable.
+- Heartbeats resume before the old member has read the record that omits it: after one isolation, it retired
+  0.3 s after its links worked again. A transfer in that interval would start an empty process, and the pool would
+  discard the retired one. So the receiver requests the read and waits for the retirement.
+
+`bench faults --kinds host-pause,host-isolation,pause-storm,stale-spare,dead-spare --link-rate 400 --matches 16 --seed N`,
+without LTO. Old and new ran at the same time on 8 cores each, which compilers and tests also loaded. Bytes and unstaged
+matches come from the agents' metrics, sampled twice a second. Each cell is old / new.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `pause-storm`, MiB staged | 1,186 / 415 | 1,082 / 283 | 1,168 / 384 |
+| `pause-storm`, match-seconds unstaged | 146 / 36 | 109 / 29 | 76 / 18 |
+| `pause-storm`, s until staged | 16.2 / 4.3 | 11.8 / 4.7 | 11.4 / 4.4 |
+| `pause-storm`, longest freeze in ms | 2,859 / 2,135 | 1,012 / 1,011 | 2,267 / 719 |
+| `host-pause` (147, 494, 192 ms), MiB staged | 268 / 177 | 606 / 41 | 9 / 9 |
+| `host-pause`, s until staged | 7.1 / 0.8 | 10.8 / 1.4 | 1.0 / 1.0 |
+| `host-isolation`, MiB staged | 799 / 295 | 694 / 746 | 763 / 793 |
+| `host-isolation`, s until staged | 14.3 / 4.2 | 11.7 / 14.0 | 14.3 / 15.0 |
+| `stale-spare`, s until staged | 8.6 / 16.6 | 18.8 / 11.6 | 11.3 / 10.4 |
+| `dead-spare`, s until staged | 12.1 / 14.7 | 10.8 / 11.5 | 13.5 / 12.7 |
+
+`host-isolation` ends only once all matches are staged elsewhere, so it cannot gain; its seed 1 hit smaller matches. That
+row and the two host deaths follow the placement, which varies. Three `peer-partition` faults of up to 5 s (one run each,
+on the same 8 cores) staged 1,993 / 1,044 MiB, and took 8.9, 8.7, 8.5 / 4.3, 8.7, 2.6 s until staged.
+
+With seed 1 both sides violated P5 twice (6.3 to 7.1 s): the faults destroyed the spare of the 256 MiB match, whose whole
+snapshot takes over 5 s at this rate. No run leaked. The parts of the change were not measured separately.
+
+In the simulator, with a 256 MiB match at 45 MiB/s, a crash of the primary 1 s after a 2 s pause froze the match for less
+than 1 s. Without former hosts it violated P5.
+
+The backup does not learn the former hosts, so a takeover forgets those that have not become the spare yet.

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use procfs::process::Process;
-use understudy_core::replica::{MAX_REFRESH_INTERVAL, Role};
+use understudy_core::replica::{FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL, Replica, Role};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{Epoch, MatchId};
-use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::records::{MatchDescriptor, ReconfigurationCause};
 use understudy_supervisor::{MatchProcess, SnapshotPort};
 
 use crate::host::Host;
@@ -20,7 +20,10 @@ use crate::transfer::TransferKind;
 /// A spare that no member has refreshed for this long is dropped. Its primary has chosen another.
 const SPARE_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
 
-/// The time in which a primary may adopt a retired replica, or the target of an abandoned transfer.
+/// The time in which a primary may adopt a retired member, and its pass may wait for a turn.
+const RETIRED_LIFETIME: Duration = FORMER_HOST_LIFETIME.saturating_add(Duration::from_secs(5));
+
+/// The lifetime of a member that has migrated, and of the target of an abandoned transfer.
 const UNSTAGED_LIFETIME: Duration = Duration::from_secs(5);
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,17 +39,17 @@ const MAX_STOPPED_POLL_COUNT: u32 = 2;
 pub(crate) struct HostedProcess {
     pub process: MatchProcess,
     pub reservation: Reservation,
-    /// Whether a staging pass has completed, so that the members may rely on the process as a spare.
-    is_staged: bool,
+    /// The time for which the pool keeps the process after a transfer or its insertion.
+    lifetime: Duration,
 }
 
 impl HostedProcess {
     pub fn new(process: MatchProcess, reservation: Reservation) -> Self {
-        Self { process, reservation, is_staged: false }
+        Self { process, reservation, lifetime: UNSTAGED_LIFETIME }
     }
 
     fn compute_expiry(&self) -> Instant {
-        Instant::now() + if self.is_staged { SPARE_LIFETIME } else { UNSTAGED_LIFETIME }
+        Instant::now() + self.lifetime
     }
 }
 
@@ -86,16 +89,19 @@ pub(crate) struct SparePool {
 impl SparePool {
     /// Keeps the process of a retired replica for a short time, unless the match has a spare here.
     /// A dismissed candidate becomes again what it was before the seeding.
-    pub fn insert_retired(
-        &self,
-        descriptor: &MatchDescriptor,
-        epoch: Epoch,
-        role: Role,
-        mut hosted: HostedProcess,
-    ) {
-        hosted.is_staged &= role == Role::Candidate;
+    pub fn insert_retired(&self, replica: &Replica, mut hosted: HostedProcess) {
+        if replica.get_role() != Role::Candidate {
+            hosted.lifetime = match replica.get_record().map(|record| record.cause) {
+                Some(ReconfigurationCause::Migration) => UNSTAGED_LIFETIME,
+                _ => RETIRED_LIFETIME,
+            };
+        }
         hosted.reservation.set_usage(Usage::Spare);
-        self.insert_spare(descriptor, epoch, hosted);
+        self.insert_spare(replica.get_descriptor(), replica.get_epoch(), hosted);
+    }
+
+    pub fn has_spare(&self, match_id: MatchId) -> bool {
+        self.spares.lock().contains_key(&match_id)
     }
 
     fn insert_spare(&self, descriptor: &MatchDescriptor, epoch: Epoch, hosted: HostedProcess) {
@@ -181,7 +187,7 @@ impl SpareWriter {
         kind: TransferKind,
     ) -> anyhow::Result<Option<Self>> {
         ensure!(!host.is_cordoned(), "the host is cordoned");
-        if !host.spares.spares.lock().contains_key(&descriptor.id) {
+        if !host.spares.has_spare(descriptor.id) {
             let reservation = host
                 .load
                 .reserve_process(Usage::Spare, descriptor.memory_request_bytes)
@@ -229,7 +235,7 @@ impl SpareWriter {
     /// Records that a staging pass has completed.
     pub fn mark_staged(&self) {
         if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id) {
-            spare.hosted.is_staged = true;
+            spare.hosted.lifetime = SPARE_LIFETIME;
         }
     }
 

@@ -132,14 +132,14 @@ impl World {
                 self.order_snapshot(slot, state, prerequisites);
             }
             Action::CancelSeeding => self.end_seeding(slot),
-            Action::StageSpare { target, prerequisites, is_first_pass } => {
+            Action::StageSpare { target, prerequisites, is_first_pass, is_incremental } => {
                 trace_event!(self, "slot {slot} stages {}", target.name);
                 self.matches[match_index].latest_spare_host =
                     Some(get_address_index(target.peer_address));
                 if is_first_pass {
                     self.reach_stage(slot, Stage::StagingStarted);
                 }
-                let purpose = Purpose::Staging { is_first_pass };
+                let purpose = Purpose::Staging { is_first_pass, is_incremental };
                 self.start_transfer(slot, purpose, &target, Some(prerequisites));
             }
             Action::CancelStaging => self.end_staging(slot),

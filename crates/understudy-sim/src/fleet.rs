@@ -202,7 +202,7 @@ fn is_staged(world: &World, match_index: usize) -> bool {
     let Some(record) = world.arbiter.get_record(match_index) else { return false };
     let [primary, _] = world.find_members(record);
     world.slots[primary].replica.as_ref().is_some_and(|replica| {
-        let [_, _, spare_host] = replica.list_watched_hosts();
+        let [_, _, spare_host, ..] = replica.list_watched_hosts();
         replica.is_protected()
             && replica.is_staging_settled()
             && spare_host.is_some_and(|host| {

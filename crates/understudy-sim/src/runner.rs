@@ -47,6 +47,8 @@ pub struct Outcome {
     pub reconfiguration_count: u64,
     /// The number of updates that players have received.
     pub update_count: u64,
+    /// The bytes of pages that seeding and staging have sent.
+    pub transferred_bytes: u64,
     /// The longest time between two updates of a player.
     pub longest_gap: Time,
     /// The longest time for which a replica has outlived its membership.
@@ -88,6 +90,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         fault_count: world.disturbances.injected_count as u64,
         reconfiguration_count: world.count_reconfigurations(),
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
+        transferred_bytes: world.transferred_bytes,
         longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())

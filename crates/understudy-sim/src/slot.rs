@@ -51,7 +51,7 @@ pub(crate) struct Slot {
     /// The end and the destination of the latest request to migrate.
     pub migration: Option<(Time, Option<String>)>,
     pub history: ReplicaHistory,
-    watched_agents: [Option<AgentId>; 3],
+    watched_agents: [Option<AgentId>; 5],
     timer: Timer,
     overdue_count: u32,
 }
@@ -82,7 +82,7 @@ impl World {
             staging: None,
             migration: None,
             history: ReplicaHistory::default(),
-            watched_agents: [None; 3],
+            watched_agents: [None; 5],
             timer: Timer::default(),
             overdue_count: 0,
         });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use understudy_core::replica::MAX_REFRESH_INTERVAL;
+use understudy_core::replica::{FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::HostLoad;
 
@@ -11,7 +11,7 @@ use crate::time::{SECOND, Time};
 use crate::transfer::LINK_TIMEOUT;
 
 const SPARE_LIFETIME: Time = 3 * MAX_REFRESH_INTERVAL.as_nanos() as u64;
-const RETIRED_LIFETIME: Time = 5 * SECOND;
+const RETIRED_LIFETIME: Time = FORMER_HOST_LIFETIME.as_nanos() as u64 + 5 * SECOND;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Writer {

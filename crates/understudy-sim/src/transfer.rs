@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use understudy_core::replica::{Prerequisites, Replica, ReplicaEvent, SeedingProgress};
+use understudy_core::replica::{Prerequisites, Replica, ReplicaEvent, Role, SeedingProgress};
 use understudy_protocol::ids::{AgentId, ContentHash, Epoch, ReplicaId};
 use understudy_protocol::records::HostIdentity;
 
@@ -26,6 +26,8 @@ const MAX_RETRANSMISSION_TIMEOUT: Time = SECOND;
 /// The limits of the agent.
 const PROCESS_TIMEOUT: Time = 1_500 * MILLISECOND;
 const SPARE_WAIT_TIMEOUT: Time = 5 * SECOND;
+const STAGING_RETIREMENT_TIMEOUT: Time = 2 * SECOND;
+const SEEDING_RETIREMENT_TIMEOUT: Time = 100 * MILLISECOND;
 const MAX_YIELD_TIME: Time = 300 * MILLISECOND;
 const STAGING_CONCURRENCY: usize = 3;
 
@@ -39,7 +41,7 @@ const RESTORE_TIME: Time = MILLISECOND;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Seeding { candidate: ReplicaId, should_precopy: bool },
-    Staging { is_first_pass: bool },
+    Staging { is_first_pass: bool, is_incremental: bool },
     Fetching(ContentHash),
 }
 
@@ -107,8 +109,8 @@ pub(crate) struct Task {
 pub(crate) struct TransferScheduler {
     seeding_count: usize,
     running_stagings: Vec<u64>,
-    /// First passes before refreshes, then by arrival. There is one entry per primary.
-    waiting_stagings: BTreeMap<(bool, Time, u64), Box<Transfer>>,
+    /// Incremental first passes, whole ones, refreshes; then by arrival. There is one entry per primary.
+    waiting_stagings: BTreeMap<(bool, bool, Time, u64), Box<Transfer>>,
     sending_until: Time,
     receiving_until: Time,
 }
@@ -147,11 +149,11 @@ impl World {
                 self.get_agent_mut(host).transfers.seeding_count += 1;
                 self.send_phase(transfer, Phase::Open, 0);
             }
-            Purpose::Staging { is_first_pass } => {
+            Purpose::Staging { is_first_pass, is_incremental } => {
                 self.end_staging(slot);
                 self.slots[slot].staging = task;
                 let waiting = &mut self.get_agent_mut(host).transfers.waiting_stagings;
-                waiting.insert((!is_first_pass, now, id), transfer);
+                waiting.insert((!is_first_pass, !is_incremental, now, id), transfer);
                 self.start_waiting_stagings(host);
             }
             Purpose::Fetching(_) => self.send_phase(transfer, Phase::Open, 0),
@@ -297,6 +299,18 @@ impl World {
             let delay = self.random.u64(..20 * MILLISECOND);
             return self.send_phase(transfer, Phase::Report { is_successful }, delay);
         }
+        let timeout = if transfer.is_seeding() {
+            SEEDING_RETIREMENT_TIMEOUT
+        } else {
+            STAGING_RETIREMENT_TIMEOUT
+        };
+        if now - transfer.phase_started_at < timeout
+            && !self.get_agent(host).spares.has_spare(transfer.match_index)
+            && let Some(slot) = self.find_former_member(&transfer)
+        {
+            self.schedule_event(now, slot, ReplicaEvent::VerifyRecord);
+            return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
+        }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
         let agent = self.get_agent_mut(host);
         if now < agent.cordoned_until {
@@ -320,6 +334,16 @@ impl World {
         agent.spares.set_writer(transfer.match_index, transfer.epoch, writer);
         agent.is_load_stale = true;
         self.schedule_phase(transfer, Phase::BuildManifest, delay);
+    }
+
+    /// Returns the slot of a member of an earlier epoch on the target of `transfer`.
+    fn find_former_member(&self, transfer: &Transfer) -> Option<usize> {
+        self.matches[transfer.match_index].slots.iter().copied().find(|slot| {
+            let replica = self.slots[*slot].get_replica();
+            self.slots[*slot].host == transfer.target.0
+                && replica.get_role() != Role::Candidate
+                && replica.get_epoch() < transfer.epoch
+        })
     }
 
     /// Runs a phase that needs the process of the spare.
@@ -438,6 +462,7 @@ impl World {
         let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
         transfer.remaining_bytes -= byte_count;
         transfer.sent_bytes += byte_count;
+        self.transferred_bytes += byte_count;
         let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;
         *sending_until = now.max(*sending_until) + duration;
         let mut arrival = *sending_until;

@@ -123,6 +123,7 @@ pub(crate) struct World {
     pub disturbances: Disturbances,
     pub violation: Option<Violation>,
     pub event_count: u64,
+    pub transferred_bytes: u64,
     /// A hash of the times of all events.
     pub trace_digest: u64,
     pub effects: Vec<Effect>,
@@ -158,6 +159,7 @@ impl World {
             disturbances: Disturbances::default(),
             violation: None,
             event_count: 0,
+            transferred_bytes: 0,
             trace_digest: 0,
             effects: Vec::new(),
             output_buffer: Vec::new(),

@@ -145,13 +145,18 @@ impl Slot {
                 }
             }
             Action::CancelSeeding => self.seeding = None,
-            Action::StageSpare { target, prerequisites, is_first_pass } => {
+            Action::StageSpare { target, prerequisites, is_first_pass, is_incremental } => {
                 let Some(source) = self.create_source(&host) else { return };
                 self.staging =
                     Some(AbortOnDropHandle::new(return_path.spawn_operation(async move {
-                        let result =
-                            transfer::stage_spare(&source, &target, &prerequisites, is_first_pass)
-                                .await;
+                        let result = transfer::stage_spare(
+                            &source,
+                            &target,
+                            &prerequisites,
+                            is_first_pass,
+                            is_incremental,
+                        )
+                        .await;
                         if let Err(error) = &result {
                             tracing::warn!(
                                 name,

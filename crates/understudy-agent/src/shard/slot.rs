@@ -56,7 +56,7 @@ pub(crate) struct Slot {
     removal_waiters: Vec<oneshot::Sender<()>>,
     start_reply: Option<StartReply>,
     queue_reservation: QueueReservation,
-    watched_hosts: [Option<(AgentId, WatchGuard)>; 3],
+    watched_hosts: [Option<(AgentId, WatchGuard)>; 5],
     pub(super) host_files: Option<Arc<OnceLock<HostFiles>>>,
     pub(super) seeding: Option<SeedingTask>,
     pub(super) staging: Option<AbortOnDropHandle<()>>,
@@ -89,7 +89,7 @@ impl Slot {
             removal_waiters: Vec::new(),
             start_reply,
             queue_reservation: QueueReservation::default(),
-            watched_hosts: [None, None, None],
+            watched_hosts: Default::default(),
             host_files: None,
             seeding: None,
             staging: None,
@@ -296,7 +296,7 @@ impl Slot {
 
     fn update_watched_hosts(&mut self, host: &Host) {
         // A host may move to another index, so its new guard is taken before any old one is dropped.
-        let mut replaced_guards = [None, None, None];
+        let mut replaced_guards = [const { None }; 5];
         for (index, identity) in self.replica.list_watched_hosts().into_iter().enumerate() {
             let watched = &mut self.watched_hosts[index];
             if watched.as_ref().map(|(agent, _)| *agent) != identity.map(|identity| identity.agent)
@@ -331,7 +331,7 @@ impl Slot {
             Completion::Retired => {
                 let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_cordoned();
                 if let Some(hosted) = self.hosted.take().filter(|_| is_reusable) {
-                    host.spares.insert_retired(&descriptor, epoch, self.replica.get_role(), hosted);
+                    host.spares.insert_retired(&self.replica, hosted);
                 }
             }
             Completion::MatchOver => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use understudy_core::replica::{ArtifactKind, Replica};
+use understudy_core::replica::{ArtifactKind, Replica, ReplicaEvent, Role};
 use understudy_network::link::{Link, LinkListener};
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
@@ -23,6 +23,13 @@ const SPARE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The longest wait of a staging pass for that.
 const SPARE_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The longest waits of a transfer for a former member on this host to retire. A seeding holds the
+/// output of its match meanwhile.
+const STAGING_RETIREMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const SEEDING_RETIREMENT_TIMEOUT: Duration = Duration::from_millis(100);
+
+const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The time after which a spare that does not answer is dropped. It is the limit for a call that
 /// handles one chunk; a hung process would otherwise block the repair forever.
@@ -65,12 +72,34 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
     }
 }
 
+/// Returns once this host has a spare of the match, or no member of an epoch before `epoch`. After a
+/// pause or a partition, a transfer can arrive before that member has read the record that omits it,
+/// and would start an empty process instead of using its pages.
+async fn wait_for_retirement(host: &Host, match_id: MatchId, epoch: Epoch) {
+    let mailbox = host.get_mailbox(match_id);
+    while !host.spares.has_spare(match_id) {
+        let former_member = mailbox.visit_replicas(Some(match_id), move |slots| {
+            let mut members =
+                slots.map(|slot| &slot.replica).filter(|it| it.get_role() != Role::Candidate);
+            members.find(|member| member.get_epoch() < epoch).map(|member| member.get_id())
+        });
+        let Some(replica) = former_member.await else { return };
+        mailbox.send_command(Command::Event(replica, ReplicaEvent::VerifyRecord)).await;
+        tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
+    }
+}
+
 async fn acquire_spare(
     host: &Arc<Host>,
     descriptor: &MatchDescriptor,
     epoch: Epoch,
     kind: TransferKind,
 ) -> anyhow::Result<SpareWriter> {
+    let timeout = match kind {
+        TransferKind::Seeding => SEEDING_RETIREMENT_TIMEOUT,
+        TransferKind::Staging => STAGING_RETIREMENT_TIMEOUT,
+    };
+    let _ = tokio::time::timeout(timeout, wait_for_retirement(host, descriptor.id, epoch)).await;
     let deadline = tokio::time::Instant::now() + SPARE_WAIT_TIMEOUT;
     loop {
         if let Some(spare) = SpareWriter::acquire_spare(host, descriptor, epoch, kind).await? {

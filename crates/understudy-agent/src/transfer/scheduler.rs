@@ -1,4 +1,5 @@
-//! Orders the transfers of one host: seeding, then first staging passes by size, then refreshes.
+//! Orders the transfers of one host: seeding, incremental first staging passes, whole ones by size,
+//! then refreshes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

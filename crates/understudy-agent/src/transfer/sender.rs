@@ -111,12 +111,13 @@ pub(crate) async fn stage_spare(
     target: &HostIdentity,
     prerequisites: &Prerequisites,
     is_first_pass: bool,
+    is_incremental: bool,
 ) -> anyhow::Result<u64> {
     // The largest matches need a spare most, since a whole snapshot of them takes longest.
-    let priority = if is_first_pass {
-        1 + read_resident_page_count(source.process_id).unwrap_or(0)
-    } else {
-        0
+    let priority = match (is_first_pass, is_incremental) {
+        (true, true) => u64::MAX,
+        (true, false) => 1 + read_resident_page_count(source.process_id).unwrap_or(0),
+        (false, _) => 0,
     };
     let pass = async {
         source.host.scheduler.yield_to_seeding().await;

@@ -120,6 +120,8 @@ pub enum Action {
         prerequisites: Prerequisites,
         /// Whether the match has no staged spare, which gives this pass priority over refreshes.
         is_first_pass: bool,
+        /// Whether `target` holds most pages, which gives a first pass priority over whole ones.
+        is_incremental: bool,
     },
     /// Stops the staging pass in progress.
     CancelStaging,

@@ -117,7 +117,7 @@ impl Replica {
             self.execution.facts.artifacts.release_bytes(Step(u64::MAX), environment);
         }
         self.dismiss_candidate(environment);
-        self.spare.drop_spare(environment);
+        self.spare.drop_all_spares(environment);
         self.send_to_peer(environment, PeerBody::Dismissed);
         self.completion = Some(Completion::MatchOver);
     }

@@ -307,7 +307,16 @@ impl Replica {
                 && !environment.is_cordoned(spare.host.agent)
                 && environment.get_health(spare.host.agent) != PeerHealth::Failed
         });
-        if let Some(spare) = spare.filter(|spare| spare.host.rack != own_host.rack) {
+        let remote_spare = spare.filter(|spare| spare.host.rack != own_host.rack);
+        if verdict.is_decided
+            && !(remote_spare.is_some() && self.spare.has_most_pages())
+            && let Some(host) = self.spare.find_former_host(environment, |host| {
+                host.rack != own_host.rack && !excluded_agents.contains(&host.agent)
+            })
+        {
+            return Some(host.clone());
+        }
+        if let Some(spare) = remote_spare {
             return (verdict.is_decided || spare.is_staged).then(|| spare.host.clone());
         }
         // A whole snapshot costs too much for a mere suspicion.

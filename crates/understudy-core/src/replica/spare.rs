@@ -35,6 +35,9 @@ const RESTAGING_DELAY: Duration = Duration::from_millis(300);
 /// The delay before placement is asked again after it found no host.
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// The time for which a primary remembers a former host. Its agent keeps the pages for longer.
+pub const FORMER_HOST_LIFETIME: Duration = Duration::from_secs(15);
+
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the time until the next pass, after one that sent `changed_bytes` of a match of `size_bytes`.
@@ -51,6 +54,14 @@ fn compute_refresh_interval(changed_bytes: Option<u64>, size_bytes: u64) -> Dura
     }
 }
 
+/// A host that holds most pages of the match: that of a retired member, or of a spare that was
+/// replaced only because its host had failed.
+#[derive(Debug)]
+struct FormerHost {
+    host: HostIdentity,
+    expires_at: HostTime,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SpareState {
     pub location: Option<SpareLocation>,
@@ -60,8 +71,10 @@ pub(super) struct SpareState {
     next_pass_at: HostTime,
     /// An estimate of the size of the match.
     largest_pass_bytes: u64,
-    /// The host of the retired member, whose process holds most of the pages already.
-    preferred_host: Option<HostIdentity>,
+    /// Whether the spare holds most pages even while it is not staged.
+    is_reused: bool,
+    /// The latest first. A further one replaces the oldest, whose pages then expire.
+    former_hosts: [Option<FormerHost>; 2],
     excluded_agents: Vec<AgentId>,
     /// Whether the latest placement found no host.
     pub is_unplaceable: bool,
@@ -93,10 +106,69 @@ impl SpareState {
         }
     }
 
-    pub fn drop_spare(&mut self, environment: &mut impl Environment) {
+    fn take_host(&mut self, environment: &mut impl Environment) -> Option<HostIdentity> {
         self.cancel_staging(environment);
-        if let Some(spare) = self.location.take() {
-            environment.perform_action(Action::DropSpare(spare.host));
+        self.is_reused = false;
+        self.location.take().map(|spare| spare.host)
+    }
+
+    fn drop_spare(&mut self, environment: &mut impl Environment) {
+        if let Some(host) = self.take_host(environment) {
+            environment.perform_action(Action::DropSpare(host));
+        }
+    }
+
+    /// Frees the spare and the pages on the former hosts.
+    pub fn drop_all_spares(&mut self, environment: &mut impl Environment) {
+        self.drop_spare(environment);
+        for former in self.former_hosts.iter_mut().filter_map(Option::take) {
+            environment.perform_action(Action::DropSpare(former.host));
+        }
+    }
+
+    /// Returns whether a transfer to the spare is expected to send only the changed pages.
+    pub fn has_most_pages(&self) -> bool {
+        self.location.as_ref().is_some_and(|spare| spare.is_staged || self.is_reused)
+    }
+
+    fn add_former_host(&mut self, now: HostTime, host: HostIdentity) {
+        self.remove_former_host(host.agent);
+        let [latest, oldest] = &mut self.former_hosts;
+        let former = FormerHost { host, expires_at: now + FORMER_HOST_LIFETIME };
+        *oldest = latest.replace(former).or(oldest.take());
+    }
+
+    fn remove_former_host(&mut self, agent: AgentId) -> Option<FormerHost> {
+        let mut entries = self.former_hosts.iter_mut();
+        entries.find_map(|entry| entry.take_if(|former| former.host.agent == agent))
+    }
+
+    /// Returns the latest former host that is alive, is not cordoned and satisfies `is_allowed`.
+    pub fn find_former_host(
+        &self,
+        environment: &impl Environment,
+        is_allowed: impl Fn(&HostIdentity) -> bool,
+    ) -> Option<&HostIdentity> {
+        self.former_hosts.iter().flatten().map(|former| &former.host).find(|host| {
+            environment.get_health(host.agent) == PeerHealth::Alive
+                && !environment.is_cordoned(host.agent)
+                && is_allowed(host)
+        })
+    }
+
+    /// Forgets the former hosts that have expired, and frees the pages that a ready spare has made
+    /// redundant. A failed host gets no `DropSpare`, which could arrive after it is chosen again.
+    fn release_former_hosts<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let is_redundant = self.get_ready_spare().is_some();
+        for entry in &mut self.former_hosts {
+            let Some(former) = entry else { continue };
+            let is_alive = turn.environment.get_health(former.host.agent) == PeerHealth::Alive;
+            if turn.is_due(former.expires_at) || (is_redundant && is_alive) {
+                if is_alive {
+                    turn.environment.perform_action(Action::DropSpare(former.host.clone()));
+                }
+                *entry = None;
+            }
         }
     }
 }
@@ -117,7 +189,13 @@ impl Replica {
         {
             self.spare.drop_spare(turn.environment);
         }
-        self.spare.preferred_host = retired_host.filter(|host| !racks.contains(&Some(&host.rack)));
+        self.spare.is_reused &= self.spare.location.is_some();
+        if let Some(host) = retired_host {
+            self.spare.add_former_host(turn.now, host);
+        }
+        if let Some(host) = backup_host {
+            self.spare.remove_former_host(host.agent);
+        }
         self.spare.next_pass_at =
             if self.epoch.0 > 1 { turn.now + RESTAGING_DELAY } else { turn.now };
         self.spare.is_unplaceable = false;
@@ -141,6 +219,7 @@ impl Replica {
             // A seeding on a false suspicion displaces a refresh and leaves the pages, so the host
             // gets a second pass.
             if std::mem::take(&mut spare.is_staged) {
+                state.is_reused = true;
                 state.next_pass_at = now + RESTAGING_DELAY;
                 self.is_status_stale = true;
             } else {
@@ -187,12 +266,18 @@ impl Replica {
             .as_ref()
             .is_some_and(|spare| !self.is_usable_spare_host(turn.environment, &spare.host))
         {
+            if has_failed && self.spare.has_most_pages() {
+                let host = self.spare.take_host(turn.environment).expect("the spare has a host");
+                self.spare.add_former_host(turn.now, host);
+            }
             self.spare.drop_spare(turn.environment);
             self.spare.next_pass_at =
                 self.spare.failed_since.take().unwrap_or(turn.now) + RESTAGING_DELAY;
             self.is_status_stale = true;
             self.update_route();
         }
+        self.spare.release_former_hosts(turn);
+        self.move_spare_to_former_host(turn.environment);
         if self.spare.is_staging || !turn.is_due(self.spare.next_pass_at) {
             return;
         }
@@ -201,6 +286,9 @@ impl Replica {
                 .choose_spare_host(turn.environment)
                 .map(|host| SpareLocation { host, is_staged: false });
             self.spare.is_unplaceable = self.spare.location.is_none();
+            if let Some((agent, _)) = self.spare.get_summary() {
+                self.spare.is_reused = self.spare.remove_former_host(agent).is_some();
+            }
             self.update_route();
         }
         let Some(spare) = &self.spare.location else {
@@ -213,7 +301,31 @@ impl Replica {
             target: spare.host.clone(),
             prerequisites: self.execution.facts.get_prerequisites(),
             is_first_pass: !spare.is_staged,
+            is_incremental: self.spare.has_most_pages(),
         });
+    }
+
+    /// Replaces a spare that is missing, or needs the whole match, with a former host that is alive.
+    fn move_spare_to_former_host(&mut self, environment: &mut impl Environment) {
+        let Some(peer) = self.peer.as_ref().filter(|_| !self.spare.has_most_pages()) else {
+            return;
+        };
+        let is_in_third_rack = |host: &HostIdentity| {
+            host.rack != self.identity.host.rack && host.rack != peer.member.host.rack
+        };
+        let has_no_third_rack =
+            self.spare.location.as_ref().is_some_and(|spare| !is_in_third_rack(&spare.host));
+        let former_host = self.spare.find_former_host(environment, |host| {
+            (has_no_third_rack || is_in_third_rack(host))
+                && !self.spare.excluded_agents.contains(&host.agent)
+        });
+        let Some(host) = former_host.cloned() else { return };
+        self.spare.remove_former_host(host.agent);
+        self.spare.drop_spare(environment);
+        self.spare.location = Some(SpareLocation { host, is_staged: false });
+        self.spare.is_reused = true;
+        self.spare.is_unplaceable = false;
+        self.update_route();
     }
 
     fn is_usable_spare_host(&self, environment: &impl Environment, host: &HostIdentity) -> bool {
@@ -222,15 +334,7 @@ impl Replica {
             && !self.spare.excluded_agents.contains(&host.agent)
     }
 
-    fn choose_spare_host(&mut self, environment: &mut impl Environment) -> Option<HostIdentity> {
-        if let Some(host) = self
-            .spare
-            .preferred_host
-            .take()
-            .filter(|host| self.is_usable_spare_host(environment, host))
-        {
-            return Some(host);
-        }
+    fn choose_spare_host(&self, environment: &mut impl Environment) -> Option<HostIdentity> {
         let member_hosts = [&self.identity.host, &self.peer.as_ref()?.member.host];
         environment.choose_host(&PlacementRequest {
             purpose: Purpose::Spare,
@@ -257,12 +361,15 @@ impl Replica {
     }
 
     /// Returns the hosts whose health this replica asks for.
-    pub fn list_watched_hosts(&self) -> [Option<&HostIdentity>; 3] {
-        let spare_host = self.spare.location.as_ref().map(|spare| &spare.host);
+    pub fn list_watched_hosts(&self) -> [Option<&HostIdentity>; 5] {
+        let get_former_host =
+            |index: usize| self.spare.former_hosts[index].as_ref().map(|former| &former.host);
         [
             self.peer.as_ref().map(|peer| &peer.member.host),
             self.reconfiguration.candidate.as_ref().map(|candidate| &candidate.member.host),
-            spare_host.or(self.spare.preferred_host.as_ref()),
+            self.spare.location.as_ref().map(|spare| &spare.host),
+            get_former_host(0),
+            get_former_host(1),
         ]
     }
 }

@@ -96,6 +96,60 @@ fn spare_outlasts_a_short_pause_of_its_host() {
     assert_freeze(&run_variants(4, &faults, enlarge_match), 500);
 }
 
+/// A time at which the match of `configure_slow_transfer` is staged.
+const LARGE_START: u64 = 15_000;
+
+/// Makes a whole snapshot take 5.7 s.
+fn configure_slow_transfer(scenario: &mut Scenario) {
+    scenario.matches[0].memory_bytes = 256 * MEBIBYTE;
+    scenario.cluster.link_bytes_per_second = 45 * MEBIBYTE;
+}
+
+#[test]
+fn host_that_returns_becomes_the_spare_without_a_whole_pass() {
+    for target in [Primary, Backup, Spare] {
+        for fault in [Fault::Pause, ISOLATION] {
+            let faults = [
+                plan_fault(LARGE_START, target, fault, 2_000),
+                plan_fault(LARGE_START + 3_000, Primary, Fault::Crash, 0),
+            ];
+            assert_freeze(&run_variants(6, &faults, configure_slow_transfer), 1_000);
+        }
+    }
+}
+
+#[test]
+fn whole_pass_is_cancelled_when_a_former_host_returns() {
+    for target in [Primary, Backup, Spare] {
+        let faults = [plan_fault(LARGE_START, target, Fault::Pause, 2_000)];
+        // The start sends 512 MiB, and the link takes 90 MiB during the pause.
+        let outcomes = run_variants(6, &faults, configure_slow_transfer);
+        assert!(outcomes.iter().all(|it| it.transferred_bytes < 610 * MEBIBYTE), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn seeding_without_a_staged_spare_prefers_a_former_host() {
+    // The host of the spare returns after the seeding has started, and before its first target fails.
+    let faults = [
+        plan_fault(LARGE_START, Spare, Fault::Pause, 1_000),
+        plan_fault(LARGE_START + 500, Backup, Fault::Crash, 0),
+        plan_fault(LARGE_START + 1_200, Candidate, Fault::Crash, 0),
+    ];
+    assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 1_500);
+}
+
+#[test]
+fn dead_former_host_does_not_delay_restaging() {
+    for target in [Primary, Backup, Spare] {
+        let faults = [
+            plan_fault(LARGE_START, target, Fault::Crash, 0),
+            plan_fault(LARGE_START + 6_800, Primary, Fault::Crash, 0),
+        ];
+        assert_freeze(&run_variants(6, &faults, configure_slow_transfer), 500);
+    }
+}
+
 #[test]
 fn claim_that_lands_after_its_timeout_names_a_surviving_candidate() {
     let delay = Impairment { delay: 5 * SECOND, ..Impairment::default() };
