@@ -27,6 +27,8 @@ pub(super) enum Request {
         descriptor: MatchDescriptor,
         epoch: Epoch,
         kind: TransferKind,
+        /// Whether players wait for this seeding, so that staging must yield to it.
+        is_urgent: bool,
         memory_limit_bytes: u64,
     },
     /// Asks for the frames of this content.

@@ -47,9 +47,17 @@ pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
 async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         let result = match request {
-            Request::Transfer { descriptor, epoch, kind, memory_limit_bytes } => {
-                receive_transfer(&host, &mut link, &descriptor, epoch, kind, memory_limit_bytes)
-                    .await
+            Request::Transfer { descriptor, epoch, kind, is_urgent, memory_limit_bytes } => {
+                receive_transfer(
+                    &host,
+                    &mut link,
+                    &descriptor,
+                    epoch,
+                    kind,
+                    is_urgent,
+                    memory_limit_bytes,
+                )
+                .await
             }
             Request::FetchContent(content) => {
                 match send_content(&host, &mut link, &content).await {
@@ -116,11 +124,12 @@ async fn receive_transfer(
     descriptor: &MatchDescriptor,
     epoch: Epoch,
     kind: TransferKind,
+    is_urgent: bool,
     memory_limit_bytes: u64,
 ) -> anyhow::Result<()> {
     let spare = acquire_spare(host, descriptor, epoch, kind).await?;
     spare.set_memory_limit(memory_limit_bytes);
-    let _seeding = (kind == TransferKind::Seeding).then(|| host.scheduler.begin_seeding());
+    let _seeding = is_urgent.then(|| host.scheduler.begin_seeding());
     let receive_frame = async |link: &mut Link| {
         let mut frame = ChunkBuffer::default();
         link.receive_frame_into(&mut frame).await?;
@@ -163,7 +172,7 @@ async fn receive_transfer(
             }
             Item::Chunk => {
                 load_chunk(&spare, receive_frame(link).await?).await?;
-                host.scheduler.yield_after_chunk(kind).await;
+                host.scheduler.yield_after_chunk(kind, is_urgent).await;
             }
             Item::EndPass => {
                 spare.start_call(PROCESS_TIMEOUT, SnapshotPort::finish_staging).await?;

@@ -1,5 +1,5 @@
-//! Orders the transfers of one host: seeding, incremental first staging passes, whole ones by size,
-//! then refreshes.
+//! Orders the transfers of one host: urgent seeding, incremental first staging passes, then whole
+//! ones by size. Refreshes run beside the first passes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 use super::TransferKind;
 
-/// The number of concurrent outgoing staging passes. More would only share the same link, and delay
-/// the largest matches.
+/// The number of concurrent outgoing first passes, and also that of refreshes. More would only share
+/// the same link, and delay the largest matches.
 const STAGING_CONCURRENCY: usize = 3;
 
 /// A longer pass continues without its turn, since a match process can prolong its pass without
@@ -36,17 +36,19 @@ struct StagingQueue {
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
     seeding_count: watch::Sender<usize>,
-    /// The latest start or chunk of any seeding.
+    /// The latest start or chunk of any urgent seeding.
     seeding_advanced_at: Mutex<Option<Instant>>,
-    staging: Mutex<StagingQueue>,
+    first_passes: Mutex<StagingQueue>,
+    /// Refreshes have turns of their own, because a spare expires if they wait too long.
+    refreshes: Mutex<StagingQueue>,
 }
 
-/// Marks an incoming or outgoing seeding while it lives.
+/// Marks an incoming or outgoing urgent seeding while it lives.
 pub(super) struct SeedingGuard<'a>(&'a TransferScheduler);
 
 /// A turn of a staging pass, which is either awaited or held.
 struct StagingPermit<'a> {
-    scheduler: &'a TransferScheduler,
+    queue: &'a Mutex<StagingQueue>,
     key: (u64, u64),
 }
 
@@ -67,40 +69,56 @@ impl TransferScheduler {
     }
 
     /// Lets more urgent work go first, between two chunks of a transfer.
-    pub(super) async fn yield_after_chunk(&self, kind: TransferKind) {
+    pub(super) async fn yield_after_chunk(&self, kind: TransferKind, is_urgent: bool) {
         match kind {
             TransferKind::Staging => self.yield_to_seeding().await,
-            TransferKind::Seeding => *self.seeding_advanced_at.lock() = Some(Instant::now()),
+            TransferKind::Seeding if is_urgent => {
+                *self.seeding_advanced_at.lock() = Some(Instant::now())
+            }
+            TransferKind::Seeding => {}
         }
         // The claims of other matches share this thread.
         tokio::task::yield_now().await;
     }
 
-    /// Runs `pass` once it has a turn. A larger `priority` goes first.
+    /// Runs a first `pass` once it has a turn. A larger `priority` goes first.
     pub(super) async fn run_staging<T>(&self, priority: u64, pass: impl Future<Output = T>) -> T {
-        let permit = self.begin_staging(priority).await;
-        let mut pass = Box::pin(pass);
-        let result = tokio::time::timeout(MAX_TURN_TIME, &mut pass).await;
-        drop(permit);
-        match result {
-            Ok(output) => output,
-            Err(_) => pass.await,
-        }
+        run_in_turn(&self.first_passes, priority, pass).await
     }
 
-    async fn begin_staging(&self, priority: u64) -> StagingPermit<'_> {
-        let (grant, granted) = oneshot::channel();
-        let permit = {
-            let mut queue = self.staging.lock();
-            queue.arrival_count += 1;
-            let key = (priority, u64::MAX - queue.arrival_count);
-            queue.waiters.insert(key, grant);
-            queue.grant_turns();
-            StagingPermit { scheduler: self, key }
-        };
-        let _ = granted.await;
-        permit
+    /// Runs a refreshing `pass` once it has a turn, in the order of arrival.
+    pub(super) async fn run_refresh<T>(&self, pass: impl Future<Output = T>) -> T {
+        run_in_turn(&self.refreshes, 0, pass).await
     }
+}
+
+async fn run_in_turn<T>(
+    queue: &Mutex<StagingQueue>,
+    priority: u64,
+    pass: impl Future<Output = T>,
+) -> T {
+    let permit = wait_for_turn(queue, priority).await;
+    let mut pass = Box::pin(pass);
+    let result = tokio::time::timeout(MAX_TURN_TIME, &mut pass).await;
+    drop(permit);
+    match result {
+        Ok(output) => output,
+        Err(_) => pass.await,
+    }
+}
+
+async fn wait_for_turn(queue: &Mutex<StagingQueue>, priority: u64) -> StagingPermit<'_> {
+    let (grant, granted) = oneshot::channel();
+    let permit = {
+        let mut state = queue.lock();
+        state.arrival_count += 1;
+        let key = (priority, u64::MAX - state.arrival_count);
+        state.waiters.insert(key, grant);
+        state.grant_turns();
+        StagingPermit { queue, key }
+    };
+    let _ = granted.await;
+    permit
 }
 
 impl StagingQueue {
@@ -119,7 +137,7 @@ impl Drop for SeedingGuard<'_> {
 
 impl Drop for StagingPermit<'_> {
     fn drop(&mut self) {
-        let mut queue = self.scheduler.staging.lock();
+        let mut queue = self.queue.lock();
         if queue.waiters.remove(&self.key).is_none() {
             queue.running_count -= 1;
             queue.grant_turns();
@@ -140,14 +158,16 @@ mod tests {
         let scheduler = TransferScheduler::default();
         let measure_yield = async || {
             let started_at = Instant::now();
-            scheduler.yield_after_chunk(TransferKind::Staging).await;
+            scheduler.yield_after_chunk(TransferKind::Staging, false).await;
             started_at.elapsed()
         };
         let _seeding = scheduler.begin_seeding();
         assert_eq!(measure_yield().await, MAX_YIELD_TIME);
         sleep(MAX_SEEDING_SILENCE).await;
         assert_eq!(measure_yield().await, Duration::ZERO);
-        scheduler.yield_after_chunk(TransferKind::Seeding).await;
+        scheduler.yield_after_chunk(TransferKind::Seeding, false).await;
+        assert_eq!(measure_yield().await, Duration::ZERO);
+        scheduler.yield_after_chunk(TransferKind::Seeding, true).await;
         assert_eq!(measure_yield().await, MAX_YIELD_TIME);
     }
 
@@ -159,6 +179,7 @@ mod tests {
             tokio::spawn(async move { scheduler.run_staging(1, sleep(9 * MAX_TURN_TIME)).await })
         });
         sleep(MAX_TURN_TIME / 2).await;
+        assert_eq!(scheduler.run_refresh(async { started_at.elapsed() }).await, MAX_TURN_TIME / 2);
         assert_eq!(scheduler.run_staging(0, async { started_at.elapsed() }).await, MAX_TURN_TIME);
         for pass in long_passes {
             pass.await.unwrap();

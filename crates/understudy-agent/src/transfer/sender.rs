@@ -64,6 +64,7 @@ pub(crate) struct SeedingOrders {
 struct Transfer<'a> {
     source: &'a Source,
     kind: TransferKind,
+    is_urgent: bool,
     link: Link,
     /// The number of contents and the lengths of the artifacts that the target is known to hold.
     content_count: usize,
@@ -80,9 +81,12 @@ pub(crate) async fn seed_candidate(
     orders: SeedingOrders,
     report_progress: impl AsyncFn(SeedingProgress),
 ) -> anyhow::Result<u64> {
-    let _seeding = source.host.scheduler.begin_seeding();
+    // Starts and precopies can follow each other without a gap, and no player waits for them.
+    let is_urgent = source.epoch > Epoch(0) && !should_precopy;
+    let _seeding = is_urgent.then(|| source.host.scheduler.begin_seeding());
     let (mut transfer, mut manifest) =
-        Transfer::open_transfer(source, target, TransferKind::Seeding, prerequisites).await?;
+        Transfer::open_transfer(source, target, TransferKind::Seeding, is_urgent, prerequisites)
+            .await?;
     if should_precopy {
         transfer.send_staging_pass(manifest).await?;
         transfer.link.send_message(&Item::QueryManifest).await?;
@@ -113,21 +117,24 @@ pub(crate) async fn stage_spare(
     is_first_pass: bool,
     is_incremental: bool,
 ) -> anyhow::Result<u64> {
-    // The largest matches need a spare most, since a whole snapshot of them takes longest.
-    let priority = match (is_first_pass, is_incremental) {
-        (true, true) => u64::MAX,
-        (true, false) => 1 + read_resident_page_count(source.process_id).unwrap_or(0),
-        (false, _) => 0,
-    };
     let pass = async {
         source.host.scheduler.yield_to_seeding().await;
         let (mut transfer, manifest) =
-            Transfer::open_transfer(source, target, TransferKind::Staging, prerequisites).await?;
+            Transfer::open_transfer(source, target, TransferKind::Staging, false, prerequisites)
+                .await?;
         transfer.send_staging_pass(manifest).await?;
         transfer.link.send_message(&Item::EndPass).await?;
         transfer.finish_transfer().await
     };
-    source.host.scheduler.run_staging(priority, pass).await
+    let scheduler = &source.host.scheduler;
+    if !is_first_pass {
+        return scheduler.run_refresh(pass).await;
+    }
+    // The largest matches need a spare most, since a whole snapshot of them takes longest. Sizes are
+    // rounded, or a stream of starts would starve a match that is a few pages smaller than the rest.
+    let size_class = read_resident_page_count(source.process_id).unwrap_or(0).next_power_of_two();
+    let priority = if is_incremental { u64::MAX } else { size_class };
+    scheduler.run_staging(priority, pass).await
 }
 
 pub(crate) async fn drop_spare(
@@ -158,6 +165,7 @@ impl<'a> Transfer<'a> {
         source: &'a Source,
         target: &HostIdentity,
         kind: TransferKind,
+        is_urgent: bool,
         prerequisites: &Prerequisites,
     ) -> anyhow::Result<(Self, Vec<u8>)> {
         let priority =
@@ -167,11 +175,19 @@ impl<'a> Transfer<'a> {
             descriptor: source.descriptor.clone(),
             epoch: source.epoch,
             kind,
+            is_urgent,
             memory_limit_bytes: source.memory_limit_bytes,
         })
         .await?;
-        let mut transfer =
-            Self { source, kind, link, content_count: 0, artifact_lengths: [0; 2], byte_count: 0 };
+        let mut transfer = Self {
+            source,
+            kind,
+            is_urgent,
+            link,
+            content_count: 0,
+            artifact_lengths: [0; 2],
+            byte_count: 0,
+        };
         transfer.query_inventory(prerequisites).await?;
         transfer.link.send_message(&Item::QueryManifest).await?;
         let inventory = transfer.receive_reply().await?;
@@ -254,7 +270,7 @@ impl<'a> Transfer<'a> {
                 let byte_count = self.byte_count;
                 report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
             }
-            self.source.host.scheduler.yield_after_chunk(self.kind).await;
+            self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
             reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;
         }
         Ok(())
@@ -281,7 +297,7 @@ impl<'a> Transfer<'a> {
             (chunk, pass) = pacer.run_paced(move || Ok((pass.read_chunk()?, pass))).await?;
             let Some(chunk) = chunk else { return Ok(()) };
             self.send_chunk(chunk).await?;
-            self.source.host.scheduler.yield_after_chunk(self.kind).await;
+            self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
         }
     }
 

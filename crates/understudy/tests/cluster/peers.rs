@@ -103,7 +103,8 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         };
         // Most exchanges start with a well-formed request for a seeding or a staging.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..2));
-        let request = encode_value(&(0u8, descriptor, epoch, kind, draw_integer(&mut random)));
+        let request =
+            encode_value(&(0u8, descriptor, epoch, kind, kind == 0, draw_integer(&mut random)));
         let request = (random.u8(..8) != 0).then_some(request);
         for frame in request.into_iter().chain([(); 6].map(|()| draw_frame(&mut random))) {
             // The agent closes the link after a refusal.
