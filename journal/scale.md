@@ -23,3 +23,44 @@ the agents staggered or test the resend collapse that `simulator.md` suspects, a
 
 Each 2-core partner sent and received about 25 MiB at once. Seeding took 280 ms after detection at the median, which is about
 75 MiB/s, the rate of those links. Fewer bytes (sub-page deltas) or faster links are the only way to 300 ms there.
+
+## What a `small` match costs on these VMs (`8a4e533`)
+
+Fifty primaries and fifty backups with one player took 1.15 cores, which is 770 microseconds a tick, and 150 saturated three cores. The tunnel
+took 40 microseconds a packet. A host of the big run can have four cores at most, so the cost had to halve: see `tick-groups.md` and `step-cost.md`.
+
+Saturated hosts reconfigured 600 times in 90 s. I suspected the per-match deadlines. A tenfold overload on one machine gave no false
+reconfiguration, which pointed to heartbeats that wait in the starved tunnel process. Match processes now have a lower priority, and the log
+names the evidence of each reconfiguration. On one-core hosts the heartbeats to 39 partners were the largest cost, so their interval now follows
+`failure_timeout`.
+
+My first rehearsal injected all its faults at once, because a `>` in an awk expression redirected the delay. Three racks and a host stopped together,
+and 28 matches that had both members there were reported as lost, as designed.
+
+## 40 hosts again: spares that had expired (`e9f7b93`)
+
+With 8 cores a host, P5 failed 48 times, with up to 6.7 s, and a failover seeded 9 MiB on average instead of 2. Each host reported 150 staged
+primaries and held 105 spares. A staging chunk yielded 300 ms to any seeding, starts are seedings, and refreshes ranked below first passes. So a
+host sent 13 chunks a second, spares expired after 48 s, and a refresh of an expired spare was a whole pass that starved the next one. The primary
+learns of an expiry only from that refresh. I stopped the churn to get a measurement at all; 125 spares a host were back when the faults began.
+
+Now only seedings for which players wait make staging yield, and refreshes have their own turns. The same schedule, with the churn, then had no
+violation and seeded 2.3 MiB. That run also had the return of former hosts (`f66fa47`), and 4 starts in flight per load machine instead of 8, so the
+gains are not separated. Sixteen starts timed out in it. My explanation is that a match a few pages smaller than the others never got a turn, so
+priorities are now rounded to a power of two. None of 60,000 `small` starts failed afterwards, which says little about `full`.
+
+I counted the step as passed because the promises held and the pooled p99 was 996 ms. T5 was missed, and the run was too short to show T6 after a rack.
+
+## 400 hosts, 60,000 matches (`95fe3d9`)
+
+The figures are in `docs/performance.md`. No promise was violated in 2,264 match-hours. The run took 367 core-hours, 158 of them before the first command.
+
+- **etcd bounds the freeze.** It wrote about 10,000 keys a second, and a rack failure caused about 22,000 writes: a claim, a status and a history for
+  each match. The last two start 0.2 s after a claim, so they compete with the claims that still wait. Delaying them during a burst is the next thing to try.
+- **A lost leader cost 0.7 s once and 1.7 s once,** where an election takes 0.3 s. The second time the new leader used 4.5 cores for a second and wrote
+  almost nothing. I do not know on what. One guess is TLS handshakes of 400 clients; another is that these VMs delay the first packet to a new peer.
+- **Listing took 4 to 5 s** from a busy 2-core machine, against 1.6 to 2.0 s on one machine with many cores.
+- **Balance is worse than simulated.** A few hosts stalled repeatedly during the start and were emptied by takeovers, one down to 31 primaries, but that
+  does not explain 128 to 175 on the others. Starts prefer the cell of their entry agent, which is the suspect.
+- In both-alive races the two members seed the same spare, the later displaces the earlier, and the earlier then excludes that host and sends a
+  whole snapshot elsewhere. The 40-host logs have over 500 such failures. One retry on the same host was not tried.
