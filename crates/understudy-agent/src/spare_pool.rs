@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use procfs::process::Process;
-use understudy_core::replica::{FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL, Replica, Role};
+use understudy_core::replica::{
+    FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL, Replica, Role, SEEDING_IDLE_TIMEOUT,
+};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::{MatchDescriptor, ReconfigurationCause};
@@ -67,6 +69,8 @@ struct Spare {
     epoch: Epoch,
     contents: Arc<Vec<ContentReference>>,
     writer: Option<Writer>,
+    /// When the writer last completed an item.
+    advanced_at: Instant,
     /// Held during each call on the process, so that a displaced writer cannot follow its successor.
     call_lock: Arc<Mutex<()>>,
     expires_at: Instant,
@@ -112,6 +116,7 @@ impl SparePool {
             epoch,
             contents: Arc::default(),
             writer: None,
+            advanced_at: Instant::now(),
             call_lock: Arc::default(),
         });
     }
@@ -177,14 +182,15 @@ pub(crate) struct SpareWriter {
 }
 
 impl SpareWriter {
-    /// Takes over the spare of the match, or starts one. The earlier writer may be on a silent host,
-    /// so it is displaced at once. The exception is staging during a seeding of the same epoch, which
-    /// gets `None`.
+    /// Takes over the spare of the match, or starts one. Returns `None` if the transfer must wait for
+    /// a seeding of the same epoch: staging always does, and a seeding with `should_wait` does while the
+    /// other advances. Any other writer is displaced, since it may be on a silent host.
     pub async fn acquire_spare(
         host: &Arc<Host>,
         descriptor: &MatchDescriptor,
         epoch: Epoch,
         kind: TransferKind,
+        should_wait: bool,
     ) -> anyhow::Result<Option<Self>> {
         ensure!(!host.is_cordoned(), "the host is cordoned");
         if !host.spares.has_spare(descriptor.id) {
@@ -202,7 +208,11 @@ impl SpareWriter {
             "epoch {epoch} is stale: the match has reached epoch {}",
             spare.epoch
         );
-        if kind == TransferKind::Staging && epoch == spare.epoch && spare.is_being_seeded() {
+        let is_advancing = spare.advanced_at.elapsed() < SEEDING_IDLE_TIMEOUT;
+        if epoch == spare.epoch
+            && spare.is_being_seeded()
+            && (kind == TransferKind::Staging || (should_wait && is_advancing))
+        {
             return Ok(None);
         }
         let usage = if kind == TransferKind::Seeding { Usage::Backup } else { Usage::Spare };
@@ -212,6 +222,7 @@ impl SpareWriter {
         );
         let writer = Writer { id: fastrand::u64(..), kind };
         spare.writer = Some(writer);
+        spare.advanced_at = Instant::now();
         spare.epoch = epoch;
         let process_id = spare.hosted.process.steps.get_process_id();
         Ok(Some(Self { host: host.clone(), match_id: descriptor.id, writer, process_id }))
@@ -229,6 +240,15 @@ impl SpareWriter {
         if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id) {
             spare.hosted.process.steps.grant_contents(&contents);
             spare.contents = contents;
+        }
+    }
+
+    /// Records that the transfer advances, so that a competing seeding keeps waiting.
+    pub fn record_progress(&self) {
+        if let Some(spare) = self.host.spares.spares.lock().get_mut(&self.match_id)
+            && spare.writer == Some(self.writer)
+        {
+            spare.advanced_at = Instant::now();
         }
     }
 

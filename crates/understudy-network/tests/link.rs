@@ -133,6 +133,28 @@ async fn reuses_an_idle_link_of_the_same_priority() {
     assert_eq!(server.receive_frame().await.unwrap(), b"reused");
 }
 
+/// Returns the `SO_PRIORITY` of the socket of this process that is connected to `peer_address`.
+fn read_socket_priority(peer_address: std::net::SocketAddr) -> Option<u32> {
+    std::fs::read_dir("/proc/self/fd").unwrap().find_map(|entry| {
+        let descriptor = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        // SAFETY: only options are read, which fails if another test has closed the descriptor.
+        let descriptor = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+        let socket = socket2::SockRef::from(&descriptor);
+        let is_link = socket.peer_addr().ok()?.as_socket()? == peer_address;
+        socket.priority().ok().filter(|_| is_link)
+    })
+}
+
+#[tokio::test]
+async fn changes_the_mark_of_an_open_link() {
+    let mut fixture = Fixture::start_trusted();
+    let (client, _server) = fixture.connect_pair(Priority::Seeding).await;
+    for (priority, expected) in [(Priority::Staging, 2), (Priority::Seeding, 0)] {
+        client.mark_packets(priority).unwrap();
+        assert_eq!(read_socket_priority(fixture.host.peer_address), Some(expected));
+    }
+}
+
 #[tokio::test]
 async fn bounds_purges_and_expires_idle_links() {
     let mut fixture = Fixture::start_trusted();

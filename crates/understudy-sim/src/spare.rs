@@ -27,6 +27,8 @@ pub(crate) struct Spare {
     pub staged_bytes: u64,
     pub damage: Option<SpareDamage>,
     pub writer: Option<Writer>,
+    /// When the writer last ran a phase.
+    pub advanced_at: Time,
     /// When the writer times out or, without one, the spare is dropped.
     expires_at: Time,
 }
@@ -59,6 +61,7 @@ impl SparePool {
             staged_bytes,
             damage: None,
             writer: None,
+            advanced_at: now,
             expires_at: now + RETIRED_LIFETIME,
         })
     }
@@ -72,6 +75,7 @@ impl SparePool {
     ) -> Option<&mut Spare> {
         let spare = self.spares.get_mut(&match_index)?;
         spare.writer.filter(|writer| writer.transfer_id == transfer_id)?;
+        spare.advanced_at = now;
         spare.expires_at = now + LINK_TIMEOUT;
         Some(spare)
     }

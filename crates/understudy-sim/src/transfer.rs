@@ -4,7 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use understudy_core::replica::{Prerequisites, Replica, ReplicaEvent, Role, SeedingProgress};
+use understudy_core::replica::{
+    COMPETING_SEEDING_TIMEOUT, Prerequisites, Replica, ReplicaEvent, Role, SEEDING_IDLE_TIMEOUT,
+    SeedingProgress,
+};
 use understudy_protocol::ids::{AgentId, ContentHash, Epoch, ReplicaId};
 use understudy_protocol::records::HostIdentity;
 
@@ -304,12 +307,26 @@ impl World {
         } else {
             STAGING_RETIREMENT_TIMEOUT
         };
-        if now - transfer.phase_started_at < timeout
-            && !self.get_agent(host).spares.has_spare(transfer.match_index)
-            && let Some(slot) = self.find_former_member(&transfer)
-        {
-            self.schedule_event(now, slot, ReplicaEvent::VerifyRecord);
-            return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
+        let (elapsed, epoch) = (now - transfer.phase_started_at, transfer.epoch);
+        if !self.get_agent(host).spares.has_spare(transfer.match_index) {
+            if self.find_target_slot(&transfer, |it| it.get_epoch() > epoch).is_some() {
+                return self.fail_transfer(transfer, 0);
+            }
+            let is_former_member =
+                |it: &Replica| it.get_role() != Role::Candidate && it.get_epoch() < epoch;
+            if elapsed < timeout
+                && let Some(slot) = self.find_target_slot(&transfer, is_former_member)
+            {
+                self.schedule_event(now, slot, ReplicaEvent::VerifyRecord);
+                return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
+            }
+            let host_time = self.get_agent(host).clock.get_host_time(now);
+            if self
+                .find_target_slot(&transfer, |it| it.is_awaiting_claim(host_time, epoch))
+                .is_some()
+            {
+                return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
+            }
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
         let agent = self.get_agent_mut(host);
@@ -320,29 +337,32 @@ impl World {
             if agent.spares.has_spare(transfer.match_index) { 0 } else { PROCESS_START_TIME };
         let spare =
             agent.spares.insert_spare(now, transfer.match_index, transfer.epoch, memory_bytes, 0);
-        let must_wait =
-            !transfer.is_seeding() && transfer.epoch == spare.epoch && spare.is_seeded();
-        if transfer.epoch < spare.epoch
-            || (must_wait && now - transfer.phase_started_at >= SPARE_WAIT_TIMEOUT)
-        {
+        let may_displace = transfer.is_seeding()
+            && (elapsed >= COMPETING_SEEDING_TIMEOUT.as_nanos() as Time
+                || now - spare.advanced_at >= SEEDING_IDLE_TIMEOUT.as_nanos() as Time);
+        let must_wait = epoch == spare.epoch && spare.is_seeded() && !may_displace;
+        if epoch < spare.epoch || (must_wait && elapsed >= SPARE_WAIT_TIMEOUT) {
             return self.fail_transfer(transfer, 0);
         }
         if must_wait {
-            return self.schedule_phase(transfer, Phase::Open, 5 * POLL_INTERVAL);
+            return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
         }
+        spare.advanced_at = now;
         let writer = Writer { transfer_id: transfer.id, is_seeding: transfer.is_seeding() };
         agent.spares.set_writer(transfer.match_index, transfer.epoch, writer);
         agent.is_load_stale = true;
         self.schedule_phase(transfer, Phase::BuildManifest, delay);
     }
 
-    /// Returns the slot of a member of an earlier epoch on the target of `transfer`.
-    fn find_former_member(&self, transfer: &Transfer) -> Option<usize> {
+    /// Returns the slot of a replica on the target of `transfer` that satisfies `predicate`.
+    fn find_target_slot(
+        &self,
+        transfer: &Transfer,
+        predicate: impl Fn(&Replica) -> bool,
+    ) -> Option<usize> {
         self.matches[transfer.match_index].slots.iter().copied().find(|slot| {
-            let replica = self.slots[*slot].get_replica();
             self.slots[*slot].host == transfer.target.0
-                && replica.get_role() != Role::Candidate
-                && replica.get_epoch() < transfer.epoch
+                && predicate(self.slots[*slot].get_replica())
         })
     }
 

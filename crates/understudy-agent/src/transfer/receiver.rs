@@ -1,10 +1,12 @@
 //! The receiving end of all exchanges on a link.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use understudy_core::replica::{ArtifactKind, Replica, ReplicaEvent, Role};
+use understudy_core::replica::{
+    ArtifactKind, COMPETING_SEEDING_TIMEOUT, Replica, ReplicaEvent, Role,
+};
 use understudy_network::link::{Link, LinkListener};
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
@@ -18,8 +20,8 @@ use crate::metrics::Traffic;
 use crate::shard::Command;
 use crate::spare_pool::SpareWriter;
 
-/// The interval at which a staging pass checks whether a seeding has released the spare.
-const SPARE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval at which a transfer checks whether the spare is available.
+const SPARE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The longest wait of a staging pass for that.
 const SPARE_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,8 +30,6 @@ const SPARE_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// output of its match meanwhile.
 const STAGING_RETIREMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const SEEDING_RETIREMENT_TIMEOUT: Duration = Duration::from_millis(100);
-
-const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The time after which a spare that does not answer is dropped. It is the limit for a call that
 /// handles one chunk; a hung process would otherwise block the repair forever.
@@ -80,21 +80,39 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
     }
 }
 
-/// Returns once this host has a spare of the match, or no member of an epoch before `epoch`. After a
-/// pause or a partition, a transfer can arrive before that member has read the record that omits it,
-/// and would start an empty process instead of using its pages.
-async fn wait_for_retirement(host: &Host, match_id: MatchId, epoch: Epoch) {
+/// Returns whether a transfer of `epoch` should wait for a replica on this host, instead of starting
+/// an empty process. It fails if a replica shows that `epoch` is stale.
+async fn should_wait_for_replica(
+    host: &Host,
+    match_id: MatchId,
+    epoch: Epoch,
+    may_wait_for_retirement: bool,
+) -> anyhow::Result<bool> {
     let mailbox = host.get_mailbox(match_id);
-    while !host.spares.has_spare(match_id) {
-        let former_member = mailbox.visit_replicas(Some(match_id), move |slots| {
-            let mut members =
-                slots.map(|slot| &slot.replica).filter(|it| it.get_role() != Role::Candidate);
-            members.find(|member| member.get_epoch() < epoch).map(|member| member.get_id())
-        });
-        let Some(replica) = former_member.await else { return };
-        mailbox.send_command(Command::Event(replica, ReplicaEvent::VerifyRecord)).await;
-        tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
-    }
+    let (latest_epoch, has_new_candidate, former_member) = mailbox
+        .visit_replicas(Some(match_id), move |slots| {
+            let (mut latest_epoch, mut has_new_candidate, mut former_member) = (epoch, false, None);
+            for replica in slots.map(|slot| &slot.replica) {
+                latest_epoch = latest_epoch.max(replica.get_epoch());
+                has_new_candidate |= replica.is_awaiting_claim(read_host_time(), epoch);
+                if replica.get_role() != Role::Candidate && replica.get_epoch() < epoch {
+                    former_member = Some(replica.get_id());
+                }
+            }
+            (latest_epoch, has_new_candidate, former_member)
+        })
+        .await;
+    ensure!(
+        epoch == latest_epoch,
+        "epoch {epoch} is stale: the match has reached epoch {latest_epoch}"
+    );
+    // After a pause or a partition, a transfer can arrive before a former member has read the record
+    // that omits it.
+    let Some(replica) = former_member.filter(|_| may_wait_for_retirement) else {
+        return Ok(has_new_candidate);
+    };
+    mailbox.send_command(Command::Event(replica, ReplicaEvent::VerifyRecord)).await;
+    Ok(true)
 }
 
 async fn acquire_spare(
@@ -103,17 +121,23 @@ async fn acquire_spare(
     epoch: Epoch,
     kind: TransferKind,
 ) -> anyhow::Result<SpareWriter> {
-    let timeout = match kind {
+    let retirement_timeout = match kind {
         TransferKind::Seeding => SEEDING_RETIREMENT_TIMEOUT,
         TransferKind::Staging => STAGING_RETIREMENT_TIMEOUT,
     };
-    let _ = tokio::time::timeout(timeout, wait_for_retirement(host, descriptor.id, epoch)).await;
-    let deadline = tokio::time::Instant::now() + SPARE_WAIT_TIMEOUT;
+    let (match_id, started_at) = (descriptor.id, Instant::now());
     loop {
-        if let Some(spare) = SpareWriter::acquire_spare(host, descriptor, epoch, kind).await? {
+        let elapsed = started_at.elapsed();
+        let should_wait = elapsed < COMPETING_SEEDING_TIMEOUT;
+        if (host.spares.has_spare(match_id)
+            || !should_wait_for_replica(host, match_id, epoch, elapsed < retirement_timeout)
+                .await?)
+            && let Some(spare) =
+                SpareWriter::acquire_spare(host, descriptor, epoch, kind, should_wait).await?
+        {
             return Ok(spare);
         }
-        ensure!(tokio::time::Instant::now() < deadline, "another member is seeding the spare");
+        ensure!(elapsed < SPARE_WAIT_TIMEOUT, "another member is seeding the spare");
         tokio::time::sleep(SPARE_POLL_INTERVAL).await;
     }
 }
@@ -143,6 +167,7 @@ async fn receive_transfer(
     };
     let mut replica_state = None;
     loop {
+        spare.record_progress();
         let item = link.receive_message().await?;
         match item {
             Item::QueryInventory(contents) => {

@@ -91,6 +91,7 @@ pub(crate) async fn seed_candidate(
         transfer.send_staging_pass(manifest).await?;
         transfer.link.send_message(&Item::QueryManifest).await?;
         manifest = transfer.receive_manifest().await?;
+        transfer.link.mark_packets(Priority::Seeding)?;
     }
     report_progress(SeedingProgress::TargetReady).await;
 
@@ -171,6 +172,10 @@ impl<'a> Transfer<'a> {
         let priority =
             if kind == TransferKind::Seeding { Priority::Seeding } else { Priority::Staging };
         let mut link = source.host.links.open_link(target, priority).await?;
+        // Queues serve the marks in strict order, so a start or a precopy would starve all staging.
+        if kind == TransferKind::Seeding && !is_urgent {
+            link.mark_packets(Priority::Staging)?;
+        }
         link.send_message(&Request::Transfer {
             descriptor: source.descriptor.clone(),
             epoch: source.epoch,
@@ -317,6 +322,9 @@ impl<'a> Transfer<'a> {
 
     async fn finish_transfer(mut self) -> anyhow::Result<u64> {
         self.receive_reply::<()>().await?;
+        if self.kind == TransferKind::Seeding && !self.is_urgent {
+            self.link.mark_packets(Priority::Seeding)?;
+        }
         self.source.host.links.release_link(self.link);
         Ok(self.byte_count)
     }

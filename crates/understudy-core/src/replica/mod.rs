@@ -51,6 +51,7 @@ pub use self::messages::answer_for_missing_replica;
 use self::reconfiguration::Reconfiguration;
 use self::replay::Upstream;
 use self::seeding::Seed;
+pub use self::seeding::{COMPETING_SEEDING_TIMEOUT, SEEDING_IDLE_TIMEOUT};
 use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
 use self::spare::SpareState;

@@ -42,6 +42,10 @@ pub(super) struct Reconfiguration {
     pub next_attempt_at: HostTime,
     /// The hosts on which an attempt has failed.
     pub excluded_agents: Vec<AgentId>,
+    /// Whether a failed transfer to the spare has been repeated. The next failure excludes its host.
+    pub has_retried_spare: bool,
+    /// Whether the latest attempt did not start because its named host is unknown, local or failed.
+    pub is_target_unavailable: bool,
     /// Whether no step may follow the snapshot until the claim, because the candidate would drift.
     pub should_hold_steps: bool,
     unfinished_report: Option<UnfinishedReport>,
@@ -50,6 +54,11 @@ pub(super) struct Reconfiguration {
 impl Reconfiguration {
     pub fn is_in_progress(&self) -> bool {
         self.timeline.is_some()
+    }
+
+    /// Returns whether staging must pause. A migration may wait for its target longer than a spare lasts.
+    pub fn is_blocking_staging(&self) -> bool {
+        self.is_in_progress() && !self.is_target_unavailable
     }
 
     pub fn get_decision_time(&self) -> Option<HostTime> {
@@ -119,6 +128,9 @@ impl Replica {
             }
             return;
         };
+        if verdict.cause != ReconfigurationCause::Migration {
+            self.cancel_precopy(turn.environment);
+        }
         self.record_verdict(turn, verdict);
         self.advance_seeding(turn, verdict);
 
@@ -132,6 +144,19 @@ impl Replica {
             self.seal_epoch();
         }
         self.claim_next_epoch(turn.now);
+    }
+
+    /// Ends the paced pass of a migration, if an urgent seeding of the spare needs no more pages. The
+    /// caller has another reason to reconfigure, so players wait.
+    fn cancel_precopy(&mut self, environment: &mut impl Environment) {
+        if let Some(candidate) = &self.reconfiguration.candidate
+            && candidate.is_precopying()
+            && let Some(spare) = self.find_seedable_spare(environment)
+            && (self.spare.has_most_pages() || spare.host.agent == candidate.member.host.agent)
+        {
+            self.dismiss_candidate(environment);
+            self.reconfiguration.timeline = None;
+        }
     }
 
     fn record_verdict<E: Environment>(&mut self, turn: &mut Turn<'_, E>, verdict: Verdict) {
@@ -260,10 +285,7 @@ impl Replica {
             self.send_to_member(turn.environment, &previous_peer.member, PeerBody::Dismissed);
         }
         let retired_host = previous_peer.filter(|peer| !peer.is_gone).map(|peer| peer.member.host);
-        self.reset_spare(
-            turn,
-            retired_host.filter(|_| timeline.cause != ReconfigurationCause::Migration),
-        );
+        self.reset_spare(turn, retired_host);
     }
 
     /// Makes this candidate the backup of `epoch`.

@@ -5,21 +5,34 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId, Step};
-use understudy_protocol::peer::PeerBody;
+use understudy_protocol::peer::{PeerBody, SpareLocation};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, Member, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
-use super::Replica;
 use super::environment::{Action, Environment, SeedingProgress};
 use super::failure::{CONTENT_TIMEOUT, REPLICA_TIMEOUT, Verdict};
 use super::follower::Follower;
 use super::log_stream::MAX_BUFFERED_BYTES;
 use super::turn::Turn;
+use super::{Replica, Role};
 use crate::detector::PeerHealth;
 use crate::placement::{PlacementRequest, Purpose};
 
 /// The delay before placement is asked again after it found no host.
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The delay before a failed transfer to the spare is repeated. A member that has lost a race reads
+/// the record meanwhile, and retires.
+const SPARE_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The longest wait of a seeding for that of the other member, which writes to the same spare.
+pub const COMPETING_SEEDING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A seeding that has not advanced for this long loses the spare to that of the other member.
+pub const SEEDING_IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// The time after the start of a candidate in which its claim is expected.
+const EXPECTED_CLAIM_TIME: Duration = Duration::from_millis(300);
 
 /// The bound on hosts that are avoided after a failed attempt. The oldest is forgotten.
 const MAX_EXCLUDED_AGENT_COUNT: usize = 16;
@@ -57,6 +70,7 @@ pub(super) enum Phase {
 pub(super) struct Candidate {
     pub member: Member,
     pub phase: Phase,
+    should_precopy: bool,
     /// Present from the snapshot on.
     pub follower: Option<Follower>,
     /// The step that was committed when the new replica started. Sealing waits for it to get there.
@@ -78,6 +92,11 @@ impl Candidate {
 
     pub fn has_caught_up(&self) -> bool {
         self.has_confirmed(self.catch_up_step)
+    }
+
+    /// Returns whether the target still receives the paced pass that precedes the snapshot.
+    pub fn is_precopying(&self) -> bool {
+        self.should_precopy && self.phase == Phase::Preparing
     }
 
     /// Returns since when the local process has delivered no part of its snapshot.
@@ -107,6 +126,14 @@ pub(super) fn exclude_agent(excluded_agents: &mut Vec<AgentId>, agent: AgentId) 
 }
 
 impl Replica {
+    /// Returns whether this is a new candidate of `epoch`. It has consumed the spare, so another
+    /// seeding to its host would be whole, and would probably lose the race.
+    pub fn is_awaiting_claim(&self, now: HostTime, epoch: Epoch) -> bool {
+        self.role == Role::Candidate
+            && self.epoch == epoch
+            && now < self.epoch_started_at + EXPECTED_CLAIM_TIME
+    }
+
     pub(super) fn is_suspended_for_snapshot(&self) -> bool {
         let candidate = self.reconfiguration.candidate.as_ref();
         candidate.is_some_and(|candidate| {
@@ -179,6 +206,14 @@ impl Replica {
             tracing::warn!(name = self.descriptor.name, epoch = %self.epoch, host = host.name, reason, "seeding failed");
             if candidate.follower.as_ref().is_some_and(|follower| follower.drift_step.is_some()) {
                 self.reconfiguration.should_hold_steps = true;
+            } else if candidate.phase == Phase::Failed
+                && self.spare.get_summary().is_some_and(|(agent, _)| agent == host.agent)
+                && self.spare.has_most_pages()
+                && !std::mem::replace(&mut self.reconfiguration.has_retried_spare, true)
+            {
+                // The other member may have displaced the transfer, which leaves the pages.
+                self.reconfiguration.next_attempt_at = turn.now + SPARE_RETRY_DELAY;
+                self.arbiter.request_read();
             } else {
                 exclude_agent(&mut self.reconfiguration.excluded_agents, host.agent);
             }
@@ -263,10 +298,12 @@ impl Replica {
         };
         self.spare.cancel_staging(turn.environment);
         let is_staged = self.spare.get_summary() == Some((target.agent, true));
+        let should_precopy = verdict.cause == ReconfigurationCause::Migration && !is_staged;
         let replica = ReplicaId(self.random.u64(..));
         self.reconfiguration.candidate = Some(Candidate {
             member: Member { replica, host: target.clone() },
             phase: Phase::Preparing,
+            should_precopy,
             follower: None,
             catch_up_step: Step(0),
             seeded_bytes: 0,
@@ -276,8 +313,20 @@ impl Replica {
             candidate: replica,
             target,
             prerequisites: self.execution.facts.get_prerequisites(),
-            should_precopy: verdict.cause == ReconfigurationCause::Migration && !is_staged,
+            should_precopy,
         });
+    }
+
+    /// Returns the spare, unless its host cannot take a candidate.
+    pub(super) fn find_seedable_spare(
+        &self,
+        environment: &impl Environment,
+    ) -> Option<&SpareLocation> {
+        self.spare.location.as_ref().filter(|spare| {
+            !self.reconfiguration.excluded_agents.contains(&spare.host.agent)
+                && !environment.is_cordoned(spare.host.agent)
+                && environment.get_health(spare.host.agent) != PeerHealth::Failed
+        })
     }
 
     fn choose_target(
@@ -293,20 +342,21 @@ impl Replica {
             }
             _ => None,
         };
-        let excluded_agents = &mut self.reconfiguration.excluded_agents;
         if let Some(name) = named_host {
             // Consuming the exclusions delays the retry of a named host that has refused.
-            let has_just_failed = !std::mem::take(excluded_agents).is_empty();
-            return environment
-                .find_host(name)
-                .filter(|host| host.agent != own_host.agent && !has_just_failed);
+            let has_just_failed =
+                !std::mem::take(&mut self.reconfiguration.excluded_agents).is_empty();
+            let host = environment.find_host(name).filter(|host| {
+                host.agent != own_host.agent
+                    && environment.get_health(host.agent) != PeerHealth::Failed
+            });
+            self.reconfiguration.is_target_unavailable = host.is_none();
+            return host.filter(|_| !has_just_failed);
         }
+        self.reconfiguration.is_target_unavailable = false;
 
-        let spare = self.spare.location.as_ref().filter(|spare| {
-            !excluded_agents.contains(&spare.host.agent)
-                && !environment.is_cordoned(spare.host.agent)
-                && environment.get_health(spare.host.agent) != PeerHealth::Failed
-        });
+        let spare = self.find_seedable_spare(environment);
+        let excluded_agents = &self.reconfiguration.excluded_agents;
         let remote_spare = spare.filter(|spare| spare.host.rack != own_host.rack);
         if verdict.is_decided
             && !(remote_spare.is_some() && self.spare.has_most_pages())
@@ -344,7 +394,7 @@ impl Replica {
             (Some(target), Some(spare)) if target.rack == own_host.rack => Some(spare.host.clone()),
             (None, Some(spare)) => Some(spare.host.clone()),
             (None, None) => {
-                excluded_agents.clear();
+                self.reconfiguration.excluded_agents.clear();
                 None
             }
             (target, _) => target,

@@ -68,6 +68,7 @@ pub(super) struct SpareState {
     is_staging: bool,
     /// Since when the host of the spare has counted as failed.
     failed_since: Option<HostTime>,
+    pass_started_at: HostTime,
     next_pass_at: HostTime,
     /// An estimate of the size of the match.
     largest_pass_bytes: u64,
@@ -231,7 +232,9 @@ impl Replica {
         let changed_bytes = spare.is_staged.then_some(byte_count);
         state.largest_pass_bytes = state.largest_pass_bytes.max(byte_count);
         let interval = compute_refresh_interval(changed_bytes, state.largest_pass_bytes);
-        state.next_pass_at = now + interval.mul_f32(0.75 + self.random.f32() / 4.0);
+        // The earliest pages of a first pass are as old as the pass is long.
+        let interval_start = if spare.is_staged { now } else { state.pass_started_at };
+        state.next_pass_at = interval_start + interval.mul_f32(0.75 + self.random.f32() / 4.0);
         state.excluded_agents.clear();
         if !std::mem::replace(&mut spare.is_staged, true) {
             state.next_announcement_at = now;
@@ -243,7 +246,7 @@ impl Replica {
     pub(super) fn maintain_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         if self.role != Role::Primary
             || self.backup.is_none()
-            || self.reconfiguration.is_in_progress()
+            || self.reconfiguration.is_blocking_staging()
             || self.is_fenced()
             || self.execution.facts.status.exit_status.is_some()
         {
@@ -297,6 +300,7 @@ impl Replica {
             return turn.wake_at(self.spare.next_pass_at);
         };
         self.spare.is_staging = true;
+        self.spare.pass_started_at = turn.now;
         turn.environment.perform_action(Action::StageSpare {
             target: spare.host.clone(),
             prerequisites: self.execution.facts.get_prerequisites(),

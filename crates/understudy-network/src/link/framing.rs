@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -159,6 +160,12 @@ impl Link {
     /// Returns the priority that the link was opened with.
     pub fn get_priority(&self) -> Priority {
         self.priority
+    }
+
+    /// Marks the packets that this end sends from now on as those of `priority`. The caller restores
+    /// the mark of [`Self::get_priority`] before it releases the link.
+    pub fn mark_packets(&self, priority: Priority) -> Result<(), LinkError> {
+        Ok(priority.get_traffic_class().mark_socket(SockRef::from(self.frames.get_socket()))?)
     }
 
     /// Waits until the kernel is ready for more, so that the caller need not hold a frame meanwhile.

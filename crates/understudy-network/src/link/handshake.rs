@@ -14,7 +14,6 @@ use understudy_protocol::records::HostIdentity;
 use super::framing::{FrameStream, buffer_socket};
 use super::tls::{get_host_name, verify_host_name};
 use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
-use crate::traffic_class::TrafficClass;
 
 const LINK_PROTOCOL_VERSION: u32 = 1;
 
@@ -118,12 +117,8 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 }
 
 fn mark_socket(socket: &TcpStream, priority: Priority) -> io::Result<()> {
-    let class = match priority {
-        Priority::Seeding => TrafficClass::Seeding,
-        Priority::Staging => {
-            SockRef::from(socket).set_send_buffer_size(STAGING_SEND_BUFFER_BYTES)?;
-            TrafficClass::Staging
-        }
-    };
-    class.mark_socket(SockRef::from(socket))
+    if priority == Priority::Staging {
+        SockRef::from(socket).set_send_buffer_size(STAGING_SEND_BUFFER_BYTES)?;
+    }
+    priority.get_traffic_class().mark_socket(SockRef::from(socket))
 }

@@ -17,6 +17,8 @@ pub use tls::{HOST_DNS_NAME, TlsError, TlsIdentity};
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::AgentId;
 
+use crate::traffic_class::TrafficClass;
+
 /// The urgency of the traffic on a link. Each has its own connections and packet marks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Priority {
@@ -24,6 +26,15 @@ pub enum Priority {
     Seeding,
     /// Background refresh of a spare.
     Staging,
+}
+
+impl Priority {
+    fn get_traffic_class(self) -> TrafficClass {
+        match self {
+            Self::Seeding => TrafficClass::Seeding,
+            Self::Staging => TrafficClass::Staging,
+        }
+    }
 }
 
 /// The reason why a link could not be opened or used.

@@ -139,6 +139,101 @@ fn seeding_without_a_staged_spare_prefers_a_former_host() {
     assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 1_500);
 }
 
+const PAIR_PARTITION: Fault =
+    Fault::Network(Remote::Host(Backup), Direction::Both, Impairment::PARTITION);
+
+#[test]
+fn race_of_both_members_sends_only_changed_pages() {
+    let faults = [plan_fault(LARGE_START, Primary, PAIR_PARTITION, 300)];
+    for changing_bytes in [MEBIBYTE / 16, 8 * MEBIBYTE] {
+        let outcomes = run_variants(6, &faults, |scenario| {
+            configure_slow_transfer(scenario);
+            scenario.matches[0].changing_bytes = changing_bytes;
+        });
+        assert_reconfigurations(&outcomes, 1);
+        // The start sends 512 MiB. Up to two refreshes, one seeding and one pass follow.
+        let max_bytes = 513 * MEBIBYTE + 4 * changing_bytes;
+        assert!(outcomes.iter().all(|it| it.transferred_bytes <= max_bytes), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn member_keeps_the_spare_if_the_other_crashes_during_their_race() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(LARGE_START, Primary, PAIR_PARTITION, 200),
+            plan_fault(LARGE_START + 150, target, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(6, &faults, |scenario| {
+            configure_slow_transfer(scenario);
+            scenario.matches[0].changing_bytes = 8 * MEBIBYTE;
+        });
+        assert_freeze(&outcomes, 1_000);
+    }
+}
+
+#[test]
+fn displaced_member_seeds_the_spare_again() {
+    // The backup takes the spare from the paused primary, and crashes before it has a candidate.
+    let faults = [
+        plan_fault(LARGE_START, Primary, PAIR_PARTITION, 800),
+        plan_fault(LARGE_START + 250, Primary, Fault::Pause, 600),
+        plan_fault(LARGE_START + 750, Backup, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(6, &faults, |scenario| {
+        configure_slow_transfer(scenario);
+        scenario.matches[0].changing_bytes = 32 * MEBIBYTE;
+    });
+    assert_freeze(&outcomes, 2_000);
+}
+
+#[test]
+fn crash_during_the_precopy_of_a_migration_uses_the_spare() {
+    for target in [Primary, Backup] {
+        for destination in 0..6 {
+            let migration = Fault::Migrate { destination: Some(destination) };
+            let faults = [
+                plan_fault(LARGE_START, target, migration, 8_000),
+                plan_fault(LARGE_START + 20, target, Fault::Crash, 0),
+            ];
+            let outcomes = run_variants(6, &faults, |scenario| {
+                configure_slow_transfer(scenario);
+                scenario.matches[0].changing_bytes = 8 * MEBIBYTE;
+            });
+            assert_freeze(&outcomes, 1_000);
+        }
+    }
+}
+
+#[test]
+fn migrated_member_replaces_the_spare_that_its_migration_used() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(LARGE_START, target, Fault::Migrate { destination: None }, 500),
+            plan_fault(LARGE_START + 1_000, Primary, Fault::Crash, 0),
+        ];
+        assert_freeze(&run_variants(6, &faults, configure_slow_transfer), 500);
+    }
+}
+
+#[test]
+fn migration_to_a_dead_host_does_not_prevent_restaging() {
+    let mut results = Vec::new();
+    // One of the destinations is the host of the spare.
+    for destination in 0..6 {
+        let migration = Fault::Migrate { destination: Some(destination) };
+        let faults = [
+            plan_fault(LARGE_START, Spare, Fault::Crash, 0),
+            plan_fault(LARGE_START, Backup, migration, 20_000),
+            plan_fault(LARGE_START + 15_000, Primary, Fault::Crash, 0),
+        ];
+        let mut scenario = Scenario::new(0, 6, faults.to_vec());
+        configure_slow_transfer(&mut scenario);
+        results.push(run_scenario(scenario).map(|it| it.longest_gap));
+    }
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
 #[test]
 fn dead_former_host_does_not_delay_restaging() {
     for target in [Primary, Backup, Spare] {
