@@ -1,11 +1,14 @@
 //! The values that the arbiter stores, as versioned JSON.
 
+mod positional;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+use self::positional::Positional;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId};
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
@@ -32,6 +35,11 @@ struct Envelope<T> {
     value: T,
 }
 
+fn encode_envelope(value: impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&Envelope { version: RECORD_FORMAT_VERSION, value })
+        .expect("records contain only string-keyed maps")
+}
+
 /// A value that is stored under `KEY_PREFIX` followed by a match name or a host name.
 pub trait StoredRecord: Serialize + DeserializeOwned {
     /// The prefix of all keys of this type.
@@ -44,17 +52,22 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
 
     /// Returns the stored form.
     fn encode_record(&self) -> Vec<u8> {
-        serde_json::to_vec(&Envelope { version: RECORD_FORMAT_VERSION, value: self })
-            .expect("records contain only string-keyed maps")
+        encode_envelope(self)
     }
 
-    /// Parses the stored form, after checking its version.
+    /// Parses the stored form and checks its version.
     fn decode_record(bytes: &[u8]) -> Result<Self, RecordError> {
-        let envelope: Envelope<&serde_json::value::RawValue> = serde_json::from_slice(bytes)?;
-        if envelope.version != RECORD_FORMAT_VERSION {
-            return Err(RecordError::UnsupportedVersion(envelope.version));
+        let check_version = |version| match version {
+            RECORD_FORMAT_VERSION => Ok(()),
+            _ => Err(RecordError::UnsupportedVersion(version)),
+        };
+        match serde_json::from_slice(bytes) {
+            Ok(Envelope { version, value }) => check_version(version).map(|()| value),
+            Err(error) => {
+                check_version(serde_json::from_slice::<Envelope<IgnoredAny>>(bytes)?.version)?;
+                Err(error.into())
+            }
         }
-        Ok(serde_json::from_str(envelope.value.get())?)
     }
 }
 
@@ -213,6 +226,10 @@ pub struct MatchRecord {
 
 impl StoredRecord for MatchRecord {
     const KEY_PREFIX: &'static str = "matches/";
+
+    fn encode_record(&self) -> Vec<u8> {
+        encode_envelope(Positional(self))
+    }
 }
 
 /// One completed reconfiguration. Durations are microseconds since the last message from the lost
@@ -264,4 +281,8 @@ pub struct MatchStatus {
 
 impl StoredRecord for MatchStatus {
     const KEY_PREFIX: &'static str = "status/";
+
+    fn encode_record(&self) -> Vec<u8> {
+        encode_envelope(Positional(self))
+    }
 }
