@@ -18,5 +18,5 @@ pub use builtin::{ServeError, serve_builtin};
 pub use client::{Arbiter, CALL_TIMEOUT, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versioned};
 pub use config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
 pub use error::ArbiterError;
-pub use listing::{ListOptions, RecordList};
+pub use listing::{ListOptions, RecordList, RecordPages};
 pub use local_etcd::{LocalEtcd, LocalEtcdOptions};

@@ -1,15 +1,20 @@
 //! Paged listing and counting of the records of one type.
 
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
-use crate::request::{Entry, Scan, Selection};
+use crate::request::{Entry, Scan, ScanResult, Selection};
 
 /// The number of entries per request. etcd 3.4 walks its index to the end of the range for every
 /// page, so small pages make a listing quadratic.
 const PAGE_ENTRY_COUNT: usize = 8192;
+
+/// The number of pages that wait for the consumer. The next request is sent once there is room.
+const PREFETCHED_PAGE_COUNT: usize = 2;
 
 /// The records to list. The default selects all.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -36,6 +41,33 @@ pub struct RecordList<T> {
     pub revision: Revision,
 }
 
+/// A page that has been read.
+struct FetchedPage<T> {
+    decoder: JoinHandle<RecordList<T>>,
+    is_last: bool,
+}
+
+/// A listing in progress, which reads and decodes ahead of its consumer. Dropping it cancels it.
+pub struct RecordPages<T> {
+    pages: mpsc::Receiver<Result<FetchedPage<T>, ArbiterError>>,
+    is_complete: bool,
+    _fetch_task: JoinSet<()>,
+}
+
+impl<T> RecordPages<T> {
+    /// Returns the next page, or `None` after the last one. There is at least one page. Its
+    /// `has_more` says whether any record follows it, within `limit` or not.
+    pub async fn receive_page(&mut self) -> Result<Option<RecordList<T>>, ArbiterError> {
+        if self.is_complete {
+            return Ok(None);
+        }
+        let create_error = || ArbiterError::Unavailable("the listing was cancelled".into());
+        let page = self.pages.recv().await.ok_or_else(create_error)??;
+        self.is_complete = page.is_last;
+        page.decoder.await.map(Some).map_err(|error| ArbiterError::Unavailable(error.to_string()))
+    }
+}
+
 impl Arbiter {
     /// Lists the records of type `T`. Each page is linearizable, but the list is not a snapshot:
     /// a record that changes during the call appears in its old or its new version. A record that
@@ -44,6 +76,36 @@ impl Arbiter {
         &self,
         options: ListOptions,
     ) -> Result<RecordList<T>, ArbiterError> {
+        let mut pages = self.start_listing::<T>(options);
+        let mut list = pages.receive_page().await?.expect("a listing has at least one page");
+        while let Some(mut page) = pages.receive_page().await? {
+            list.records.append(&mut page.records);
+            list.last_name = page.last_name.or(list.last_name);
+            list.has_more = page.has_more;
+        }
+        Ok(list)
+    }
+
+    /// Starts the listing of [`Self::list_records`], for a consumer that takes one page at a time.
+    pub fn start_listing<T: StoredRecord + Send + 'static>(
+        &self,
+        options: ListOptions,
+    ) -> RecordPages<T> {
+        let (sender, pages) = mpsc::channel(PREFETCHED_PAGE_COUNT);
+        let (arbiter, mut fetch_task) = (self.clone(), JoinSet::new());
+        fetch_task.spawn(async move {
+            if let Err(error) = arbiter.fetch_pages(options, &sender).await {
+                _ = sender.send(Err(error)).await;
+            }
+        });
+        RecordPages { pages, is_complete: false, _fetch_task: fetch_task }
+    }
+
+    async fn fetch_pages<T: StoredRecord + Send + 'static>(
+        &self,
+        options: ListOptions,
+        sender: &mpsc::Sender<Result<FetchedPage<T>, ArbiterError>>,
+    ) -> Result<(), ArbiterError> {
         let mut remaining_count = options.limit.unwrap_or(usize::MAX);
         if remaining_count == 0 {
             return Err(ArbiterError::InvalidRequest("limit is 0; expected at least 1".into()));
@@ -53,30 +115,20 @@ impl Arbiter {
             Some(name) => format_checked_key::<T>(name)? + "\0",
             None => T::KEY_PREFIX.to_owned(),
         };
-        let mut first_revision = None;
-        let mut decoders = Vec::new();
-        let mut last_name = None;
-        let (has_more, revision) = loop {
+        while let Ok(permit) = sender.reserve().await {
             let limit = remaining_count.min(PAGE_ENTRY_COUNT) as u32;
             let selection = Selection::Entries { limit, changed_since };
             let page = self.scan_keys(create_scan::<T>(start, selection)).await?;
-            let revision = *first_revision.get_or_insert(page.revision);
             remaining_count = remaining_count.saturating_sub(page.entries.len());
-            let next_start = page.entries.last().map(|entry| format!("{}\0", entry.key));
-            last_name = page.entries.last().map(extract_name::<T>).or(last_name);
+            let last_entry = page.entries.last().filter(|_| page.has_more && remaining_count > 0);
+            let next_start = last_entry.map(|entry| format!("{}\0", entry.key));
             // Decoding overlaps the next request, and does not stall the runtime's other tasks.
-            decoders.push(tokio::task::spawn_blocking(move || decode_page::<T>(&page.entries)));
-            match next_start {
-                Some(next_start) if page.has_more && remaining_count > 0 => start = next_start,
-                _ => break (page.has_more, revision),
-            }
-        };
-        let mut records = Vec::new();
-        for decoder in decoders {
-            let page = decoder.await.map_err(|error| ArbiterError::Unavailable(error.to_string()));
-            records.append(&mut page?);
+            let decoder = tokio::task::spawn_blocking(move || decode_page(page));
+            permit.send(Ok(FetchedPage { decoder, is_last: next_start.is_none() }));
+            let Some(next_start) = next_start else { break };
+            start = next_start;
         }
-        Ok(RecordList { records, last_name, has_more, revision })
+        Ok(())
     }
 
     /// Returns the number of records of type `T`.
@@ -97,11 +149,14 @@ fn extract_name<T: StoredRecord>(entry: &Entry) -> String {
     entry.key.strip_prefix(T::KEY_PREFIX).unwrap_or(&entry.key).to_owned()
 }
 
-fn decode_page<T: StoredRecord>(entries: &[Entry]) -> Vec<(String, Versioned<T>)> {
+fn decode_page<T: StoredRecord>(page: ScanResult) -> RecordList<T> {
     let decode_named_entry = |entry: &Entry| {
         let record = decode_entry(entry)
             .inspect_err(|error| tracing::warn!(%error, "omitting a record from a listing"));
         Some((extract_name::<T>(entry), record.ok()?))
     };
-    entries.iter().filter_map(decode_named_entry).collect()
+    let last_name = page.entries.last().map(extract_name::<T>);
+    let mut records = Vec::with_capacity(page.entries.len());
+    records.extend(page.entries.into_iter().filter_map(|entry| decode_named_entry(&entry)));
+    RecordList { records, last_name, has_more: page.has_more, revision: page.revision }
 }

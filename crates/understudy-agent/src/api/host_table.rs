@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use understudy_arbiter::{ListOptions, Versioned};
 use understudy_core::detector::PeerHealth;
@@ -71,7 +72,7 @@ impl HostEntry {
 /// A table must be read after the match records that it is compared with. An agent registers before
 /// it becomes a member, so another agent under the name of a member is then a later one.
 #[derive(Debug, Default)]
-pub(super) struct HostTable(pub(super) BTreeMap<String, HostEntry>);
+pub(super) struct HostTable(pub(super) HashMap<String, HostEntry>);
 
 impl HostTable {
     pub(super) fn get_condition(&self, identity: &HostIdentity) -> AgentCondition {

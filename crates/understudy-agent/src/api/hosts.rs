@@ -43,7 +43,9 @@ impl ApiState {
                 table.0.entry(identity.name.clone()).and_modify(|entry| entry.load = summary.load);
             }
         }
-        table.0.values().map(HostEntry::describe_host).collect()
+        let mut hosts: Vec<_> = table.0.values().map(HostEntry::describe_host).collect();
+        hosts.sort_by(|left, right| left.name.cmp(&right.name));
+        hosts
     }
 
     /// Returns the response of the host `name`, or `None` if that is this host.

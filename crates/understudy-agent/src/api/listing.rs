@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::{IntoResponse, Response};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use futures_util::future::try_join_all;
+use understudy_arbiter::ListOptions;
 use understudy_operator::api::{
     ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, Overview, RecentFailover,
 };
@@ -15,11 +17,13 @@ use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
+use super::match_scan::{MatchBatch, MatchScan};
+use super::page_encoder::PageEncoder;
 use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
 use super::{ApiState, SharedState};
 use crate::match_history::{HistoryArchive, MAX_STATUS_HISTORY_LENGTH, merge_history};
 
-/// Four requests to the arbiter, whose transfer and decoding overlap only within one page.
+/// Four batches. Their transfer from the arbiter and their encoding overlap only within one page.
 const MAX_PAGE_LENGTH: usize = 32_768;
 const RECENT_FAILOVER_COUNT: usize = 50;
 /// An overview is reused for this long for each page that it scanned, which bounds the load that
@@ -34,6 +38,7 @@ const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(2);
 pub(super) async fn list_matches(
     State(state): SharedState,
     UrlQuery(query): UrlQuery<ListMatchesQuery>,
+    headers: HeaderMap,
 ) -> ApiResult<Response> {
     let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH);
     if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
@@ -41,22 +46,32 @@ pub(super) async fn list_matches(
         return Err(RequestError::reject_request(message));
     }
     let labels = parse_labels(query.labels.as_deref().unwrap_or_default())?;
-    let page = state.read_page(query.start_after, limit).await?;
+    let options = ListOptions {
+        start_after: query.start_after,
+        limit: Some(limit),
+        ..ListOptions::default()
+    };
+    let mut scan = MatchScan::start_scan(&state, options);
     let is_selected = move |summary: &MatchInfo| {
         let hosts = [&summary.primary, &summary.backup, &summary.spare];
         query.state.is_none_or(|state| state == summary.state)
             && (query.host.is_none() || hosts.contains(&&query.host))
             && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
     };
-    // A full page takes tens of milliseconds, which a claim on the same worker must not wait for.
-    let encode_page = move || {
-        let matches = (page.matches.iter())
-            .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &page.hosts))
-            .filter(is_selected)
-            .collect();
-        Json(MatchPage { matches, next_start_after: page.next_start_after }).into_response()
-    };
-    Ok(tokio::task::spawn_blocking(encode_page).await?)
+    let mut encoder = PageEncoder::new(&headers)?;
+    while let Some(MatchBatch { matches, hosts }) = scan.read_batch().await? {
+        let is_selected = is_selected.clone();
+        // A batch takes milliseconds, which a claim on the same worker must not wait for.
+        let encode_batch = move || {
+            (matches.into_iter())
+                .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &hosts))
+                .filter(is_selected)
+                .try_for_each(|summary| encoder.append_match(&summary))
+                .map(|()| encoder)
+        };
+        encoder = tokio::task::spawn_blocking(encode_batch).await??;
+    }
+    Ok(encoder.finish_page(scan.next_start_after.as_deref())?)
 }
 
 fn parse_labels(text: &str) -> ApiResult<Vec<(String, String)>> {
@@ -107,28 +122,26 @@ pub(super) async fn get_overview(State(state): SharedState) -> ApiResult<Json<Ov
 async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
     let mut match_counts = BTreeMap::new();
     let mut recent_failovers = Vec::new();
-    let (mut start_after, mut page_count) = (None, 0);
-    loop {
-        let page = state.read_page(start_after, MAX_PAGE_LENGTH).await?;
-        page_count += 1;
-        for stored in &page.matches {
+    let mut scan = MatchScan::start_scan(state, ListOptions::default());
+    let mut match_count = 0;
+    while let Some(batch) = scan.read_batch().await? {
+        match_count += batch.matches.len();
+        for stored in &batch.matches {
             let record = &stored.record.value;
-            *match_counts.entry(derive_state(record, &page.hosts)).or_default() += 1;
+            *match_counts.entry(derive_state(record, &batch.hosts)).or_default() += 1;
         }
-        let statuses = page.matches.iter().filter_map(|stored| {
+        let statuses = batch.matches.iter().filter_map(|stored| {
             Some((stored.record.value.descriptor.name.as_str(), stored.status.as_ref()?))
         });
         for (name, status) in statuses {
             recent_failovers.extend(list_failovers(name, &status.history));
         }
         keep_latest_failovers(&mut recent_failovers);
-        start_after = page.next_start_after;
-        if start_after.is_none() {
-            add_archived_failovers(state, &mut recent_failovers).await?;
-            let hosts = state.describe_hosts(page.hosts);
-            return Ok((Overview { hosts, match_counts, recent_failovers }, page_count));
-        }
     }
+    add_archived_failovers(state, &mut recent_failovers).await?;
+    let hosts = state.describe_hosts(state.read_all_hosts().await?);
+    let page_count = match_count.div_ceil(MAX_PAGE_LENGTH).max(1) as u32;
+    Ok((Overview { hosts, match_counts, recent_failovers }, page_count))
 }
 
 /// Adds older failovers of the matches in `failovers`. No other match can have a recent one.

@@ -1,9 +1,6 @@
 //! Reads of match records, and the writes that no member of a match is left to make.
 
-use std::collections::BTreeMap;
-
-use futures_util::{StreamExt, stream};
-use understudy_arbiter::{ListOptions, Versioned};
+use understudy_arbiter::Versioned;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchState};
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
 
@@ -14,9 +11,6 @@ use super::summary::{derive_state, rank_members, summarize_match};
 use crate::clock::read_wall_time;
 use crate::retention::delete_status;
 
-/// The limit on the writes that one listing makes at a time. They share a queue with claims.
-const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
-
 /// The records of one match.
 pub(super) struct StoredMatch {
     pub(super) record: Versioned<MatchRecord>,
@@ -25,7 +19,10 @@ pub(super) struct StoredMatch {
 
 impl StoredMatch {
     /// Discards a `status` that an earlier match with the same name left behind.
-    fn new(record: Versioned<MatchRecord>, status: Option<Versioned<MatchStatus>>) -> Self {
+    pub(super) fn new(
+        record: Versioned<MatchRecord>,
+        status: Option<Versioned<MatchStatus>>,
+    ) -> Self {
         let id = record.value.descriptor.id;
         Self { record, status: status.map(|it| it.value).filter(|status| status.id == id) }
     }
@@ -62,13 +59,6 @@ impl MatchView {
     }
 }
 
-/// Consecutive matches in the order of their names, and all hosts.
-pub(super) struct StoredPage {
-    pub(super) matches: Vec<StoredMatch>,
-    pub(super) hosts: HostTable,
-    pub(super) next_start_after: Option<String>,
-}
-
 impl ApiState {
     /// Returns the match `name`. It is an error if there is none, or if it has not `expected_id`.
     pub(super) async fn read_match(
@@ -94,46 +84,8 @@ impl ApiState {
         Ok(stored.map(|stored| MatchView { stored, hosts }))
     }
 
-    pub(super) async fn read_page(
-        &self,
-        start_after: Option<String>,
-        limit: usize,
-    ) -> ApiResult<StoredPage> {
-        let options = ListOptions { start_after, limit: Some(limit), changed_since: None };
-        let (records, mut statuses) = tokio::try_join!(
-            self.arbiter.list_records::<MatchRecord>(options.clone()),
-            self.arbiter.list_records::<MatchStatus>(options.clone()),
-        )?;
-        let last_name = records.last_name;
-        // A status without a record shortens the range that a page of statuses covers.
-        let mut status_by_name = BTreeMap::new();
-        loop {
-            let start_after = statuses.last_name;
-            status_by_name.extend(statuses.records);
-            if !statuses.has_more || start_after >= last_name {
-                break;
-            }
-            statuses = self.arbiter.list_records(ListOptions { start_after, ..options }).await?;
-        }
-        let hosts = self.read_all_hosts().await?;
-
-        let (orphans, mut matches): (Vec<_>, Vec<_>) = (records.records.into_iter())
-            .map(|(name, record)| StoredMatch::new(record, status_by_name.remove(&name)))
-            .partition(|stored| self.needs_settlement(&stored.record.value, &hosts));
-        if !orphans.is_empty() {
-            let settlements = stream::iter(orphans).map(|it| self.settle_orphan(it, &hosts));
-            let results: Vec<_> =
-                settlements.buffer_unordered(MAX_CONCURRENT_WRITE_COUNT).collect().await;
-            for result in results {
-                matches.extend(result?);
-            }
-            matches.sort_by_cached_key(|stored| stored.record.value.descriptor.name.clone());
-        }
-        Ok(StoredPage { matches, hosts, next_start_after: last_name.filter(|_| records.has_more) })
-    }
-
     /// Returns whether a write is due that only a member would otherwise make, and none can.
-    fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
+    pub(super) fn needs_settlement(&self, record: &MatchRecord, hosts: &HostTable) -> bool {
         let [best_condition, _] = rank_members(record, hosts);
         match &record.end {
             None => best_condition == AgentCondition::Replaced,
@@ -146,7 +98,7 @@ impl ApiState {
 
     /// Records the loss of a match whose members are both gone for good, or deletes such a match
     /// after its retention time. Returns what is stored afterwards.
-    async fn settle_orphan(
+    pub(super) async fn settle_orphan(
         &self,
         stored: StoredMatch,
         hosts: &HostTable,

@@ -1,6 +1,7 @@
 //! The client of the operator API.
 
 mod failover;
+mod listing;
 pub mod transport;
 
 use std::io::{self, Write};
@@ -16,9 +17,9 @@ use self::failover::EndpointSet;
 use self::transport::{ApiRequest, Transport, convert_body_error, decode_body, read_body};
 use crate::AdminConfig;
 use crate::api::{
-    ApiError, ErrorCode, HostInfo, IssueTokensRequest, LOG_COMPLETE_HEADER, ListMatchesQuery,
-    LogChunk, LogsQuery, MatchDetails, MatchInfo, MatchPage, MigrateRequest, ReplicaInfo,
-    SignalRequest, StartMatchRequest, StopRequest, TokenList, validate_name,
+    ApiError, ErrorCode, HostInfo, IssueTokensRequest, LOG_COMPLETE_HEADER, LogChunk, LogsQuery,
+    MatchDetails, MatchInfo, MigrateRequest, ReplicaInfo, SignalRequest, StartMatchRequest,
+    StopRequest, TokenList, validate_name,
 };
 
 /// The reason why a call failed.
@@ -101,28 +102,6 @@ impl ApiClient {
     pub async fn start_match(&self, request: &StartMatchRequest) -> Result<MatchInfo, ClientError> {
         request.validate_values().map_err(ClientError::InvalidInput)?;
         self.fetch_json(ApiRequest::new(Method::POST, "/v1/matches").set_body(request)).await
-    }
-
-    /// Returns all matches, sorted by name.
-    pub async fn list_matches(&self) -> Result<Vec<MatchInfo>, ClientError> {
-        self.find_matches(ListMatchesQuery::default()).await
-    }
-
-    /// Returns the matches that `query` selects, from all pages, sorted by name.
-    pub async fn find_matches(
-        &self,
-        mut query: ListMatchesQuery,
-    ) -> Result<Vec<MatchInfo>, ClientError> {
-        let mut matches = Vec::new();
-        loop {
-            let request = ApiRequest::new(Method::GET, "/v1/matches").set_query(&query);
-            let page: MatchPage = self.fetch_json(request).await?;
-            matches.extend(page.matches);
-            query.start_after = page.next_start_after;
-            if query.start_after.is_none() {
-                return Ok(matches);
-            }
-        }
     }
 
     /// Returns the state and the failover history of a match.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::ClientError;
-use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER};
+use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER, PAGE_ENCODING};
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
 /// The time without a response after which the health of the agent is probed.
@@ -37,12 +37,19 @@ pub struct ApiRequest {
     path_and_query: String,
     body: Bytes,
     is_forwarded: bool,
+    accepts_compression: bool,
 }
 
 impl ApiRequest {
     /// Creates a request without a body. Names in `path` must have been validated.
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path_and_query: path.into(), body: Bytes::new(), is_forwarded: false }
+        Self {
+            method,
+            path_and_query: path.into(),
+            body: Bytes::new(),
+            is_forwarded: false,
+            accepts_compression: false,
+        }
     }
 
     /// Appends the fields of `query` to the URL.
@@ -63,6 +70,12 @@ impl ApiRequest {
     #[must_use]
     pub fn mark_forwarded(self) -> Self {
         Self { is_forwarded: true, ..self }
+    }
+
+    /// Allows the agent to compress the body of the response.
+    #[must_use]
+    pub(super) fn accept_compression(self) -> Self {
+        Self { accepts_compression: true, ..self }
     }
 }
 
@@ -119,6 +132,9 @@ impl Transport {
             .header(CONTENT_TYPE, "application/json");
         if request.is_forwarded {
             builder = builder.header(FORWARDED_HEADER, "true");
+        }
+        if request.accepts_compression {
+            builder = builder.header(ACCEPT_ENCODING, PAGE_ENCODING);
         }
         let http_request = builder
             .body(Full::new(request.body.clone()))

@@ -4,9 +4,14 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
+use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use understudy_operator::AdminConfig;
+use understudy_arbiter::Arbiter;
+use understudy_operator::api::{ListMatchesQuery, MatchState};
+use understudy_operator::{AdminConfig, AgentConfig, ApiClient};
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_testing::{expect_success, wait_until};
 
 use crate::support::{TIMEOUT, TestCluster, get_text};
@@ -110,6 +115,52 @@ fn starts_and_pages_matches_and_rejects_bad_requests() {
         assert_eq!(status, expected_status, "{request}: {error}");
         assert!(get_text(&error["message"]).contains(expected_text), "{request}: {error}");
     }
+}
+
+#[tokio::test]
+async fn joins_records_and_statuses_across_batches_and_pages() {
+    const COPY_COUNT: usize = 20_000;
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 60s");
+    cluster.start_match("real", "");
+    let config = AgentConfig::load_file(cluster.get_path("cluster/hosts/host-1/agent.toml"));
+    let arbiter = Arbiter::connect_client(&config.unwrap().arbiter).await.unwrap();
+    wait_until(|| cluster.get_match("real")["spare"].is_string(), TIMEOUT);
+    let record = arbiter.get_record::<MatchRecord>("real").await.unwrap().unwrap().value;
+    let status = arbiter.get_record::<MatchStatus>("real").await.unwrap().unwrap().value;
+    let format_name = |index: usize| format!("copy-{index:05}");
+    let has_record = |index: &usize| !index.is_multiple_of(7);
+    let has_status = |index: usize| !index.is_multiple_of(11);
+    let is_lost = |index: usize| index == 12_345;
+    let write_copy = async |index| {
+        let (name, mut record) = (format_name(index), record.clone());
+        record.descriptor.name.clone_from(&name);
+        if is_lost(index) {
+            [record.primary.host.agent, record.backup.host.agent] = [AgentId(0); 2];
+        }
+        if has_record(&index) {
+            arbiter.put_record(&name, &record).await.unwrap();
+        }
+        if has_status(index) {
+            arbiter.put_record(&name, &status).await.unwrap();
+        }
+    };
+    stream::iter(0..COPY_COUNT).for_each_concurrent(256, &write_copy).await;
+
+    let describe_copy = |index| match is_lost(index) {
+        true => (format_name(index), MatchState::Lost, false, true),
+        false => (format_name(index), MatchState::Protected, has_status(index), false),
+    };
+    let mut expected: Vec<_> = (0..COPY_COUNT).filter(has_record).map(describe_copy).collect();
+    expected.push(("real".into(), MatchState::Protected, true, false));
+    let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
+    for limit in [None, Some(9_000), Some(1_000)] {
+        let matches = client.find_matches(ListMatchesQuery { limit, ..Default::default() }).await;
+        let actual = (matches.unwrap().into_iter())
+            .map(|it| (it.name, it.state, it.spare.is_some(), it.ended_at.is_some()));
+        assert!(actual.eq(expected.iter().cloned()), "limit {limit:?}");
+    }
+    let (_, overview) = fetch_json(&cluster, "GET /v1/overview", "");
+    assert_eq!(overview["match_counts"], json!({"protected": expected.len() - 1, "lost": 1}));
 }
 
 #[test]

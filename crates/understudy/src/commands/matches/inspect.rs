@@ -10,7 +10,9 @@ use strum::VariantNames;
 use understudy_operator::ApiClient;
 use understudy_operator::api::{Failover, ListMatchesQuery, MatchDetails, MatchInfo, MatchState};
 
-use crate::output::{format_optional, print_json, print_line, print_table, print_titled_table};
+use crate::output::{
+    format_optional, print_joined_arrays, print_json, print_line, print_table, print_titled_table,
+};
 use crate::program::parse_assignment;
 
 #[derive(clap::Args)]
@@ -47,10 +49,18 @@ pub async fn list_matches(client: &ApiClient, arguments: ListArguments) -> Resul
         labels: join_values(arguments.labels.iter().map(|(key, value)| format!("{key}={value}"))),
         ..ListMatchesQuery::default()
     };
-    let matches = client.find_matches(query).await?;
     if arguments.json {
-        return print_json(&matches);
+        let pages = client.map_match_pages(query, |it| serde_json::to_vec_pretty(&it)).await?;
+        return print_joined_arrays(&pages.into_iter().collect::<Result<Vec<_>, _>>()?);
     }
+    let header = ["NAME", "STATE", "EPOCH", "PRIMARY", "BACKUP", "SPARE", "DRIFTS", "AGE"];
+    print_titled_table(
+        header,
+        client.map_match_pages(query, format_rows).await?.into_iter().flatten(),
+    )
+}
+
+fn format_rows(matches: Vec<MatchInfo>) -> Vec<[String; 8]> {
     let now = SystemTime::now();
     let rows = matches.into_iter().map(|summary| {
         let age = now.duration_since(summary.created_at).unwrap_or_default();
@@ -65,8 +75,7 @@ pub async fn list_matches(client: &ApiClient, arguments: ListArguments) -> Resul
             format_duration(Duration::from_secs(age.as_secs())).to_string().replace(' ', ""),
         ]
     });
-    let header = ["NAME", "STATE", "EPOCH", "PRIMARY", "BACKUP", "SPARE", "DRIFTS", "AGE"];
-    print_titled_table(header, rows)
+    rows.collect()
 }
 
 pub async fn show_match(client: &ApiClient, arguments: ShowArguments) -> Result<()> {

@@ -1,0 +1,180 @@
+//! Reads a range of matches in batches, and joins each batch with its statuses and hosts. The caller
+//! works on one batch while the arbiter sends the next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use understudy_arbiter::{Arbiter, ListOptions, RecordPages, Versioned};
+use understudy_protocol::records::{MatchRecord, MatchStatus};
+
+use super::ApiState;
+use super::error::ApiResult;
+use super::host_table::{AgentCondition, HostTable};
+use super::records::StoredMatch;
+use super::summary::rank_members;
+
+/// The limit on the writes that one listing makes at a time. They share a queue with claims.
+const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
+
+/// The length of a further listing of statuses. One is needed if the range has more statuses than
+/// records, which differ by the few matches that start or are removed between the two reads.
+const EXTRA_STATUS_COUNT: usize = 512;
+
+/// Consecutive matches in the order of their names, and all hosts.
+pub(super) struct MatchBatch {
+    pub(super) matches: Vec<StoredMatch>,
+    pub(super) hosts: Arc<HostTable>,
+}
+
+/// A read of the matches in a range of names.
+pub(super) struct MatchScan<'a> {
+    state: &'a ApiState,
+    records: RecordPages<MatchRecord>,
+    statuses: StatusCursor,
+    hosts: Option<Arc<HostTable>>,
+    /// The last name that the batches so far cover, if another match follows it.
+    pub(super) next_start_after: Option<String>,
+}
+
+impl<'a> MatchScan<'a> {
+    pub(super) fn start_scan(state: &'a ApiState, options: ListOptions) -> Self {
+        let records = state.arbiter.start_listing(options.clone());
+        let statuses = StatusCursor::new(&state.arbiter, options);
+        Self { state, records, statuses, hosts: None, next_start_after: None }
+    }
+
+    /// Returns the next batch, or `None` at the end of the range.
+    pub(super) async fn read_batch(&mut self) -> ApiResult<Option<MatchBatch>> {
+        let Some(page) = self.records.receive_page().await? else { return Ok(None) };
+        self.next_start_after = page.last_name.filter(|_| page.has_more);
+        let mut matches = Vec::with_capacity(page.records.len());
+        for (name, record) in page.records {
+            matches.push(StoredMatch::new(record, self.statuses.take_status(&name).await?));
+        }
+        // A table that is older than a record cannot show that one of its hosts has failed.
+        let hosts = match self.hosts.take() {
+            Some(hosts) if matches.iter().all(|it| self.is_healthy(it, &hosts)) => hosts,
+            _ => {
+                let hosts = self.state.read_all_hosts().await?;
+                self.settle_orphans(&mut matches, &hosts).await?;
+                Arc::new(hosts)
+            }
+        };
+        self.hosts = Some(hosts.clone());
+        Ok(Some(MatchBatch { matches, hosts }))
+    }
+
+    /// Returns whether no failure in `hosts` affects the summary or the record of the match.
+    fn is_healthy(&self, stored: &StoredMatch, hosts: &HostTable) -> bool {
+        let record = &stored.record.value;
+        if record.end.is_some() {
+            return !self.state.needs_settlement(record, hosts);
+        }
+        let spare_host = stored.status.as_ref().and_then(|status| status.spare_host.as_ref());
+        rank_members(record, hosts) == [AgentCondition::Live; 2]
+            && spare_host.is_none_or(|name| hosts.is_host_up(name))
+    }
+
+    async fn settle_orphans(
+        &self,
+        matches: &mut Vec<StoredMatch>,
+        hosts: &HostTable,
+    ) -> ApiResult<()> {
+        let state = self.state;
+        let orphans: Vec<_> =
+            matches.extract_if(.., |it| state.needs_settlement(&it.record.value, hosts)).collect();
+        if orphans.is_empty() {
+            return Ok(());
+        }
+        let settlements = stream::iter(orphans).map(|it| state.settle_orphan(it, hosts));
+        let results: Vec<_> =
+            settlements.buffer_unordered(MAX_CONCURRENT_WRITE_COUNT).collect().await;
+        for result in results {
+            matches.extend(result?);
+        }
+        matches.sort_by_cached_key(|stored| stored.record.value.descriptor.name.clone());
+        Ok(())
+    }
+}
+
+/// The statuses' side of a merge join with the records.
+struct StatusCursor {
+    arbiter: Arbiter,
+    pages: RecordPages<MatchStatus>,
+    /// The remainder of the current page.
+    statuses: VecDeque<(String, Versioned<MatchStatus>)>,
+    last_name: Option<String>,
+    has_more: bool,
+}
+
+impl StatusCursor {
+    fn new(arbiter: &Arbiter, options: ListOptions) -> Self {
+        Self {
+            arbiter: arbiter.clone(),
+            last_name: options.start_after.clone(),
+            pages: arbiter.start_listing(options),
+            statuses: VecDeque::new(),
+            has_more: true,
+        }
+    }
+
+    /// Returns the status of `name`, which must sort after the names of all earlier calls.
+    async fn take_status(&mut self, name: &str) -> ApiResult<Option<Versioned<MatchStatus>>> {
+        loop {
+            while self.statuses.pop_front_if(|(other, _)| other.as_str() < name).is_some() {}
+            if !self.statuses.is_empty() || !self.has_more {
+                let entry = self.statuses.pop_front_if(|(other, _)| other == name);
+                return Ok(entry.map(|(_, status)| status));
+            }
+            if let Some(page) = self.pages.receive_page().await? {
+                self.statuses = page.records.into();
+                (self.last_name, self.has_more) = (page.last_name, page.has_more);
+            } else {
+                self.pages = self.arbiter.start_listing(ListOptions {
+                    start_after: self.last_name.clone(),
+                    limit: Some(EXTRA_STATUS_COUNT),
+                    ..ListOptions::default()
+                });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+    use understudy_protocol::ids::{Epoch, MatchId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn finds_each_status_despite_missing_and_surplus_statuses() {
+        let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+        let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+        let arbiter = Arbiter::connect_client(&etcd.get_config()).await.unwrap();
+        let end_index = 4 * EXTRA_STATUS_COUNT as u64;
+        let has_status = |index: &u64| *index < end_index && !index.is_multiple_of(3);
+        join_all((0..end_index).filter(has_status).map(async |index| {
+            let status = MatchStatus {
+                id: MatchId(index),
+                epoch: Epoch(1),
+                spare_host: None,
+                memory_drift_step: None,
+                unsupported_features: Vec::new(),
+                history: Vec::new(),
+            };
+            arbiter.put_record(&format!("{index:04}"), &status).await.unwrap();
+        }))
+        .await;
+        for stride in [1, 7, 1000] {
+            let options = ListOptions { limit: Some(10), ..ListOptions::default() };
+            let mut cursor = StatusCursor::new(&arbiter, options);
+            for index in (0..end_index + 20).step_by(stride) {
+                let status = cursor.take_status(&format!("{index:04}")).await.unwrap();
+                assert_eq!(status.map(|it| it.value.id.0), Some(index).filter(has_status));
+            }
+        }
+    }
+}
