@@ -69,6 +69,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     api.begin_shutdown();
     tokio::select! {
         () = node.drain_host() => {}
+        never = node.report_drain_progress() => match never {},
         () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
         () = tokio::time::sleep(drain_timeout) => {
             let replica_count = node.list_replicas().await.len();

@@ -1,5 +1,6 @@
 //! The data plane of one host, and the operations that the operator API performs on it.
 
+mod drain_report;
 mod errors;
 mod migration;
 mod startup;
