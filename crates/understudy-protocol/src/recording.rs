@@ -15,6 +15,17 @@ const MAGIC: &[u8; 8] = b"UNDRSTDY";
 /// The format version that this release writes and reads.
 pub const RECORDING_FORMAT_VERSION: u32 = 1;
 const DIGEST_BYTES: usize = size_of::<OutputDigest>();
+const MAX_ENTRY_BYTES: usize = 8 + DIGEST_BYTES + MAX_RECORD_BYTES;
+
+/// A match appends no entry to a recording of this length. It is a constant, so that every member
+/// ends the recording at the same step.
+pub const RECORDING_QUOTA_BYTES: u64 = 512 << 20;
+
+/// Returns whether a recording of `length` bytes ends because of the quota. Earlier releases had no
+/// quota, so one of their recordings can be longer.
+pub fn ends_at_quota(length: u64) -> bool {
+    (RECORDING_QUOTA_BYTES..RECORDING_QUOTA_BYTES + MAX_ENTRY_BYTES as u64).contains(&length)
+}
 
 /// The reason why a recording could not be read. Entries are numbered from 1, like steps.
 #[derive(Debug, thiserror::Error)]

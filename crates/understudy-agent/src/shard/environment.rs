@@ -12,6 +12,7 @@ use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
@@ -124,6 +125,13 @@ impl Environment for ShardEnvironment<'_> {
     }
 
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
+        if kind == ArtifactKind::Recording && offset + bytes.len() as u64 >= RECORDING_QUOTA_BYTES {
+            tracing::warn!(
+                match_id = %self.match_id,
+                quota_bytes = RECORDING_QUOTA_BYTES,
+                "the recording has reached its quota; later steps are not recorded"
+            );
+        }
         self.host.store.try_write(
             self.queue_reservation,
             self.host.store.get_artifact_path(self.match_id, kind),

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{OutputDigest, Step};
+use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, encode_entry};
 
 use super::environment::{ArtifactKind, Environment};
 
@@ -34,6 +35,17 @@ impl HeldArtifacts {
         match artifact.parts.back_mut() {
             Some((last_step, last_length)) if *last_step == step => *last_length += length,
             _ => artifact.parts.push_back((step, length)),
+        }
+    }
+
+    /// Holds the recording entry of `step`, unless the recording has reached its quota. The last entry
+    /// is whole, so the recording still replays.
+    pub fn hold_recording_entry(&mut self, step: Step, record: &[u8], digest: OutputDigest) {
+        let recording = &self.0[ArtifactKind::Recording as usize];
+        if recording.committed_length + (recording.bytes.len() as u64) < RECORDING_QUOTA_BYTES {
+            self.hold_bytes(ArtifactKind::Recording, step, |buffer| {
+                encode_entry(record, digest, buffer)
+            });
         }
     }
 
@@ -79,5 +91,43 @@ impl HeldArtifacts {
         let bytes = &self.0[ArtifactKind::Console as usize].bytes;
         String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(CONSOLE_TAIL_BYTES)..])
             .into_owned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::codec::{decode_value, encode_value};
+    use understudy_protocol::recording::{RecordingReader, encode_header, ends_at_quota};
+
+    use super::*;
+
+    #[test]
+    fn a_recording_ends_with_the_whole_entry_that_reaches_the_quota() {
+        const ENTRY_BYTES: u64 = 124;
+        for (free_bytes, expected_count) in [(0, 0), (1, 1), (ENTRY_BYTES, 1), (ENTRY_BYTES + 1, 2)]
+        {
+            let mut artifacts = HeldArtifacts::default();
+            artifacts.0[ArtifactKind::Recording as usize].committed_length =
+                RECORDING_QUOTA_BYTES - free_bytes;
+            for step in 1..=4 {
+                artifacts.hold_recording_entry(
+                    Step(step.into()),
+                    &[step; 100],
+                    OutputDigest::default(),
+                );
+                // A seeded member continues from the same state.
+                artifacts = decode_value(&encode_value(&artifacts)).unwrap();
+            }
+            let recording = &artifacts.0[ArtifactKind::Recording as usize];
+            assert!(ends_at_quota(recording.committed_length + recording.bytes.len() as u64));
+            let mut file = Vec::new();
+            encode_header(&mut file);
+            file.extend(&recording.bytes);
+            let mut reader = RecordingReader::new(&file[..]).unwrap();
+            for step in 1..=expected_count {
+                assert_eq!(reader.read_entry().unwrap().unwrap().record, [step; 100]);
+            }
+            assert_eq!(reader.read_entry().unwrap(), None);
+        }
     }
 }

@@ -248,9 +248,7 @@ impl Execution {
         let effects = sessions.apply_step(&record, &output)?;
         let digest = extend_digest(facts.digest, &output);
         if self.is_recorded {
-            facts.artifacts.hold_bytes(ArtifactKind::Recording, step, |buffer| {
-                recording::encode_entry(encoded_record, digest, buffer);
-            });
+            facts.artifacts.hold_recording_entry(step, encoded_record, digest);
         }
         if let Some(ExitStatus::Aborted(reason)) = &mut output.status.exit_status {
             reason.truncate(reason.floor_char_boundary(MAX_ABORT_REASON_BYTES));

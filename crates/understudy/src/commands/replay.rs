@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
+use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 use understudy_supervisor::runner::{LocalHost, ReplayError, Replayer};
 
 use crate::output::print_bytes;
@@ -32,6 +33,7 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
         ensure!(!directory.exists(), "the output directory {directory:?} exists already");
     }
     let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    let is_at_quota = ends_at_quota(file.metadata()?.len());
     let describe_error = |error| match error {
         ReplayError::MissingContent { .. } => anyhow!(
             "{error} with that content; give --content-dir a directory that has it, such as a copy \
@@ -73,6 +75,9 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
     }
     let ending = match status.exit_status {
         Some(exit_status) => format!("the program {exit_status}"),
+        None if is_at_quota => {
+            format!("the recording ends at its quota of {RECORDING_QUOTA_BYTES} bytes")
+        }
         None => "the recording ends while the program is running".into(),
     };
     eprintln!("verified {} steps with {update_count} updates; {ending}", status.step);

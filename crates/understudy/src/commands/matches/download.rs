@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use understudy_operator::ApiClient;
 use understudy_operator::api::LogsQuery;
+use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 
 use crate::output::print_bytes;
 
@@ -87,5 +88,11 @@ pub async fn download_recording(client: &ApiClient, arguments: RecordingArgument
     let directory = path.parent().with_context(describe_error)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
     client.download_recording(&arguments.name, &mut file).await?;
-    file.persist(&path).map(drop).with_context(describe_error)
+    if ends_at_quota(file.persist(&path).with_context(describe_error)?.metadata()?.len()) {
+        eprintln!(
+            "warning: the recording has reached its quota of {RECORDING_QUOTA_BYTES} bytes; \
+             it replays up to that point, and later steps are not recorded"
+        );
+    }
+    Ok(())
 }
