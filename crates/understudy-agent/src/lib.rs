@@ -1,6 +1,7 @@
 //! The per-host agent of Understudy.
 
 mod api;
+mod arbiter_delays;
 mod clock;
 pub mod heap;
 mod host;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -15,8 +15,13 @@ use understudy_protocol::records::MatchRecord;
 /// The bound on waiting requests. Further ones are dropped, and the client repeats them.
 pub(crate) const MAX_QUEUED_REQUEST_COUNT: usize = 8_192;
 
-/// The pause between rounds of reads. A match costs the arbiter at most one read per round.
-const ROUND_INTERVAL: Duration = Duration::from_millis(10);
+/// The bounds of the pause between rounds of reads. A match costs the arbiter at most one read per round.
+const MIN_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// The pause is the duration of the round times this. All players of a frozen match ask after 1.5 s, and
+/// the cause of the freeze may be an arbiter that is busy with claims.
+const PAUSE_FACTOR: u32 = 8;
 
 /// An authenticated request and its source.
 pub(crate) type QueuedRequest = (LocateRequest, SocketAddr);
@@ -32,6 +37,7 @@ pub(crate) async fn run_locator(
         for request in round.drain(..) {
             requests_by_name.entry(request.0.match_name.clone()).or_default().push(request);
         }
+        let started_at = Instant::now();
         let mut reads = JoinSet::new();
         for (name, requests) in requests_by_name {
             let arbiter = arbiter.clone();
@@ -47,7 +53,7 @@ pub(crate) async fn run_locator(
                 let _ = socket.send_to(&encode_locate_reply(&request, &answer), source);
             }
         }
-        tokio::time::sleep(ROUND_INTERVAL).await;
+        tokio::time::sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)).await;
     }
 }
 

@@ -39,6 +39,14 @@ impl Backend {
         }
     }
 
+    /// Completes when this client next learns of an election, which requests in flight may not survive.
+    pub(crate) async fn wait_for_election(&self) {
+        match self {
+            Self::Etcd(client) => client.wait_for_election().await,
+            Self::Builtin(_) => std::future::pending().await,
+        }
+    }
+
     /// Returns the number of requests that were sent to etcd, or 0 for the built-in server.
     pub(crate) fn count_etcd_requests(&self) -> u64 {
         match self {

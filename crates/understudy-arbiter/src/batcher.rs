@@ -1,19 +1,20 @@
 //! Combines concurrent transactions into batches, and bounds the load that one client can cause.
 //!
-//! One batch is in flight at a time, since etcd's cost follows the number of requests. There is no
-//! timer: a transaction is sent at once if the batcher is idle, and the next batch forms from the
-//! transactions that arrive meanwhile.
+//! One batch is in flight at a time, since etcd's cost follows the number of requests. The next batch
+//! forms from the transactions that arrive meanwhile. It is sent at once, unless its callers allow a
+//! delay or the arbiter is slow.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout_at};
 use understudy_protocol::ids::Revision;
 
 use crate::backend::Backend;
 use crate::error::ArbiterError;
-use crate::request::{Batch, Outcome, Transaction, Write};
+use crate::request::{Batch, BatchResult, Outcome, Rejection, Transaction, Write};
 
 /// The capacity of a queue: more than one call for each replica and spare of a large host.
 /// A call that finds the queue full fails at once as unavailable.
@@ -27,12 +28,28 @@ const MAX_OPERATION_COUNT: usize = 128;
 /// `--max-request-bytes` of 1.5 MiB.
 const MAX_BATCH_VALUE_BYTES: usize = 768 * 1024;
 
+/// A claim that just misses a slow batch waits for all of it. So after a batch that took this long, the
+/// next one collects calls for half of that latency.
+const SLOW_BATCH_LATENCY: Duration = Duration::from_millis(20);
+const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(20);
+/// The time for which the latency of a batch applies.
+const LATENCY_LIFETIME: Duration = Duration::from_millis(200);
+
+/// How a transaction is sent.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct CallOptions {
+    pub time_to_live: Option<Duration>,
+    /// The time for which the transaction waits for others to share its request.
+    pub max_delay: Duration,
+}
+
 /// The outcome of a transaction, and the revision of the store after it.
 type Reply = Result<(Outcome, Revision), ArbiterError>;
 
 struct Call {
     transaction: Transaction,
     time_to_live: Option<Duration>,
+    send_at: Instant,
     reply: oneshot::Sender<Reply>,
 }
 
@@ -40,21 +57,29 @@ struct Call {
 pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
     backend: Arc<Backend>,
+    is_idle: watch::Receiver<bool>,
 }
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
     pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        tokio::spawn(dispatch_batches(backend.clone(), receiver));
-        Self { queue, backend }
+        let (idle_sender, is_idle) = watch::channel(true);
+        tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
+        Self { queue, backend, is_idle }
+    }
+
+    /// Returns once no transaction is queued or in flight.
+    pub(crate) async fn wait_until_idle(&self) {
+        // This fails only if the runtime is shutting down.
+        _ = self.is_idle.clone().wait_for(|&is_idle| is_idle).await;
     }
 
     /// Executes `transaction`. Dropping the future withdraws it, unless it was already sent.
     pub(crate) async fn execute_transaction(
         &self,
         transaction: Transaction,
-        time_to_live: Option<Duration>,
+        CallOptions { time_to_live, max_delay }: CallOptions,
     ) -> Reply {
         let create_error = |cause: &dyn std::fmt::Display| {
             ArbiterError::Unavailable(format!(
@@ -64,35 +89,75 @@ impl Batcher {
         };
         let (reply, receiver) = oneshot::channel();
         self.queue
-            .try_send(Call { transaction, time_to_live, reply })
+            .try_send(Call {
+                transaction,
+                time_to_live,
+                send_at: Instant::now() + max_delay,
+                reply,
+            })
             .map_err(|error| create_error(&error))?;
         receiver.await.map_err(|error| create_error(&error))?
     }
 }
 
-async fn dispatch_batches(backend: Arc<Backend>, mut queue: mpsc::Receiver<Call>) {
+async fn dispatch_batches(
+    backend: Arc<Backend>,
+    mut queue: mpsc::Receiver<Call>,
+    is_idle: watch::Sender<bool>,
+) {
     let mut pending = VecDeque::new();
+    let (mut answered_at, mut latency) = (Instant::now(), Duration::ZERO);
     loop {
         if pending.is_empty() {
+            is_idle.send_replace(queue.is_empty());
             let Some(call) = queue.recv().await else { return };
+            is_idle.send_replace(false);
             pending.push_back(call);
         }
-        while pending.len() < MAX_OPERATION_COUNT
-            && let Ok(call) = queue.try_recv()
-        {
-            pending.push_back(call);
+        if latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
+            sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
-        let (batch, replies) = take_batch(&mut pending);
-        if !replies.is_empty() {
-            send_batch(&backend, batch, replies).await;
+        collect_calls(&mut queue, &mut pending).await;
+        let (batch, mut calls) = take_batch(&mut pending);
+        if calls.is_empty() {
+            continue;
+        }
+        let sent_at = Instant::now();
+        tokio::select! {
+            biased;
+            // The resend also carries the calls that have arrived during the election.
+            () = backend.wait_for_election() => {
+                calls.into_iter().rev().for_each(|call| pending.push_front(call));
+            }
+            () = wait_for_cancellation(&mut calls) => {}
+            result = backend.execute_batch(batch) => {
+                send_replies(calls, result);
+                (answered_at, latency) = (Instant::now(), sent_at.elapsed());
+            }
         }
     }
 }
 
+/// Moves calls from `queue` to `pending` until one of them is due or they fill a batch.
+async fn collect_calls(queue: &mut mpsc::Receiver<Call>, pending: &mut VecDeque<Call>) {
+    let Some(mut send_at) = pending.iter().map(|call| call.send_at).min() else { return };
+    while pending.len() < MAX_OPERATION_COUNT {
+        // A timer that is already due would still wait for the next millisecond.
+        let call = if send_at <= Instant::now() {
+            queue.try_recv().ok()
+        } else {
+            timeout_at(send_at, queue.recv()).await.ok().flatten()
+        };
+        let Some(call) = call else { return };
+        send_at = send_at.min(call.send_at);
+        pending.push_back(call);
+    }
+}
+
 /// Removes from `pending` the calls that fit in one batch, and those whose caller has left.
-fn take_batch(pending: &mut VecDeque<Call>) -> (Batch, Vec<oneshot::Sender<Reply>>) {
+fn take_batch(pending: &mut VecDeque<Call>) -> (Batch, Vec<Call>) {
     let mut batch = Batch::default();
-    let mut replies = Vec::new();
+    let mut calls = Vec::new();
     let mut written_keys = HashSet::new();
     let (mut value_bytes, mut longest_list) = (0, 0);
     for call in std::mem::take(pending) {
@@ -102,22 +167,22 @@ fn take_batch(pending: &mut VecDeque<Call>) -> (Batch, Vec<oneshot::Sender<Reply
         let Transaction { conditions, writes, .. } = &call.transaction;
         let next_longest_list = longest_list.max(conditions.len()).max(writes.len());
         let next_value_bytes = value_bytes + writes.iter().map(get_value_bytes).sum::<usize>();
-        let fits = replies.len() + 1 + next_longest_list <= MAX_OPERATION_COUNT
+        let fits = calls.len() + 1 + next_longest_list <= MAX_OPERATION_COUNT
             && next_value_bytes <= MAX_BATCH_VALUE_BYTES
             && call.time_to_live == batch.time_to_live
             // etcd fails a whole request that writes one key twice.
             && !writes.iter().any(|write| written_keys.contains(write.get_key()));
-        if !fits && !replies.is_empty() {
+        if !fits && !calls.is_empty() {
             pending.push_back(call);
             continue;
         }
         written_keys.extend(writes.iter().map(|write| write.get_key().to_owned()));
         (value_bytes, longest_list) = (next_value_bytes, next_longest_list);
         batch.time_to_live = call.time_to_live;
-        batch.transactions.push(call.transaction);
-        replies.push(call.reply);
+        batch.transactions.push(call.transaction.clone());
+        calls.push(call);
     }
-    (batch, replies)
+    (batch, calls)
 }
 
 fn get_value_bytes(write: &Write) -> usize {
@@ -127,21 +192,19 @@ fn get_value_bytes(write: &Write) -> usize {
     }
 }
 
-/// Executes `batch`, or abandons it once every caller has left.
-async fn send_batch(backend: &Backend, batch: Batch, mut replies: Vec<oneshot::Sender<Reply>>) {
-    let all_callers_left = async {
-        for reply in &mut replies {
-            reply.closed().await;
-        }
-    };
-    let result = tokio::select! {
-        result = backend.execute_batch(batch) => result,
-        () = all_callers_left => return,
-    };
+/// Returns once every caller has left.
+async fn wait_for_cancellation(calls: &mut [Call]) {
+    for call in calls {
+        call.reply.closed().await;
+    }
+}
+
+fn send_replies(calls: Vec<Call>, result: Result<BatchResult, Rejection>) {
+    let replies = calls.into_iter().map(|call| call.reply);
     // A send fails only if that caller has timed out.
     match result {
         Ok(result) => {
-            for (reply, outcome) in replies.into_iter().zip(result.outcomes) {
+            for (reply, outcome) in replies.zip(result.outcomes) {
                 let _ = reply.send(Ok((outcome, result.revision)));
             }
         }

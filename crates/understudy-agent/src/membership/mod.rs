@@ -157,6 +157,7 @@ impl Membership {
         let mut work = BackgroundWork { shared: shared.clone(), tasks: JoinSet::new() };
         heartbeats::spawn_thread(&shared, &cluster_key, heartbeat_socket, handle_health_change)?;
 
+        let arbiter = arbiter.create_advisory_client();
         let mut follower = HostListFollower::new(shared.clone(), arbiter.clone());
         follower.join_cluster().await?;
         work.tasks.spawn(follower.follow_host_list());
@@ -231,6 +232,12 @@ impl Membership {
     /// Returns the registration of the host `name`, if it is this one or its heartbeats arrive.
     pub fn find_heard_host(&self, name: &str) -> Option<HostRecord> {
         self.work.shared.lock_placement().find_heard_host(name)
+    }
+
+    /// Returns the number of registered hosts.
+    pub fn count_hosts(&self) -> usize {
+        let placement = self.work.shared.placement.lock();
+        placement.expect("no code panics while it holds the placement lock").get_host_count()
     }
 
     /// Returns the number of other hosts in the cell of this one.

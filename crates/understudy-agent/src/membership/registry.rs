@@ -81,9 +81,12 @@ async fn put_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), Arbit
 
 pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
     let mut renewed_at = read_host_time();
+    let mut started_at = renewed_at;
     loop {
-        sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL)).await;
-        let started_at = read_host_time();
+        // A renewal that waits for claims and then times out must not delay the next one.
+        let elapsed = read_host_time() - started_at;
+        sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL).saturating_sub(elapsed)).await;
+        started_at = read_host_time();
         let renewal = async {
             put_liveness(&shared, &arbiter).await?;
             // An operator can remove a host only while it has no liveness record.

@@ -149,7 +149,7 @@ impl Node {
                 ShardResources { index, player_socket, peer_socket, commands, locate_requests },
             )?;
         }
-        tokio::spawn(run_locator(arbiter, locator_socket, locate_queue));
+        tokio::spawn(run_locator(arbiter.create_advisory_client(), locator_socket, locate_queue));
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));
         tokio::spawn(run_spare_expiry(host.clone()));

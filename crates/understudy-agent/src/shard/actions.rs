@@ -18,6 +18,7 @@ use understudy_supervisor::HostFiles;
 
 use super::mailbox::Command;
 use super::slot::{SeedingTask, Slot};
+use crate::arbiter_delays::get_suspicion_read_delay;
 use crate::host::Host;
 use crate::metrics::DriftKind;
 use crate::status_publisher::StatusPublisher;
@@ -74,8 +75,15 @@ impl Slot {
             ReturnPath { host: host.clone(), match_id, replica: self.replica.get_id() };
         match action {
             Action::ReadRecord => {
+                let max_delay = match self.replica.get_verdict() {
+                    Some(verdict) if !verdict.is_decided => {
+                        get_suspicion_read_delay(host.membership.count_hosts())
+                    }
+                    _ => Duration::ZERO,
+                };
                 return_path.spawn_operation(async move {
-                    convert_arbiter_result(&name, host.arbiter.get_record(&name).await)
+                    let result = host.arbiter.get_record_with_delay(&name, max_delay).await;
+                    convert_arbiter_result(&name, result)
                 });
             }
             Action::SwapRecord { expected, record } => {

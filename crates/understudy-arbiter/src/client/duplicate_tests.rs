@@ -16,7 +16,10 @@ async fn check_duplicates_change_nothing(config: &ArbiterConfig) {
     let arbiter = Arbiter::connect_client(config).await.unwrap();
     let read_counter = async || arbiter.get_record::<Counter>("c").await.unwrap();
     let execute_write = async |transaction: Transaction| {
-        arbiter.execute_transaction(&arbiter.shared.urgent, transaction, None).await.unwrap()
+        arbiter
+            .execute_transaction(&arbiter.shared.urgent, transaction, Default::default())
+            .await
+            .unwrap()
     };
     let mut executed = Vec::<Transaction>::new();
     // Whether the write expects the current revision, and its value; `None` is a delete.

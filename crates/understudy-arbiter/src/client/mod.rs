@@ -19,7 +19,7 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use crate::backend::Backend;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, CallOptions};
 use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::request::{Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
@@ -39,6 +39,9 @@ const FENCE_COUNT: u64 = 4096;
 /// Further scans wait for a slot until their timeout.
 const MAX_SCANS_IN_FLIGHT: usize = 2;
 
+/// The longest wait of a call that yields to claims.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
+
 /// A record and the revision at which it was last written.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Versioned<T> {
@@ -55,11 +58,13 @@ pub struct Versioned<T> {
 #[derive(Clone)]
 pub struct Arbiter {
     shared: Arc<Shared>,
+    is_advisory: bool,
 }
 
 struct Shared {
     backend: Arc<Backend>,
     urgent: Batcher,
+    advisory: Batcher,
     background: Batcher,
     scan_slots: Semaphore,
     /// The highest revision of the store in any response.
@@ -73,12 +78,24 @@ impl Arbiter {
         let backend = Arc::new(Backend::connect_backend(config).await?);
         let shared = Shared {
             urgent: Batcher::start_batcher(backend.clone()),
+            advisory: Batcher::start_batcher(backend.clone()),
             background: Batcher::start_batcher(backend.clone()),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             observed_revision: AtomicU64::new(0),
         };
-        Ok(Self { shared: Arc::new(shared) })
+        Ok(Self { shared: Arc::new(shared), is_advisory: false })
+    }
+
+    /// Returns a clone for calls that no frozen match waits for. Its reads and compare-and-swaps have a
+    /// queue of their own. Each of its calls first waits, for up to 1 s, until the queue of claims is idle.
+    pub fn create_advisory_client(&self) -> Self {
+        Self { shared: self.shared.clone(), is_advisory: true }
+    }
+
+    /// Returns the queue for reads and compare-and-swaps.
+    fn get_record_batcher(&self) -> &Batcher {
+        if self.is_advisory { &self.shared.advisory } else { &self.shared.urgent }
     }
 
     /// Returns the number of requests that this client has sent to etcd, with resends and probes.
@@ -91,9 +108,19 @@ impl Arbiter {
         &self,
         name: &str,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        self.get_record_with_delay(name, Duration::ZERO).await
+    }
+
+    /// Like [`Self::get_record`], but waits up to `max_delay` for other calls to share its request.
+    pub async fn get_record_with_delay<T: StoredRecord>(
+        &self,
+        name: &str,
+        max_delay: Duration,
+    ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        let options = CallOptions { max_delay, ..CallOptions::default() };
         let key = format_checked_key::<T>(name)?;
         let transaction = Transaction { key, conditions: Vec::new(), writes: Vec::new() };
-        let read = self.execute_transaction(&self.shared.urgent, transaction, None);
+        let read = self.execute_transaction(self.get_record_batcher(), transaction, options);
         match self.run_with_timeout(read).await? {
             Outcome::Read(entry) => entry.as_ref().map(decode_entry).transpose(),
             Outcome::Written(_) => Err(ArbiterError::Rejected(format!(
@@ -115,7 +142,8 @@ impl Arbiter {
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
         let key = format_checked_key::<T>(name)?;
         let value = encode_checked_record(&key, record)?;
-        let write = self.write_key(&self.shared.urgent, &key, Some(expected), Some(value), None);
+        let write =
+            self.write_key(self.get_record_batcher(), &key, Some(expected), Some(value), None);
         self.run_with_timeout(write).await?.as_ref().map(decode_entry).transpose()
     }
 
@@ -178,10 +206,11 @@ impl Arbiter {
         value: Option<Vec<u8>>,
         time_to_live: Option<Duration>,
     ) -> Result<Option<Entry>, ArbiterError> {
+        let options = CallOptions { time_to_live, ..CallOptions::default() };
         loop {
             let observed = Revision(self.shared.observed_revision.load(Ordering::Acquire));
             let transaction = create_write_transaction(key, expected, observed, value.clone());
-            match self.execute_transaction(batcher, transaction, time_to_live).await? {
+            match self.execute_transaction(batcher, transaction, options).await? {
                 Outcome::Written(revision) => {
                     return Ok(value.map(|value| Entry { key: key.to_owned(), value, revision }));
                 }
@@ -199,9 +228,9 @@ impl Arbiter {
         &self,
         batcher: &Batcher,
         transaction: Transaction,
-        time_to_live: Option<Duration>,
+        options: CallOptions,
     ) -> Result<Outcome, ArbiterError> {
-        let (outcome, revision) = batcher.execute_transaction(transaction, time_to_live).await?;
+        let (outcome, revision) = batcher.execute_transaction(transaction, options).await?;
         self.shared.observed_revision.fetch_max(revision.0, Ordering::AcqRel);
         Ok(outcome)
     }
@@ -219,6 +248,10 @@ impl Arbiter {
         &self,
         call: impl Future<Output = Result<R, ArbiterError>>,
     ) -> Result<R, ArbiterError> {
+        if self.is_advisory {
+            _ = tokio::time::timeout(MAX_YIELD_DURATION, self.shared.urgent.wait_until_idle())
+                .await;
+        }
         tokio::time::timeout(CALL_TIMEOUT, call).await.unwrap_or_else(|_| {
             Err(ArbiterError::Unavailable(format!(
                 "no result within {CALL_TIMEOUT:?} ({})",

@@ -74,6 +74,10 @@ impl EtcdClient {
         self.cluster.count_requests()
     }
 
+    pub(crate) async fn wait_for_election(&self) {
+        self.cluster.wait_for_election().await;
+    }
+
     pub(crate) async fn execute_batch(&self, batch: Batch) -> Result<BatchResult, Rejection> {
         let lease = match batch.time_to_live {
             Some(time_to_live) => self.renew_lease(time_to_live).await?,
@@ -83,6 +87,7 @@ impl EtcdClient {
         let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
         let request = TxnRequest { success: success.collect(), ..Default::default() };
         let response = self.cluster.send_hedged(&self.hedge_delay, request).await?;
+        self.cluster.record_term(response.header.raft_term);
         let revision = Revision(response.header.revision as u64);
         let outcomes = response.responses.into_iter();
         let outcomes: Vec<_> =

@@ -1,15 +1,16 @@
-//! The choice of a member for each request, and hedged resends.
+//! Hedged resends, and probes of the members.
 //!
-//! Requests go to the leader, so the loss of a follower costs nothing. A request to a dead leader is
-//! lost without an error, but resends on a short timer would multiply the load of a leader that is
-//! only slow. So a client that waits sends a follower one linearizable read, which completes when there
-//! is a leader, and resends only if the term has changed. A long timer covers every other loss. Earlier
-//! attempts stay open in case they are only slow.
+//! A request to a dead member, or one that is forwarded to a dead leader, is lost without an error.
+//! Resends on a short timer would multiply the load of a cluster that is only slow. So a client that
+//! waits sends another member one linearizable read, which completes when there is a leader. It resends
+//! if the term has changed, or if that member is much faster. A long timer covers every other loss.
+//! Earlier attempts stay open in case they are only slow.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -18,6 +19,7 @@ use super::congestion::Congestion;
 use super::hedge_delay::HedgeDelay;
 use super::member::Member;
 use super::messages::{Method, RangeRequest};
+use super::route::Route;
 use crate::request::Rejection;
 
 /// The time between probes that keep a channel connected and locate the leader.
@@ -29,20 +31,26 @@ const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The wait before the first check of the term, which is shorter than an election. It doubles after
-/// each check that finds the same leader.
-const TERM_CHECK_DELAY: Duration = Duration::from_millis(100);
+/// The least delay of the probes after an election or the loss of a member, so that claims go first.
+/// A random delay of up to as much is added.
+const REPROBE_DELAY: Duration = Duration::from_secs(2);
+
+/// The wait before another member is checked, which is shorter than an election.
+const CHECK_DELAY: Duration = Duration::from_millis(200);
+/// After a check that finds no election, a request waits for this many times the latency of the check.
+const CHECK_LATENCY_FACTOR: u32 = 4;
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
 
-/// Where requests go first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Route {
-    /// The member that last answered first, or that last reported to be the leader.
-    index: usize,
-    /// The latest term of which a member has reported to be the leader.
-    term: u64,
+/// The result of a linearizable read at a member.
+enum CheckResult {
+    /// The member serves, with a leader of this term.
+    Serving {
+        term: u64,
+    },
+    LeaderChanged,
+    Failed,
 }
 
 /// The state that requests and probes share.
@@ -51,6 +59,22 @@ struct Shared {
     congestion: Congestion,
     /// Ends the wait of each member before its next probe.
     probe_request: Notify,
+    /// Shortens that wait to `REPROBE_DELAY`.
+    route_changed: Notify,
+    election: Notify,
+}
+
+impl Shared {
+    fn lock_route(&self) -> MutexGuard<'_, Route> {
+        self.route.lock().unwrap()
+    }
+
+    fn record_term(&self, term: u64) {
+        if self.lock_route().record_term(term) {
+            self.election.notify_waiters();
+            self.route_changed.notify_waiters();
+        }
+    }
 }
 
 /// The members of one etcd cluster.
@@ -64,10 +88,14 @@ pub(super) struct Cluster {
 impl Cluster {
     pub(super) fn start_probes(members: Vec<Member>) -> Self {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
+        let mut preference: Vec<_> = (0..members.len()).collect();
+        fastrand::shuffle(&mut preference);
         let shared = Arc::new(Shared {
-            route: Mutex::new(Route { index: fastrand::usize(..members.len()), term: 0 }),
+            route: Mutex::new(Route::new(preference)),
             congestion: Congestion::new(members.len()),
             probe_request: Notify::new(),
+            route_changed: Notify::new(),
+            election: Notify::new(),
         });
         let mut probe_tasks = JoinSet::new();
         for (index, member) in members.iter().enumerate() {
@@ -85,29 +113,34 @@ impl Cluster {
         members.collect::<Vec<_>>().join("; ")
     }
 
+    /// Notes the `term` of a response that needed a leader.
+    pub(super) fn record_term(&self, term: u64) {
+        self.shared.record_term(term);
+    }
+
+    /// Completes when this client next learns of an election.
+    pub(super) fn wait_for_election(&self) -> Notified<'_> {
+        self.shared.election.notified()
+    }
+
     /// Sends `request` until a member answers or rejects it.
     pub(super) async fn send_hedged<M: Method>(
         &self,
         hedge_delay: &HedgeDelay,
         request: M,
     ) -> Result<M::Response, Rejection> {
-        let member_count = self.members.len();
-        let Shared { route, congestion, probe_request } = &*self.shared;
-        let Route { index: first_index, mut term } = *route.lock().unwrap();
+        let shared = &*self.shared;
+        let congestion = &shared.congestion;
+        let first_index = shared.lock_route().index;
         congestion.record_request(Instant::now());
         let mut attempts = JoinSet::new();
         let (mut hedge_count, mut failure_count) = (0_u32, 0);
-        let mut is_first_attempt_open = true;
         let mut index = first_index;
-        // While its attempt is open, the first member is probably silent.
-        let select_next_index = |index: usize, is_first_attempt_open: bool| {
-            let next_index = (index + 1) % member_count;
-            let is_skipped = next_index == first_index && is_first_attempt_open;
-            (next_index + usize::from(is_skipped)) % member_count
-        };
         loop {
-            let member = self.members[index].clone();
-            let request = request.clone();
+            let term = shared.lock_route().get_term();
+            let is_follower = shared.lock_route().is_follower(index);
+            let other_index = shared.lock_route().select_alternative(index);
+            let (member, request) = (self.members[index].clone(), request.clone());
             // A call that times out meanwhile sends nothing, which sheds load.
             let send_delay =
                 congestion.get_request_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
@@ -115,92 +148,159 @@ impl Cluster {
                 if !send_delay.is_zero() {
                     sleep(send_delay).await;
                 }
-                (index, Instant::now(), member.send_request(request).await)
+                (index, term, Instant::now(), member.send_request(request).await)
             });
 
             let delay = send_delay + add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
             if congestion.is_stalled(Instant::now()) {
-                probe_request.notify_waiters();
+                shared.probe_request.notify_waiters();
             }
-            let next_index = select_next_index(index, is_first_attempt_open);
-            let election = async {
+            let check = async {
                 sleep(send_delay).await;
-                wait_for_election(&self.members[next_index], term).await
+                wait_for_loss(&self.members[other_index], term, delay - send_delay).await
             };
-            tokio::select! {
-                            biased;
-                            Some(Ok((responder_index, sent_at, result))) = attempts.join_next() => {
-                                let status = match result {
-                                    Ok(response) => {
-                                        congestion.record_response();
-                                        hedge_delay.record_response(sent_at, Instant::now());
-                                        if responder_index != first_index {
-                                            route.lock().unwrap().index = responder_index;
-            probe_request.notify_waiters();
-                                        }
-                                        return Ok(response);
-                                    }
-                                    Err(status) => status,
-                                };
-                                if !is_retryable(&status) {
-                                    let member = &self.members[responder_index];
-                                    return Err(Rejection(member.describe_failure(&status)));
-                                }
-                                if responder_index == first_index {
-                                    is_first_attempt_open = false;
-                                }
-                                failure_count += 1;
-                                if failure_count % member_count == 0 {
-                                    let round = (failure_count / member_count - 1).min(5);
-                                    sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
-                                }
-                            }
-                            new_term = election => term = new_term,
-                            () = sleep(delay) => {
-                                hedge_count += 1;
-                            }
-                        }
-            index = select_next_index(index, is_first_attempt_open);
+            let (responder_index, request_term, sent_at, result) = tokio::select! {
+                biased;
+                Some(Ok(outcome)) = attempts.join_next() => outcome,
+                new_term = check => {
+                    // An election explains the silence of a follower.
+                    if new_term <= term || !is_follower {
+                        shared.lock_route().record_failure(index);
+                        index = other_index;
+                    }
+                    if new_term > term {
+                        self.report_election(index, new_term).await;
+                    } else {
+                        hedge_count += 1;
+                    }
+                    continue;
+                }
+                () = sleep(delay) => {
+                    shared.lock_route().record_failure(index);
+                    (index, hedge_count) = (other_index, hedge_count + 1);
+                    continue;
+                }
+            };
+            let status = match result {
+                Ok(response) => {
+                    congestion.record_response();
+                    hedge_delay.record_response(sent_at, Instant::now());
+                    shared.lock_route().record_response(responder_index);
+                    if responder_index != first_index {
+                        self.change_route(responder_index);
+                    }
+                    return Ok(response);
+                }
+                Err(status) => status,
+            };
+            if !is_retryable(&status) {
+                return Err(Rejection(self.members[responder_index].describe_failure(&status)));
+            }
+            if is_leader_change(&status) {
+                index = responder_index;
+                self.report_election(index, request_term + 1).await;
+            } else {
+                shared.lock_route().record_failure(responder_index);
+                index = shared.lock_route().select_alternative(responder_index);
+            }
+            failure_count += 1;
+            if failure_count % self.members.len() == 0 {
+                let round = (failure_count / self.members.len() - 1).min(5);
+                sleep(add_jitter(FAILURE_BACKOFF * (1 << round))).await;
+            }
         }
+    }
+
+    fn change_route(&self, index: usize) {
+        self.shared.lock_route().index = index;
+        self.shared.route_changed.notify_waiters();
+    }
+
+    /// Directs requests to the member `index`, and lets a caller that waits for an election cancel its
+    /// request before it is resent.
+    async fn report_election(&self, index: usize, term: u64) {
+        self.change_route(index);
+        self.shared.record_term(term);
+        tokio::task::yield_now().await;
     }
 }
 
-/// Returns a later term than `term` once `member` knows of a leader in one. `term` is 0 if unknown.
-async fn wait_for_election(member: &Member, term: u64) -> u64 {
+/// Returns the term of `member` once it shows that a request, which was sent to another member in
+/// `term`, is probably lost. `resend_delay` is the time after which the request is resent anyway.
+async fn wait_for_loss(member: &Member, term: u64, resend_delay: Duration) -> u64 {
+    let started_at = Instant::now();
+    sleep(add_jitter(CHECK_DELAY.max(resend_delay / 4))).await;
+    let sent_at = Instant::now();
+    match check_member(member).await {
+        CheckResult::LeaderChanged => term + 1,
+        CheckResult::Serving { term: new_term } if new_term > term => new_term,
+        CheckResult::Serving { .. } => {
+            // A slow check or a long `resend_delay` shows that the request may only be slow.
+            let least_wait = (resend_delay / 2).saturating_sub(started_at.elapsed());
+            sleep(least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR)).await;
+            term
+        }
+        CheckResult::Failed => std::future::pending().await,
+    }
+}
+
+async fn check_member(member: &Member) -> CheckResult {
     // The key is outside every prefix that a record has.
     let request = RangeRequest { key: vec![0], count_only: true, ..Default::default() };
-    let mut delay = TERM_CHECK_DELAY;
-    loop {
-        sleep(add_jitter(delay)).await;
-        match member.send_request(request.clone()).await {
-            Ok(response) if response.header.raft_term > term => return response.header.raft_term,
-            Err(status) if status.message().contains("leader changed") => return term + 1,
-            _ => delay = delay.saturating_mul(2),
-        }
+    match member.send_request(request).await {
+        Ok(response) => CheckResult::Serving { term: response.header.raft_term },
+        Err(status) if is_leader_change(&status) => CheckResult::LeaderChanged,
+        Err(_) => CheckResult::Failed,
     }
 }
 
 async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Shared>) {
     loop {
-        let sent_at = Instant::now();
-        let interval = match timeout(PROBE_TIMEOUT, member.probe_status()).await {
-            Ok(Ok(status)) => {
-                shared.congestion.record_probe(index, sent_at.elapsed(), status.leader != 0);
-                let mut route = shared.route.lock().unwrap();
-                // A deposed leader may still report its old term.
-                if let Some(term) = status.get_leader_term().filter(|&term| term >= route.term) {
-                    *route = Route { index, term };
-                }
-                PROBE_INTERVAL
-            }
-            _ => PROBE_RETRY_DELAY,
-        };
+        let route_changed = shared.route_changed.notified();
+        let is_serving = timeout(PROBE_TIMEOUT, probe_member(&member, index, &shared)).await;
+        let interval = if is_serving == Ok(true) { PROBE_INTERVAL } else { PROBE_RETRY_DELAY };
         let probe_request = shared.probe_request.notified();
         sleep(add_jitter(MIN_PROBE_INTERVAL + shared.congestion.get_probe_delay(Instant::now())))
             .await;
-        // Either outcome starts the next probe.
-        _ = timeout(add_jitter(interval), probe_request).await;
+        let reprobe_delay = async {
+            route_changed.await;
+            sleep(REPROBE_DELAY.mul_f64(1.0 + fastrand::f64())).await;
+        };
+        tokio::select! {
+            () = sleep(add_jitter(interval)) => {}
+            () = probe_request => {}
+            () = reprobe_delay => {}
+        }
     }
+}
+
+/// Locates the leader, and returns to the home member if it serves. Returns false if a request fails.
+async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
+    let sent_at = Instant::now();
+    let Ok(status) = member.probe_status().await else {
+        shared.lock_route().record_failure(index);
+        return false;
+    };
+    shared.congestion.record_probe(index, sent_at.elapsed(), status.leader != 0);
+    if status.leader == 0 {
+        return true;
+    }
+    shared.lock_route().record_response(index);
+    if let Some(term) = status.get_leader_term() {
+        shared.lock_route().record_leader(term, index);
+        shared.record_term(term);
+    }
+    if shared.lock_route().is_unused_home(index) {
+        // A member that has a leader may still be catching up.
+        let CheckResult::Serving { .. } = check_member(member).await else { return false };
+        shared.lock_route().index = index;
+    }
+    true
+}
+
+/// etcd fails the reads that wait at a member when that member learns of a new leader.
+fn is_leader_change(status: &Status) -> bool {
+    status.message().contains("leader changed")
 }
 
 fn is_retryable(status: &Status) -> bool {

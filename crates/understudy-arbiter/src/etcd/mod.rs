@@ -6,6 +6,7 @@ mod congestion;
 mod hedge_delay;
 mod member;
 mod messages;
+mod route;
 
 pub(crate) use client::EtcdClient;
 pub(crate) use member::{Member, create_members};

@@ -22,12 +22,17 @@ pub(super) fn write_tls_files(directory: &Path, ip: IpAddr) -> io::Result<TlsFil
     Ok(files)
 }
 
+/// The default curve, P-384, makes a handshake several times as expensive.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn generate_pem_files(ip: IpAddr) -> Result<[String; 3], rcgen::Error> {
     let mut parameters = CertificateParams::default();
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     parameters.distinguished_name.push(DnType::CommonName, "local etcd authority");
-    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
-    let key = KeyPair::generate()?;
+    let authority = CertifiedIssuer::self_signed(parameters, generate_key()?)?;
+    let key = generate_key()?;
     let certificate = CertificateParams::new([ip.to_string()])?.signed_by(&key, &authority)?;
     Ok([authority.pem(), certificate.pem(), key.serialize_pem()])
 }

@@ -1,8 +1,14 @@
 //! Member failures, TLS and configuration of the etcd backend.
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
 use understudy_arbiter::{
     Arbiter, ArbiterConfig, ArbiterError, LocalEtcd, LocalEtcdOptions, TlsFiles,
 };
+use understudy_testing::wait_until_async;
 
 use crate::race::Race;
 use crate::support::*;
@@ -154,4 +160,85 @@ async fn sends_few_requests_to_members_that_do_not_answer() {
     // Each call has three attempts with one check of the term, and each member has one probe.
     let request_count = arbiter.count_etcd_requests() - initial_count;
     assert!(request_count <= 2 * 6 + 3, "{request_count} requests");
+}
+
+/// Returns clients that have found the leader. They are enough for each member to be the home of some.
+async fn connect_fleet(etcd: &LocalEtcd) -> Vec<Arbiter> {
+    let mut clients = Vec::new();
+    for _ in 0..40 {
+        let arbiter = connect_client(&etcd.get_config()).await;
+        put_claim(&arbiter, "m", &create_claim(1, "a")).await;
+        clients.push(arbiter);
+    }
+    clients
+}
+
+/// Returns the number of transactions that clients have sent to the member at `endpoint`.
+fn count_transactions(endpoint: &str) -> u64 {
+    let mut stream = TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let metrics = std::io::read_to_string(stream).unwrap();
+    let prefix = "grpc_server_started_total{grpc_method=\"Txn\"";
+    let line = metrics.lines().find(|line| line.starts_with(prefix)).unwrap();
+    line.rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+/// Returns whether one read by each of `clients` sends a request to every member.
+async fn uses_all_members(etcd: &LocalEtcd, clients: &[Arbiter]) -> bool {
+    let endpoints = etcd.get_endpoints();
+    let initial_counts: Vec<_> = endpoints.iter().map(|url| count_transactions(url)).collect();
+    for arbiter in clients {
+        read_claim(arbiter, "m").await;
+    }
+    endpoints.iter().zip(initial_counts).all(|(url, count)| count_transactions(url) > count)
+}
+
+#[tokio::test]
+async fn spreads_clients_over_members_and_returns_to_a_member_that_resumes() {
+    let etcd = start_etcd().await;
+    let clients = connect_fleet(&etcd).await;
+    assert!(uses_all_members(&etcd, &clients).await);
+
+    let follower_index = (etcd.find_leader().await.unwrap() + 1) % 3;
+    etcd.stop_member(follower_index).unwrap();
+    let read = |arbiter: Arbiter| async move { read_claim(&arbiter, "m").await.unwrap() };
+    clients.iter().cloned().map(read).collect::<JoinSet<_>>().join_all().await;
+    etcd.continue_member(follower_index).unwrap();
+    // The member first receives the requests that were sent while it was stopped.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    wait_until_async(async || uses_all_members(&etcd, &clients).await, TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn sends_a_delayed_read_with_the_next_call() {
+    let options = LocalEtcdOptions { member_count: 1, ..Default::default() };
+    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+    let arbiter = connect_client(&etcd.get_config()).await;
+    let (delayed, immediate) =
+        tokio::join!(arbiter.get_record_with_delay::<Claim>("a", TIMEOUT), async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            arbiter.get_record::<Claim>("b").await
+        });
+    assert_eq!((delayed.unwrap(), immediate.unwrap()), (None, None));
+    assert_eq!(count_transactions(&etcd.get_endpoints()[0]), 1);
+}
+
+#[tokio::test]
+async fn holds_advisory_calls_for_a_bounded_time_while_other_calls_wait() {
+    let options = LocalEtcdOptions { member_count: 1, ..Default::default() };
+    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+    let arbiter = connect_client(&etcd.get_config()).await;
+    let read_advisory = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        arbiter.create_advisory_client().get_record::<Claim>("b").await
+    };
+    let started_at = std::time::Instant::now();
+    tokio::select! {
+        biased;
+        result = arbiter.get_record_with_delay::<Claim>("a", TIMEOUT) => {
+            panic!("expected the advisory call to end first; the delayed read returned {result:?}")
+        }
+        result = read_advisory => assert_eq!(result.unwrap(), None),
+    }
+    assert!(started_at.elapsed() >= Duration::from_secs(1));
 }

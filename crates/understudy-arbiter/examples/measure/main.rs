@@ -1,5 +1,8 @@
 //! Measures claim bursts, listing and member loss on a local etcd cluster and the built-in server.
-//! Every result is checked. Usage: `measure [bursts | listing | member-loss | fleet-start N]`.
+//! Every result is checked. Usage:
+//! `measure [bursts | listing | member-loss | fleet-start CLIENTS | rack-loss CLIENTS CLAIMS]`.
+
+mod rack_loss;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -33,6 +36,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     {
         return measure_fleet_start(client_count.parse()?).await;
     }
+    if let [mode, client_count, claim_count] = &arguments[..]
+        && mode == "rack-loss"
+    {
+        return rack_loss::measure_rack_loss(client_count.parse()?, claim_count.parse()?).await;
+    }
     let mut etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?;
     let directory = tempfile::tempdir()?;
     let socket_path = directory.path().join("socket");
@@ -55,7 +63,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
         }
         Some("member-loss") => measure_member_loss(&mut etcd).await?,
-        _ => return Err("expected bursts, listing, member-loss or fleet-start N".into()),
+        _ => return Err("expected bursts, listing, member-loss, fleet-start or rack-loss".into()),
     }
     Ok(())
 }
@@ -209,16 +217,20 @@ async fn measure_member_loss(etcd: &mut LocalEtcd) -> Result<(), Box<dyn std::er
     Ok(())
 }
 
-/// Does the arbiter calls of an agent that starts.
-async fn join_fleet(arbiter: Arbiter, index: usize) {
-    let record = HostRecord {
+fn create_host_record(index: usize) -> HostRecord {
+    HostRecord {
         identity: HostIdentity { name: format!("host{index}"), ..create_identity() },
         api_address: ([192, 0, 2, 1], 7402).into(),
         compatibility_class: format!("peer1-{:032x}", 0),
         replica_capacity: 400,
         memory_capacity_bytes: 64 << 30,
         is_cordoned: false,
-    };
+    }
+}
+
+/// Does the arbiter calls of an agent that starts.
+async fn join_fleet(arbiter: Arbiter, index: usize) {
+    let record = create_host_record(index);
     let name = &record.identity.name;
     let liveness = HostLiveness { agent: record.identity.agent, load: HostLoad::default() };
     retry_call(|| arbiter.put_expiring_record(name, &liveness, Duration::from_secs(10))).await;

@@ -1,0 +1,99 @@
+//! What a client knows of the members, and its choice among them.
+//!
+//! Most of etcd's work for a request is TLS and gRPC, on the member that receives it. Each client
+//! therefore has a random home member, so that a fleet uses the cores of all members.
+
+pub(super) struct Route {
+    /// The member indexes in random order. The first is the home member.
+    preference: Vec<usize>,
+    /// The member to which requests go first.
+    pub index: usize,
+    /// The latest term that had a leader, or 0.
+    term: u64,
+    /// The latest term and index of a member that reported to be the leader.
+    leader: Option<(u64, usize)>,
+    /// The members that have not answered since they failed, the least recently failed first.
+    failed_indexes: Vec<usize>,
+}
+
+impl Route {
+    pub(super) fn new(preference: Vec<usize>) -> Self {
+        Self { index: preference[0], preference, term: 0, leader: None, failed_indexes: Vec::new() }
+    }
+
+    pub(super) fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    /// Returns whether `index` is the home member, and requests go elsewhere.
+    pub(super) fn is_unused_home(&self, index: usize) -> bool {
+        index == self.preference[0] && index != self.index
+    }
+
+    /// Returns whether another member than `index` is known to lead the latest term.
+    pub(super) fn is_follower(&self, index: usize) -> bool {
+        self.leader.is_some_and(|(term, leader_index)| term == self.term && leader_index != index)
+    }
+
+    /// Returns the member to ask if `index` does not answer. It avoids the leader, whose loss is a
+    /// possible cause. It is `index` only in a cluster of one.
+    pub(super) fn select_alternative(&self, index: usize) -> usize {
+        let get_rank = |&other_index: &usize| {
+            let failure_rank = self.failed_indexes.iter().position(|&it| it == other_index);
+            (failure_rank, self.leader.is_some_and(|(_, leader_index)| leader_index == other_index))
+        };
+        let other_indexes = self.preference.iter().copied().filter(|&it| it != index);
+        other_indexes.min_by_key(get_rank).unwrap_or(index)
+    }
+
+    pub(super) fn record_response(&mut self, index: usize) {
+        self.failed_indexes.retain(|&failed_index| failed_index != index);
+    }
+
+    pub(super) fn record_failure(&mut self, index: usize) {
+        self.record_response(index);
+        self.failed_indexes.push(index);
+    }
+
+    /// A deposed leader may still report its old `term`, which is ignored.
+    pub(super) fn record_leader(&mut self, term: u64, index: usize) {
+        self.leader = self.leader.max(Some((term, index)));
+    }
+
+    /// Returns whether `term` shows an election that this client did not know of.
+    pub(super) fn record_term(&mut self, term: u64) -> bool {
+        let is_election = self.term != 0 && term > self.term;
+        self.term = self.term.max(term);
+        is_election
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefers_followers_then_the_leader_then_the_least_recently_failed_member() {
+        let mut route = Route::new(vec![2, 0, 1]);
+        route.record_leader(5, 0);
+        route.record_leader(4, 1);
+        assert_eq!(route.select_alternative(2), 1);
+        route.record_failure(1);
+        assert_eq!(route.select_alternative(2), 0);
+        route.record_failure(0);
+        assert_eq!(route.select_alternative(2), 1);
+        route.record_response(0);
+        assert_eq!(route.select_alternative(2), 0);
+        assert_eq!(Route::new(vec![0]).select_alternative(0), 0);
+    }
+
+    #[test]
+    fn reports_each_election_once() {
+        let mut route = Route::new(vec![0, 1, 2]);
+        route.record_leader(5, 0);
+        assert!(!route.record_term(5));
+        assert!(route.is_follower(1) && !route.is_follower(0));
+        assert_eq!([6, 6, 5].map(|term| route.record_term(term)), [true, false, false]);
+        assert!(!route.is_follower(1));
+    }
+}
