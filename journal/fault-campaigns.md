@@ -14,8 +14,23 @@ On the separate machines, six 2-core hosts carried 40 `skewed` matches, and a fa
 host or an etcd member, isolation, a one-way partition, or a pause of 2 s. Those hosts were short of CPU (22 ticks a second in the
 slowest match), and their links carried about 45 MiB/s. A 256 MiB match without a spare cannot keep P5 there.
 
-Open: on two cores, `promises_hold_under_seeded_faults_and_nothing_leaks` violates P5 after a double death; see `freeze.md`.
-The test is unchanged.
+On two cores, `promises_hold_under_seeded_faults_and_nothing_leaks` violated P5 after a double death. It passes there since `a900473`,
+unchanged and with a thin margin; see `failover-cpu.md`.
+
+## Restaging could not keep up with a fault every 8 s
+
+The same 38 faults (one seed) on six 2-core hosts with 40 `skewed` matches. Partitions were not exempted from P5.
+
+| Commit | Change | P5 violations | Longest gap | Matches without a spare |
+|---|---|---|---|---|
+| `a470ec1` | Staging paced by CPU delay | 8 | 5.2 s, after a power loss | Not sampled |
+| `c7a61f1` | A dead seeder no longer slows staging | 1 | 3.0 s | 30 to 40 most of the time |
+| `e9f7b93` | Time on the link counts as the pause | 2 | 3.1 s | The same |
+
+After a single pause, the release `8a4e533` restaged in 3 to 4 s, as did the new code without the pacer, and `e9f7b93` in 6 s (two pauses each).
+So the pacer cost something, but the logs showed a larger cause. Placement avoids hosts that have just failed, so the primaries gathered on one
+or two hosts, whose links then carried all restaging: 1.1 GiB at 45 MB/s. And two thirds of the faults were pauses or partitions, after which the
+host still had the pages. `f66fa47` uses them. I did not run the 38 faults on the release, so I cannot say that it would have passed them.
 
 ## "The match no longer has this session"
 
