@@ -14,7 +14,18 @@ It had no quota, and a member without a spare sends all of it during a freeze.
 | Keep the first 64 MiB, and append the last 64 KiB at the exit | Chosen. It is a function of the verified output and is seeded, so offsets and following are unchanged. The tail keeps a crash message |
 
 The quota is a constant, because `ProgramSpec` is part of the released recording format. 64 MiB is 18 KiB/s for an hour, and 0.54 s
-of a 1 Gbit/s link. Recordings are off by default and stay unbounded: a truncated one would lack the crash that it is made for.
+of a 1 Gbit/s link.
+
+## Recordings
+
+They first stayed unbounded, because a truncated one lacks the crash that it is made for. But one TCP player who floods a recorded match
+wrote 512 MiB in 10 s. A recording now ends with the entry that reaches 512 MiB, almost twice an hour of `full`. A tail cannot be kept, since
+replay starts at step 1. The rule uses only the length, which is already seeded, so no format changes, and `replay` recognises the quota by
+the length of the file. A marker in the console output was rejected: members of different releases would disagree on its offsets.
+
+The suite tests the boundary only. The whole path was checked once, with 540 MiB through `understudy proxy`: both members had the same
+536,873,189 bytes, the match stayed in epoch 1, and all 4,783 steps replayed. If a match at its quota moves to an agent of an earlier
+release, that agent appends again after the gap; this was not tested.
 
 ## Memory
 
