@@ -17,7 +17,7 @@ use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor};
 use understudy_protocol::token::generate_random_bytes;
 
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, JsonBody};
+use super::extract::{IsForwarded, JsonBody, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
 use super::summary::summarize_match;
@@ -32,6 +32,23 @@ const PROTECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a repeated request waits for the spare, which may have no host with room.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The request with which an agent leaves the choice of the primary to a host of another cell. An
+/// earlier release ignores the query, and starts the match itself.
+const DELEGATED_START_PATH: &str = "/v1/matches?is_delegated=true";
+
+#[derive(serde::Deserialize)]
+pub(super) struct StartQuery {
+    #[serde(default)]
+    is_delegated: bool,
+}
+
+/// The hosts among which this agent places a match.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PlacementScope {
+    Fleet,
+    Cell,
+}
+
 /// Start a match.
 ///
 /// Returns once the match is listening, protected, and staged if there is a third rack. An equal
@@ -43,10 +60,11 @@ const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn start_match(
     State(state): SharedState,
     IsForwarded(is_forwarded): IsForwarded,
+    UrlQuery(query): UrlQuery<StartQuery>,
     JsonBody(request): JsonBody<StartMatchRequest>,
 ) -> ApiResult<Json<MatchInfo>> {
     request.validate_values().map_err(RequestError::reject_request)?;
-    if is_forwarded {
+    if is_forwarded && !query.is_delegated {
         return start_locally(&state, &request).await.map(Json);
     }
     // The chosen host looks for an earlier start too, but a named host may have failed since.
@@ -67,7 +85,10 @@ pub(super) async fn start_match(
             }
             start_on_host(&state, &host, &request, LONG_PROBE_TIMEOUT).await?
         }
-        None => place_match(&state, &request, backup_host).await?,
+        None => {
+            let scope = if is_forwarded { PlacementScope::Cell } else { PlacementScope::Fleet };
+            place_match(&state, &request, backup_host, scope).await?
+        }
     };
     Ok(Json(summary))
 }
@@ -121,6 +142,7 @@ async fn place_match(
     state: &ApiState,
     request: &StartMatchRequest,
     backup_host: Option<HostRecord>,
+    scope: PlacementScope,
 ) -> ApiResult<MatchInfo> {
     let mut placement = PlacementRequest {
         purpose: Purpose::Primary,
@@ -141,11 +163,17 @@ async fn place_match(
             request.name
         ),
     );
+    let membership = state.node.get_membership();
     for _ in 0..MAX_PLACEMENT_ATTEMPT_COUNT {
-        let Some(identity) = choose_primary(state, &placement).await else { break };
+        let Some(identity) = choose_primary(state, &placement, scope).await else { break };
         placement.exclude_agents.push(identity.agent);
-        let Some(host) = state.node.get_membership().find_host(identity.agent) else { continue };
-        match start_on_host(state, &host, request, SHORT_PROBE_TIMEOUT).await {
+        let Some(host) = membership.find_host(identity.agent) else { continue };
+        let result = if scope == PlacementScope::Cell || membership.is_in_cell(identity.agent) {
+            start_on_host(state, &host, request, SHORT_PROBE_TIMEOUT).await
+        } else {
+            forward_start(state, &host, DELEGATED_START_PATH, request, SHORT_PROBE_TIMEOUT).await
+        };
+        match result {
             Err(error)
                 if error.has_code(ErrorCode::NoCapacity)
                     || error.has_code(ErrorCode::HostUnavailable) =>
@@ -160,8 +188,16 @@ async fn place_match(
 }
 
 /// Returns `None` at once if the cluster is full, but waits if a paused host may have room.
-async fn choose_primary(state: &ApiState, placement: &PlacementRequest) -> Option<HostIdentity> {
+async fn choose_primary(
+    state: &ApiState,
+    placement: &PlacementRequest,
+    scope: PlacementScope,
+) -> Option<HostIdentity> {
     let membership = state.node.get_membership();
+    if scope == PlacementScope::Cell {
+        // The sender tries another cell.
+        return membership.choose_cell_primary(placement);
+    }
     let is_paused = |host: &HostSummary| {
         host.health != PeerHealth::Alive
             && !placement.exclude_agents.contains(&host.record.identity.agent)
@@ -187,7 +223,17 @@ async fn start_on_host(
     if host.identity.name == state.host_name {
         return start_locally(state, request).await;
     }
-    let request = ApiRequest::new(Method::POST, "/v1/matches").set_body(request);
+    forward_start(state, host, "/v1/matches", request, probe_timeout).await
+}
+
+async fn forward_start(
+    state: &ApiState,
+    host: &HostRecord,
+    path: &str,
+    request: &StartMatchRequest,
+    probe_timeout: Duration,
+) -> ApiResult<MatchInfo> {
+    let request = ApiRequest::new(Method::POST, path).set_body(request);
     Ok(decode_body(state.forward_request(host, request, probe_timeout).await?.body())?)
 }
 

@@ -255,6 +255,16 @@ impl Membership {
         shared.lock_placement().choose_host(read_host_time(), request)
     }
 
+    /// Returns a host of this cell for a new match that an agent of another cell has admitted.
+    pub fn choose_cell_primary(&self, request: &PlacementRequest) -> Option<HostIdentity> {
+        self.work.shared.lock_placement().choose_cell_primary(read_host_time(), request)
+    }
+
+    /// Returns whether `agent` is this host or one of its partners.
+    pub fn is_in_cell(&self, agent: AgentId) -> bool {
+        self.work.shared.lock_placement().is_in_cell(agent)
+    }
+
     /// Returns the move that would even out the load of the cell, at most about every 2 s.
     pub fn advise_rebalance(&self) -> Option<RebalanceAdvice> {
         self.work.shared.lock_placement().advise_rebalance(read_host_time())

@@ -70,6 +70,9 @@ pub enum CommandError {
     /// The other member did not replace this one in time. The match continues unchanged.
     #[error("the replica was not replaced in time; check that another host has room")]
     MigrationTimeout,
+    /// The host for the new backup failed during a rebalancing move. The match continues unchanged.
+    #[error("the target host of the migration has failed")]
+    MigrationTargetFailed,
     /// The written files could not be saved, for this reason.
     #[error("cannot save the written files: {0}")]
     ExportFailed(String),

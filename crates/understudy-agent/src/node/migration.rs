@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use understudy_core::detector::PeerHealth;
 use understudy_core::placement::RebalanceAdvice;
 use understudy_core::replica::{ReplicaEvent, Role};
 use understudy_protocol::ids::MatchId;
@@ -21,6 +22,8 @@ const DRAIN_CONCURRENCY: usize = 6;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 const REBALANCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether moving the member in `slot` follows `advice`.
 fn is_movable(slot: &Slot, advice: &RebalanceAdvice) -> bool {
@@ -59,8 +62,14 @@ impl Node {
                 .into_iter()
                 .flatten()
                 .collect();
+            let membership = self.host.membership.clone();
+            let target_failure = async move {
+                while membership.get_health(target.agent) != PeerHealth::Failed {
+                    tokio::time::sleep(TARGET_POLL_INTERVAL).await;
+                }
+            };
             if let Some(id) = fastrand::choice(movable)
-                && let Err(error) = self.migrate_replica(id, Some(target.name)).await
+                && let Err(error) = self.migrate_until(id, Some(target.name), target_failure).await
             {
                 tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
             }
@@ -73,6 +82,16 @@ impl Node {
         &self,
         id: MatchId,
         target_host: Option<String>,
+    ) -> Result<(), CommandError> {
+        self.migrate_until(id, target_host, std::future::pending()).await
+    }
+
+    /// Does the same, and withdraws the request when `target_failure` completes.
+    async fn migrate_until(
+        &self,
+        id: MatchId,
+        target_host: Option<String>,
+        target_failure: impl Future<Output = ()> + Send + 'static,
     ) -> Result<(), CommandError> {
         let mailbox = self.host.get_mailbox(id);
         let (replica, removal) = mailbox
@@ -87,14 +106,18 @@ impl Node {
             .ok_or(CommandError::NotHosted)?;
         // The task withdraws the request even if the caller has stopped waiting.
         let host = self.host.clone();
-        let has_left = tokio::spawn(async move {
-            let has_left = tokio::time::timeout(MIGRATION_TIMEOUT, removal).await.is_ok();
+        let migration = tokio::spawn(async move {
+            let result = tokio::select! {
+                _ = removal => Ok(()),
+                () = tokio::time::sleep(MIGRATION_TIMEOUT) => Err(CommandError::MigrationTimeout),
+                () = target_failure => Err(CommandError::MigrationTargetFailed),
+            };
             host.get_mailbox(id)
                 .send_command(Command::Event(replica, ReplicaEvent::CancelMigration))
                 .await;
-            has_left
+            result
         });
-        if has_left.await.unwrap_or(false) { Ok(()) } else { Err(CommandError::MigrationTimeout) }
+        migration.await.unwrap_or(Err(CommandError::MigrationTimeout))
     }
 
     /// Cordons the host, moves every replica away, and returns when it is empty. It waits for as long

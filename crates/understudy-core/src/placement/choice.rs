@@ -1,21 +1,23 @@
 //! The choice of a host for a new primary, backup or spare.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use twox_hash::XxHash3_64;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostIdentity, HostLoad};
+use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::HostTime;
 
 use super::Placement;
+use super::cell_choice::{CellKey, CellLoad};
 use super::host::{Host, count_replicas};
+use super::sampling::{sample_for_balance, sample_for_burst};
 use crate::detector::PeerHealth;
 
 /// What a host is chosen for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// A new match, in the cell of this host unless that has more than its share. It is refused if it
-    /// would use the room that is reserved for the loss of a rack.
+    /// A new match. It is refused if it would use the room that is reserved for the loss of a rack.
+    /// A host of another cell is only a delegate, which calls [`Placement::choose_cell_primary`].
     Primary,
     /// A backup of a replica on this host. It is in another rack whenever one has a live host that
     /// is neither cordoned nor excluded, and may use the reserve.
@@ -37,21 +39,6 @@ pub struct PlacementRequest {
     pub exclude_agents: Vec<AgentId>,
 }
 
-/// A choice takes the better of this many random candidates.
-const SAMPLE_COUNT: usize = 2;
-
-/// The random factor on compared utilizations. Many agents choose from the same outdated loads, and
-/// without it they would all prefer a host that is ahead by one replica.
-const UTILIZATION_JITTER: f64 = 0.2;
-
-/// A cell keeps new matches while its primaries exceed the mean of the fleet by at most this fraction.
-const CELL_TOLERANCE: f64 = 0.02;
-
-/// The mean interval of the new matches that one agent may keep in its cell, and the length of a burst.
-/// A faster agent would overload the cell before the liveness records show it.
-const CELL_CHOICE_INTERVAL: Duration = Duration::from_millis(200);
-const CELL_CHOICE_BURST_COUNT: u32 = 16;
-
 impl Placement {
     /// Chooses a host with room, and counts the choice against it until its load reflects it.
     pub fn choose_host(
@@ -59,76 +46,78 @@ impl Placement {
         now: HostTime,
         request: &PlacementRequest,
     ) -> Option<HostIdentity> {
-        let mut random = self.random.fork();
-        let candidates = match request.purpose {
-            Purpose::Primary => self.list_primary_candidates(now, request),
-            Purpose::Backup | Purpose::Spare => self.list_replica_candidates(now, request),
-        };
-        let host = sample_host(&mut random, &candidates, request.purpose)?;
-        let identity = host.record.identity.clone();
-        if request.purpose == Purpose::Primary && self.prefers_cell(now) {
-            self.cell_budget_full_at = self.cell_budget_full_at.max(now) + CELL_CHOICE_INTERVAL;
+        if request.purpose == Purpose::Primary {
+            return self.choose_primary(now, request);
         }
-        self.hosts.get_mut(&identity.agent)?.record_choice(
-            now,
-            request.purpose,
-            request.memory_bytes,
-        );
-        Some(identity)
+        let mut random = self.random.fork();
+        let candidates = self.list_replica_candidates(now, request);
+        let host = if request.purpose == Purpose::Backup && now >= self.repairs_end_at {
+            sample_for_balance(&mut random, &candidates, request.purpose)
+        } else {
+            sample_for_burst(&mut random, &candidates, request.purpose)
+        };
+        self.record_choice(now, request, host?.record.identity.agent)
     }
 
-    fn list_primary_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
+    /// Chooses the primary of a match that an agent of another cell has admitted and sent to this one.
+    pub fn choose_cell_primary(
+        &mut self,
+        now: HostTime,
+        request: &PlacementRequest,
+    ) -> Option<HostIdentity> {
+        let mut random = self.random.fork();
+        let hosts =
+            self.list_available_hosts(self.list_partner_hosts().chain([self.get_local_host()]));
+        let candidates = select_primary_hosts(now, request, &hosts);
+        let host = sample_for_balance(&mut random, &candidates, request.purpose)?;
+        self.record_choice(now, request, host.record.identity.agent)
+    }
+
+    fn choose_primary(
+        &mut self,
+        now: HostTime,
+        request: &PlacementRequest,
+    ) -> Option<HostIdentity> {
+        let mut random = self.random.fork();
+        let mut cell_chooser = std::mem::take(&mut self.cell_chooser);
+        let hosts = self.list_admitting_hosts(request.memory_bytes);
+        let mut candidates = select_primary_hosts(now, request, &hosts);
+        let cells = sum_cell_loads(&hosts, &candidates);
+        let local_cell = self.get_local_host().get_cell_key();
+        let cell = cell_chooser.choose_cell(&mut random, &cells, local_cell);
+        candidates.retain(|host| Some(host.get_cell_key()) == cell);
+        // An agent always uses the same delegate, so it has one connection to each other cell.
+        let delegate = (candidates.iter().filter(|_| cell != Some(local_cell)))
+            .map(|host| &host.record.identity)
+            .min_by_key(|host| {
+                XxHash3_64::oneshot_with_seed(self.local_agent.0, host.name.as_bytes())
+            })
+            .cloned();
+        // In another cell this host only represents the match in admission, until the next scan.
+        let agent = sample_for_balance(&mut random, &candidates, request.purpose)
+            .map(|host| host.record.identity.agent);
+        self.cell_chooser = cell_chooser;
+        delegate.or(self.record_choice(now, request, agent?))
+    }
+
+    fn record_choice(
+        &mut self,
+        now: HostTime,
+        request: &PlacementRequest,
+        agent: AgentId,
+    ) -> Option<HostIdentity> {
+        let host = self.hosts.get_mut(&agent)?;
+        host.record_choice(now, request.purpose, request.memory_bytes);
+        Some(host.record.identity.clone())
+    }
+
+    /// Returns the available hosts of the classes that admit one more match.
+    fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
         let mut classes: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (host, health) in self.list_available_hosts(self.hosts.values()) {
             classes.entry(host.class_key).or_default().push((host, health));
         }
-        let candidates = classes
-            .into_values()
-            .filter(|hosts| admits_match(hosts, request.memory_bytes))
-            .flatten()
-            .filter(|&(host, health)| {
-                health == PeerHealth::Alive
-                    && !request.exclude_agents.contains(&host.record.identity.agent)
-                    && host.has_room(
-                        host.get_expected_load(),
-                        request.purpose,
-                        request.memory_bytes,
-                    )
-            });
-        select_best_tier(candidates.map(|(host, _)| host), |host| {
-            // Within the cell, heartbeats carry current loads and connections are few.
-            let is_remote = self.prefers_cell(now) && !self.is_in_cell(host);
-            let is_in_avoided_rack = request.avoid_racks.contains(&host.record.identity.rack);
-            (is_in_avoided_rack, host.is_avoided(now), is_remote)
-        })
-    }
-
-    fn prefers_cell(&self, now: HostTime) -> bool {
-        !self.is_cell_overloaded
-            && self.cell_budget_full_at - now < CELL_CHOICE_INTERVAL * CELL_CHOICE_BURST_COUNT
-    }
-
-    fn is_in_cell(&self, host: &Host) -> bool {
-        host.is_partner || host.record.identity.agent == self.local_agent
-    }
-
-    /// Returns whether the cell has more than its share of the primaries in `loads`, which are all
-    /// of about the same age.
-    pub(super) fn detect_cell_overload(&self, loads: &BTreeMap<AgentId, HostLoad>) -> bool {
-        let compute_utilization = |is_cell_only: bool| {
-            let (mut primary_count, mut capacity) = (0.0, 0.0);
-            for (agent, host) in &self.hosts {
-                if let Some(load) = loads.get(agent)
-                    && !host.is_cordoned()
-                    && (!is_cell_only || self.is_in_cell(host))
-                {
-                    primary_count += f64::from(load.primary_count);
-                    capacity += host.get_capacity();
-                }
-            }
-            primary_count / capacity
-        };
-        compute_utilization(true) > compute_utilization(false) * (1.0 + CELL_TOLERANCE)
+        classes.into_values().filter(|hosts| admits_match(hosts, memory_bytes)).flatten().collect()
     }
 
     /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.
@@ -202,6 +191,34 @@ impl Placement {
     }
 }
 
+fn select_primary_hosts<'a>(
+    now: HostTime,
+    request: &PlacementRequest,
+    hosts: &[(&'a Host, PeerHealth)],
+) -> Vec<&'a Host> {
+    let candidates = hosts.iter().filter(|&&(host, health)| {
+        health == PeerHealth::Alive
+            && !request.exclude_agents.contains(&host.record.identity.agent)
+            && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+    });
+    select_best_tier(candidates.map(|&(host, _)| host), |host| {
+        (request.avoid_racks.contains(&host.record.identity.rack), host.is_avoided(now))
+    })
+}
+
+/// Returns the totals of `hosts` for each cell that contains one of `candidates`.
+fn sum_cell_loads(
+    hosts: &[(&Host, PeerHealth)],
+    candidates: &[&Host],
+) -> BTreeMap<CellKey, CellLoad> {
+    let mut cells = BTreeMap::new();
+    cells.extend(candidates.iter().map(|host| (host.get_cell_key(), CellLoad::default())));
+    for (host, _) in hosts {
+        cells.entry(host.get_cell_key()).and_modify(|cell| cell.add_host(host));
+    }
+    cells
+}
+
 /// The size of a set of hosts.
 #[derive(Debug, Clone, Copy, Default)]
 struct Capacity {
@@ -256,30 +273,4 @@ fn select_best_tier<'a, Tier: Ord + Copy>(
     let tiers: Vec<_> = hosts.map(|host| (get_tier(host), host)).collect();
     let best_tier = tiers.iter().map(|&(tier, _)| tier).min();
     tiers.into_iter().filter(|&(tier, _)| Some(tier) == best_tier).map(|(_, host)| host).collect()
-}
-
-/// Draws from `hosts` in proportion to their free room, and returns the less utilized. For a backup
-/// or a spare, fewer recent choices count first, which spreads a burst of transfers.
-pub(super) fn sample_host<'a>(
-    random: &mut fastrand::Rng,
-    hosts: &[&'a Host],
-
-    purpose: Purpose,
-) -> Option<&'a Host> {
-    let cumulative_weights: Vec<u64> = (hosts.iter())
-        .scan(0, |total, host| {
-            *total += host.get_weight();
-            Some(*total)
-        })
-        .collect();
-    let total_weight = *cumulative_weights.last()?;
-    let samples = (0..SAMPLE_COUNT).map(|_| {
-        let point = random.u64(..total_weight);
-        let host = hosts[cumulative_weights.partition_point(|&weight| weight <= point)];
-        let choice_count = if purpose == Purpose::Primary { 0 } else { host.get_choice_count() };
-        let utilization = host.get_utilization(purpose) * (1.0 + UTILIZATION_JITTER * random.f64());
-        (choice_count, utilization, host)
-    });
-    let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-    best.map(|(.., host)| host)
 }

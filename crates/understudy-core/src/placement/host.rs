@@ -9,6 +9,7 @@ use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 use super::Purpose;
+use super::cell_choice::CellKey;
 use crate::detector::{PeerHealth, PeerReport};
 
 /// A choice that the load of its host does not reflect after this time was abandoned.
@@ -31,7 +32,11 @@ pub(super) struct Host {
     /// Hashes of the rack and the compatibility class, which group a fleet faster than the names.
     pub(super) rack_key: u64,
     pub(super) class_key: u64,
+    /// The cell within the class. A dead host may have none.
+    pub(super) cell_index: Option<usize>,
     pub(super) is_partner: bool,
+    /// The primaries in a liveness record. They have about the same age for all hosts.
+    pub(super) scanned_primary_count: u32,
     /// Whether the arbiter had its liveness record, or it has announced itself since.
     pub(super) has_liveness: bool,
     /// The verdict of the detector, if the host is watched.
@@ -73,7 +78,9 @@ impl Host {
             rack_key: XxHash3_64::oneshot(record.identity.rack.as_bytes()),
             class_key: XxHash3_64::oneshot(record.compatibility_class.as_bytes()),
             record,
+            cell_index: None,
             is_partner: false,
+            scanned_primary_count: 0,
             has_liveness: true,
             report: None,
             avoided_until,
@@ -125,6 +132,10 @@ impl Host {
     /// Returns the registration, with the latest known cordon state.
     pub(super) fn get_current_record(&self) -> HostRecord {
         HostRecord { is_cordoned: self.is_cordoned(), ..HostRecord::clone(&self.record) }
+    }
+
+    pub(super) fn get_cell_key(&self) -> CellKey {
+        (self.class_key, self.cell_index)
     }
 
     pub(super) fn get_rack(&self) -> &str {

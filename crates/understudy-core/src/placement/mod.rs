@@ -3,10 +3,13 @@
 //! The driver passes on what it reads from the arbiter, and calls [`Placement::synchronize_detector`]
 //! periodically and before each choice.
 
+mod cell_choice;
 pub mod cells;
 mod choice;
 mod host;
+mod imbalance;
 mod rebalance;
+mod sampling;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,9 +20,12 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
+use self::cell_choice::CellChooser;
 pub use self::choice::{PlacementRequest, Purpose};
 use self::host::Host;
+use self::imbalance::{ImbalanceTracker, LoadMetric};
 pub use self::rebalance::RebalanceAdvice;
+use self::rebalance::RebalanceSchedule;
 use crate::detector::{Detector, PeerHealth, PeerReport};
 
 /// The interval at which an agent renews its liveness record, which bounds the age of its load.
@@ -27,6 +33,9 @@ pub const LIVENESS_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// How long a restarted host is chosen only when there is no other.
 const RESTART_AVOIDANCE: Duration = Duration::from_secs(2);
+
+/// How long after a failure its matches choose their new backups.
+const REPAIR_DURATION: Duration = Duration::from_secs(3);
 
 /// One host as this agent sees it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,14 +59,14 @@ pub struct Placement {
     hosts: BTreeMap<AgentId, Host>,
     partners: Vec<AgentId>,
     are_partners_outdated: bool,
-    /// Whether the cell had more than its share of the primaries in the latest liveness records.
-    is_cell_overloaded: bool,
-    /// When this agent may again keep a whole burst of new matches in its cell.
-    cell_budget_full_at: HostTime,
+    cell_chooser: CellChooser,
     /// The hosts that have a report, this one included.
     observed_agents: Vec<AgentId>,
-    /// The earliest time for the next rebalancing advice.
-    next_rebalance_at: HostTime,
+    /// Until when a choice of a backup is presumed to be one of a burst of repairs.
+    repairs_end_at: HostTime,
+    rebalance_schedule: RebalanceSchedule,
+    primary_imbalance: ImbalanceTracker,
+    replica_imbalance: ImbalanceTracker,
     random: fastrand::Rng,
 }
 
@@ -70,10 +79,12 @@ impl Placement {
             hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
             partners: Vec::new(),
             are_partners_outdated: false,
-            is_cell_overloaded: false,
-            cell_budget_full_at: now,
+            cell_chooser: CellChooser::default(),
             observed_agents: Vec::new(),
-            next_rebalance_at: now + rebalance::SETTLING_TIME,
+            repairs_end_at: now,
+            rebalance_schedule: RebalanceSchedule::new(now),
+            primary_imbalance: ImbalanceTracker::new(LoadMetric::Primaries),
+            replica_imbalance: ImbalanceTracker::new(LoadMetric::Replicas),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -132,8 +143,12 @@ impl Placement {
             records.into_iter().map(|record| (record.agent, record.load)).collect();
         let measured_at =
             HostTime(now.0.saturating_sub(LIVENESS_RENEWAL_INTERVAL.as_nanos() as u64));
+        let is_new_period = self.cell_chooser.start_period(now);
         for (agent, host) in &mut self.hosts {
             let load = loads.get(agent);
+            if is_new_period {
+                host.scanned_primary_count = load.map_or(0, |load| load.primary_count);
+            }
             let has_liveness = load.is_some() || host.is_heard() || *agent == self.local_agent;
             self.are_partners_outdated |= host.has_liveness != has_liveness;
             host.has_liveness = has_liveness;
@@ -141,7 +156,6 @@ impl Placement {
                 host.set_load(measured_at, load);
             }
         }
-        self.is_cell_overloaded = self.detect_cell_overload(&loads);
     }
 
     /// Adds the hosts that have introduced themselves to `detector`, makes it watch the current
@@ -156,7 +170,7 @@ impl Placement {
         self.observe_hosts(now, detector.get_local_status(), detector.list_reports());
     }
 
-    /// Recomputes the cell of this host if the host list has changed, and returns whether it had.
+    /// Recomputes the cells if the host list has changed, and returns whether it had.
     ///
     /// Dead hosts keep their positions, so a failure moves no survivor to another cell. Once more
     /// than a quarter of a fleet of several cells is dead, only live hosts count.
@@ -164,19 +178,25 @@ impl Placement {
         if !std::mem::take(&mut self.are_partners_outdated) {
             return false;
         }
-        let mut hosts: Vec<_> = self.list_compatible_hosts().collect();
-        let dead_count = hosts.iter().filter(|host| !host.has_liveness).count();
-        if hosts.len() > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > hosts.len() {
-            hosts.retain(|host| host.has_liveness);
+        let mut classes: BTreeMap<u64, Vec<&mut Host>> = BTreeMap::new();
+        for host in self.hosts.values_mut() {
+            host.cell_index = None;
+            classes.entry(host.class_key).or_default().push(host);
         }
-        let identities: Vec<_> = hosts.iter().map(|host| &host.record.identity).collect();
-        let assignment: BTreeMap<_, _> = (identities.iter().map(|identity| identity.agent))
-            .zip(cells::assign_cells(&identities))
-            .collect();
-        let local_cell = assignment.get(&self.local_agent);
+        for mut hosts in classes.into_values() {
+            let dead_count = hosts.iter().filter(|host| !host.has_liveness).count();
+            if hosts.len() > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > hosts.len() {
+                hosts.retain(|host| host.has_liveness);
+            }
+            let identities: Vec<_> = hosts.iter().map(|host| &host.record.identity).collect();
+            for (cell_index, host) in cells::assign_cells(&identities).into_iter().zip(hosts) {
+                host.cell_index = Some(cell_index);
+            }
+        }
+        let local_cell = self.get_local_host().get_cell_key();
         self.partners.clear();
         for (&agent, host) in &mut self.hosts {
-            host.is_partner = agent != self.local_agent && assignment.get(&agent) == local_cell;
+            host.is_partner = agent != self.local_agent && host.get_cell_key() == local_cell;
             self.partners.extend(host.is_partner.then_some(agent));
         }
         true
@@ -189,10 +209,10 @@ impl Placement {
         local_status: HostStatus,
         reports: impl IntoIterator<Item = (AgentId, PeerReport)>,
     ) {
-        let mut previous_health = BTreeMap::new();
+        let mut previous_reports = BTreeMap::new();
         for agent in self.observed_agents.drain(..) {
             let report = self.hosts.get_mut(&agent).and_then(|host| host.report.take());
-            previous_health.extend(report.map(|report| (agent, report.health)));
+            previous_reports.extend(report.map(|report| (agent, report)));
         }
         let local_report = PeerReport {
             health: PeerHealth::Alive,
@@ -203,15 +223,32 @@ impl Placement {
             let Some(host) = self.hosts.get_mut(&agent) else { continue };
             self.observed_agents.push(agent);
             host.report = Some(report);
+            let previous = previous_reports.get(&agent);
             if let Some(status) = report.status {
                 host.set_load(now, status.load);
+                if let Some(previous) = previous.and_then(|previous| previous.status)
+                    && (host.is_partner || agent == self.local_agent)
+                {
+                    self.cell_chooser.record_arrivals(
+                        status.load.primary_count.saturating_sub(previous.load.primary_count),
+                    );
+                }
             }
-            if report.health == PeerHealth::Failed
-                && previous_health.get(&agent) != Some(&PeerHealth::Failed)
-            {
-                self.next_rebalance_at = now + rebalance::SETTLING_TIME;
+            let was_failed = previous.is_some_and(|previous| previous.health == PeerHealth::Failed);
+            match (was_failed, report.health == PeerHealth::Failed) {
+                (false, true) => {
+                    self.repairs_end_at = now + REPAIR_DURATION;
+                    self.rebalance_schedule.handle_failure(now, host);
+                }
+                (true, false) => self.rebalance_schedule.handle_recovery(now, agent),
+                _ => {}
             }
         }
+    }
+
+    /// Returns whether `agent` is this host or one of its partners.
+    pub fn is_in_cell(&self, agent: AgentId) -> bool {
+        agent == self.local_agent || self.partners.contains(&agent)
     }
 
     /// Returns the other hosts of the cell of this one.

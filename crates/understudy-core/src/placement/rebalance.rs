@@ -1,27 +1,26 @@
 //! Advice to move one replica from this host to a less loaded partner.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostIdentity, HostLoad};
+use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::HostTime;
 
-use super::choice::sample_host;
 use super::host::{Host, count_replicas};
+use super::sampling::sample_for_balance;
 use super::{Placement, Purpose};
 
 /// No advice is given for this long after the start or after a failure in the cell, so that
 /// rebalancing does not compete with repairs and restaging.
-pub(super) const SETTLING_TIME: Duration = Duration::from_secs(30);
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+
+/// A failed host that answers again was paused. It still has the pages of its matches, so restaging
+/// is short, and its failure delays rebalancing only until this long after its recovery.
+const RECOVERY_SETTLING_TIME: Duration = Duration::from_secs(5);
 
 /// The mean interval between two moves from one host.
 const MEAN_MOVE_INTERVAL_MILLISECONDS: u64 = 2000;
-
-/// A host within this fraction of the mean of its cell is balanced.
-const TOLERANCE: f64 = 0.05;
-
-/// The smallest difference between two hosts, in replicas, that is worth the freeze of a move.
-const MIN_REPLICA_DIFFERENCE: f64 = 4.0;
 
 /// One move. The caller ignores the advice if none of its matches fits.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,23 +40,61 @@ pub enum RebalanceAdvice {
     },
 }
 
-impl Placement {
-    /// Returns the move that this host should make now, if any. It limits its own rate, so it may be
-    /// called at any interval.
-    pub fn advise_rebalance(&mut self, now: HostTime) -> Option<RebalanceAdvice> {
-        if now < self.next_rebalance_at {
-            return None;
-        }
-        let mut random = self.random.fork();
-        let interval = MEAN_MOVE_INTERVAL_MILLISECONDS;
-        self.next_rebalance_at =
-            now + Duration::from_millis(random.u64(interval / 2..interval * 3 / 2));
+/// The times at which this host may advise a move.
+#[derive(Debug)]
+pub(super) struct RebalanceSchedule {
+    next_move_at: HostTime,
+    /// The end of the settling time of each watched host that has failed lately.
+    settled_at: BTreeMap<AgentId, HostTime>,
+}
 
-        let prefers_primary = random.bool();
-        let local_host = self.get_local_host();
-        let partners: Vec<_> = (self.list_partner_hosts())
+impl RebalanceSchedule {
+    pub(super) fn new(now: HostTime) -> Self {
+        Self { next_move_at: now + SETTLING_TIME, settled_at: BTreeMap::new() }
+    }
+
+    /// A host without replicas causes no repair, so one that keeps failing delays nothing.
+    pub(super) fn handle_failure(&mut self, now: HostTime, host: &Host) {
+        self.settled_at.retain(|_, settled_at| now < *settled_at);
+        if count_replicas(host.get_reported_load()) > 0 {
+            self.settled_at.insert(host.record.identity.agent, now + SETTLING_TIME);
+        }
+    }
+
+    pub(super) fn handle_recovery(&mut self, now: HostTime, agent: AgentId) {
+        if let Some(settled_at) = self.settled_at.get_mut(&agent) {
+            *settled_at = (now + RECOVERY_SETTLING_TIME).min(*settled_at);
+        }
+    }
+
+    /// Returns whether a move is due, and schedules the next one if so.
+    fn take_turn(&mut self, now: HostTime, random: &mut fastrand::Rng) -> bool {
+        let is_due = self.settled_at.values().chain([&self.next_move_at]).all(|&time| now >= time);
+        if is_due {
+            let interval = MEAN_MOVE_INTERVAL_MILLISECONDS;
+            self.next_move_at =
+                now + Duration::from_millis(random.u64(interval / 2..interval * 3 / 2));
+        }
+        is_due
+    }
+}
+
+impl Placement {
+    /// Returns the move that this host should make now, if any. It limits its own rate, and is
+    /// called about every second.
+    pub fn advise_rebalance(&mut self, now: HostTime) -> Option<RebalanceAdvice> {
+        let local_host = &self.hosts[&self.local_agent];
+        let partners: Vec<_> = (self.partners.iter().filter_map(|agent| self.hosts.get(agent)))
             .filter(|host| host.is_heard() && !host.is_cordoned() && !host.is_avoided(now))
             .collect();
+        let mut random = self.random.fork();
+        let [successors, targets] = [&mut self.primary_imbalance, &mut self.replica_imbalance]
+            .map(|tracker| tracker.draw_recipients(now, &mut random, local_host, &partners));
+        if !self.rebalance_schedule.take_turn(now, &mut random) {
+            return None;
+        }
+
+        let prefers_primary = random.bool();
         let local_load = local_host.get_reported_load();
         let replica_count = count_replicas(local_load) + u64::from(local_load.spare_count);
         let mean_memory_bytes = local_load.memory_bytes / replica_count.max(1);
@@ -66,12 +103,10 @@ impl Placement {
             hosts.retain(|host| {
                 host.has_room(host.get_expected_load(), Purpose::Backup, mean_memory_bytes)
             });
-            sample_host(&mut random, &hosts, Purpose::Backup)
+            sample_for_balance(&mut random, &hosts, Purpose::Backup)
                 .map(|host| host.record.identity.clone())
         };
 
-        let successors = list_recipients(local_host, &partners, |load| load.primary_count.into());
-        let targets = list_recipients(local_host, &partners, count_replicas);
         // A host that has just joined holds no backup that could succeed a primary, so the two
         // kinds of move are mixed when both apply.
         let is_primary_turn = targets.is_empty() || local_load.backup_count == 0 || prefers_primary;
@@ -92,28 +127,4 @@ impl Placement {
             None
         }
     }
-}
-
-/// Returns the partners to which `local_host` should pass some of what `get_count` counts: it is
-/// above the mean, they are below it, and one of the two is outside the tolerance.
-fn list_recipients<'a>(
-    local_host: &Host,
-    partners: &[&'a Host],
-    get_count: impl Fn(HostLoad) -> u64,
-) -> Vec<&'a Host> {
-    let count_host = |host: &Host| get_count(host.get_expected_load()) as f64;
-    let list_cell = || partners.iter().copied().chain([local_host]);
-    let mean_share =
-        list_cell().map(count_host).sum::<f64>() / list_cell().map(Host::get_capacity).sum::<f64>();
-    let get_excess = |host: &Host| count_host(host) - mean_share * host.get_capacity();
-    let is_unbalanced =
-        |host: &Host| get_excess(host).abs() > TOLERANCE * mean_share * host.get_capacity();
-    let local_excess = get_excess(local_host);
-    let is_recipient = |host: &&Host| {
-        local_excess > 0.0
-            && get_excess(host) < 0.0
-            && local_excess - get_excess(host) >= MIN_REPLICA_DIFFERENCE
-            && (is_unbalanced(local_host) || is_unbalanced(host))
-    };
-    partners.iter().copied().filter(is_recipient).collect()
 }

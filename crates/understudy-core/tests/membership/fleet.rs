@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
-use understudy_core::placement::{Placement, PlacementRequest, Purpose};
+use understudy_core::placement::{Placement, PlacementRequest, Purpose, RebalanceAdvice};
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord};
@@ -107,7 +107,12 @@ impl Fleet {
             avoid_racks: members.iter().map(|&member| self.get_rack(member).to_owned()).collect(),
             exclude_agents: members.iter().map(|&member| AgentId(member as u64)).collect(),
         };
-        self.placements[host].choose_host(self.now, &request).map(|host| host.agent.0 as usize)
+        let mut agent = self.placements[host].choose_host(self.now, &request)?.agent;
+        if purpose == Purpose::Primary && !self.placements[host].is_in_cell(agent) {
+            agent =
+                self.placements[agent.0 as usize].choose_cell_primary(self.now, &request)?.agent;
+        }
+        Some(agent.0 as usize)
     }
 
     /// Starts a match through the API of `entry_host`. Returns false if it is refused.
@@ -171,6 +176,37 @@ impl Fleet {
         }
         self.exchange_heartbeats(Duration::from_secs(2));
         seeded_counts
+    }
+
+    /// Makes the move that `host` advises, and returns whether there was one that a match fits.
+    pub fn follow_advice(&mut self, host: usize) -> bool {
+        let (successors, target) = match self.placements[host].advise_rebalance(self.now) {
+            Some(RebalanceAdvice::ShedPrimary { successors, target }) => (Some(successors), target),
+            Some(RebalanceAdvice::ShedBackup { target }) => (None, target),
+            None => return false,
+        };
+        let find_remaining_member = |placed: &Match| match &successors {
+            Some(agents) => (placed.primary == host
+                && agents.contains(&AgentId(placed.backup as u64)))
+            .then_some(placed.backup),
+            None => (placed.backup == host).then_some(placed.primary),
+        };
+        let selection = self.matches.iter().enumerate().find_map(|(index, placed)| {
+            let primary = find_remaining_member(placed)?;
+            (self.get_rack(primary) != target.rack).then_some((index, primary))
+        });
+        let Some((index, primary)) = selection else { return false };
+        self.matches[index] = Match { primary, backup: target.agent.0 as usize, spare: None };
+        true
+    }
+
+    #[track_caller]
+    pub fn assert_balanced(&self, label: &str) {
+        let replicas = self.measure_imbalance(|load| load.primary_count + load.backup_count);
+        let primaries = self.measure_imbalance(|load| load.primary_count);
+        println!("{label}: imbalance of replicas {replicas:.3}, of primaries {primaries:.3}");
+        assert!(replicas <= 0.1, "{label}: the replicas of a host differ by {replicas}");
+        assert!(primaries <= 0.1, "{label}: the primaries of a host differ by {primaries}");
     }
 
     /// Returns the largest relative difference from the mean of `get_count` among live hosts.

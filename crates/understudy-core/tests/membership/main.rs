@@ -1,10 +1,12 @@
 //! Seeded simulations of the failure detector and of placement.
 
+mod balance;
 mod cells;
 mod detection;
 mod fleet;
 mod network;
 mod placement;
+mod workload;
 
 use std::net::SocketAddr;
 

@@ -4,30 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::{Purpose, RebalanceAdvice};
-use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostLoad;
+use understudy_core::placement::Purpose;
 
 use crate::fleet::{Fleet, MATCH_MEMORY_BYTES, Match};
 use crate::{REPLICA_CAPACITY, create_records};
-
-fn count_replicas(load: HostLoad) -> u32 {
-    load.primary_count + load.backup_count
-}
 
 fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<usize> {
     fleet.exchange_heartbeats(Duration::from_secs(5));
     let choices: BTreeSet<_> =
         (0..100).filter_map(|_| fleet.choose_host(0, purpose, members)).collect();
     choices.into_iter().collect()
-}
-
-#[track_caller]
-fn assert_balanced(fleet: &Fleet, label: &str) {
-    let replicas = fleet.measure_imbalance(count_replicas);
-    let primaries = fleet.measure_imbalance(|load| load.primary_count);
-    println!("{label}: imbalance of replicas {replicas:.3}, of primaries {primaries:.3}");
-    assert!(replicas <= 0.1, "{label}: a host differs from the mean by {replicas}");
 }
 
 fn assert_members_are_partners_in_distinct_racks(fleet: &Fleet) {
@@ -45,7 +31,7 @@ fn check_fleet(host_count: usize, rack_count: usize, entry_count: usize) {
     let label = format!("{host_count} hosts, {entry_count} entry hosts");
     let mut fleet = Fleet::new(create_records(host_count, rack_count), 1);
     fleet.start_matches(150, entry_count);
-    assert_balanced(&fleet, &label);
+    fleet.assert_balanced(&label);
     assert!(fleet.measure_imbalance(|load| load.spare_count) <= 0.1);
     assert_members_are_partners_in_distinct_racks(&fleet);
 
@@ -209,28 +195,7 @@ fn rebalance_fleet(fleet: &mut Fleet, second_count: u64) -> usize {
     for _ in 0..second_count {
         fleet.exchange_heartbeats(Duration::from_secs(1));
         for host in 0..fleet.records.len() {
-            let (successors, target) = match fleet.placements[host].advise_rebalance(fleet.now) {
-                Some(RebalanceAdvice::ShedPrimary { successors, target }) => {
-                    (Some(successors), target)
-                }
-                Some(RebalanceAdvice::ShedBackup { target }) => (None, target),
-                None => continue,
-            };
-            let find_remaining_member = |placed: &Match| match &successors {
-                Some(agents) => (placed.primary == host
-                    && agents.contains(&AgentId(placed.backup as u64)))
-                .then_some(placed.backup),
-                None => (placed.backup == host).then_some(placed.primary),
-            };
-            let selection = fleet.matches.iter().enumerate().find_map(|(index, placed)| {
-                let primary = find_remaining_member(placed)?;
-                (fleet.get_rack(primary) != target.rack).then_some((index, primary))
-            });
-            if let Some((index, primary)) = selection {
-                fleet.matches[index] =
-                    Match { primary, backup: target.agent.0 as usize, spare: None };
-                move_count += 1;
-            }
+            move_count += usize::from(fleet.follow_advice(host));
         }
     }
     move_count
@@ -244,10 +209,9 @@ fn refills_a_returned_host_slowly_and_then_stops() {
         assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
         fleet.fail_hosts(&[0]);
         fleet.health[0] = PeerHealth::Alive;
-        assert_eq!(rebalance_fleet(&mut fleet, 25), 0);
+        assert_eq!(rebalance_fleet(&mut fleet, 10), 0);
         let move_count = rebalance_fleet(&mut fleet, 300);
-        assert_balanced(&fleet, &format!("{host_count} hosts after {move_count} moves"));
-        assert!(fleet.measure_imbalance(|load| load.primary_count) <= 0.1);
+        fleet.assert_balanced(&format!("{host_count} hosts after {move_count} moves"));
         assert!(move_count < 450, "{move_count}");
         assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
     }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use understudy_arbiter::Arbiter;
-use understudy_operator::api::{ListMatchesQuery, MatchState};
+use understudy_operator::api::{FORWARDED_HEADER, ListMatchesQuery, MatchState};
 use understudy_operator::{AdminConfig, AgentConfig, ApiClient};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
@@ -22,12 +22,23 @@ fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
 
 /// Sends `METHOD PATH` to the first host, and returns the status and the body.
 fn send_request(cluster: &TestCluster, request: &str, token: &str, body: &str) -> (u16, String) {
+    send_request_with_headers(cluster, request, token, body, &[])
+}
+
+fn send_request_with_headers(
+    cluster: &TestCluster,
+    request: &str,
+    token: &str,
+    body: &str,
+    headers: &[&str],
+) -> (u16, String) {
     let (method, path) = request.split_once(' ').unwrap();
     let address = load_admin_config(cluster).endpoints[0];
     let mut command = Command::new("curl");
     command.args(["--silent", "--show-error", "--noproxy", "*", "--write-out", "\n%{http_code}"]);
     command.arg("--cacert").arg(cluster.get_path("cluster/authority/ca.pem"));
     command.args(["--request", method, "--header", &format!("Authorization: Bearer {token}")]);
+    command.args(headers.iter().flat_map(|header| ["--header", header]));
     if !body.is_empty() {
         command.args(["--http1.1", "--data-raw", body]);
     }
@@ -39,6 +50,23 @@ fn send_request(cluster: &TestCluster, request: &str, token: &str, body: &str) -
 fn fetch_json(cluster: &TestCluster, request: &str, body: &str) -> (u16, Value) {
     let (status, body) = send_request(cluster, request, &load_admin_config(cluster).token, body);
     (status, serde_json::from_str(&body).unwrap())
+}
+
+#[test]
+fn delegate_chooses_the_primary_within_its_cell() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.run_command("host cordon host-1");
+    let body = json!({
+        "name": "one", "program": cluster.get_path("counter"), "arguments": ["handling"],
+        "udp_ports": [7000],
+    });
+    let (token, header) = (load_admin_config(&cluster).token, format!("{FORWARDED_HEADER}: 1"));
+    let forward_start = |request| {
+        send_request_with_headers(&cluster, request, &token, &body.to_string(), &[&header])
+    };
+    assert!(forward_start("POST /v1/matches").1.contains("cordoned"));
+    assert_eq!(forward_start("POST /v1/matches?is_delegated=true").0, 200);
+    assert_ne!(cluster.get_match("one")["primary"], "host-1");
 }
 
 #[test]

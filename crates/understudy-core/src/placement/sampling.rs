@@ -1,0 +1,60 @@
+//! Random choices among equally suitable hosts, which favour the less utilized.
+
+use super::Purpose;
+use super::host::Host;
+
+/// The candidates of one choice. An empty host receives up to this multiple of the mean rate.
+const BALANCE_SAMPLE_COUNT: usize = 4;
+const BURST_SAMPLE_COUNT: usize = 2;
+
+/// The random factor on compared utilizations in a burst. Many agents choose from the same loads,
+/// and without it they would all prefer a host that is ahead by one replica.
+const UTILIZATION_JITTER: f64 = 0.2;
+
+/// Draws from `hosts` with replacement, in proportion to `get_weight`, which must be positive.
+fn draw_hosts<'a>(
+    mut random: fastrand::Rng,
+    hosts: &[&'a Host],
+    get_weight: impl Fn(&Host) -> u64,
+) -> impl Iterator<Item = &'a Host> {
+    let cumulative_weights: Vec<u64> = (hosts.iter())
+        .scan(0, |total, host| {
+            *total += get_weight(host);
+            Some(*total)
+        })
+        .collect();
+    std::iter::from_fn(move || {
+        let point = random.u64(..*cumulative_weights.last()?);
+        Some(hosts[cumulative_weights.partition_point(|&weight| weight <= point)])
+    })
+}
+
+/// Draws from `hosts` in proportion to their capacity, and returns the least utilized. It suits
+/// choices that are rare enough for heartbeats to report one before the next.
+pub(super) fn sample_for_balance<'a>(
+    random: &mut fastrand::Rng,
+    hosts: &[&'a Host],
+    purpose: Purpose,
+) -> Option<&'a Host> {
+    draw_hosts(random.fork(), hosts, |host| host.get_capacity() as u64)
+        .take(BALANCE_SAMPLE_COUNT)
+        .min_by(|left, right| {
+            left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose))
+        })
+}
+
+/// Draws from `hosts` in proportion to their free room, and returns the one with fewer recent
+/// choices, or else the less utilized. It spreads the transfers that many agents start at once.
+pub(super) fn sample_for_burst<'a>(
+    random: &mut fastrand::Rng,
+    hosts: &[&'a Host],
+    purpose: Purpose,
+) -> Option<&'a Host> {
+    let samples =
+        draw_hosts(random.fork(), hosts, Host::get_weight).take(BURST_SAMPLE_COUNT).map(|host| {
+            let jitter = 1.0 + UTILIZATION_JITTER * random.f64();
+            (host.get_choice_count(), host.get_utilization(purpose) * jitter, host)
+        });
+    let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    best.map(|(.., host)| host)
+}

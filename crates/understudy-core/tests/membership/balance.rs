@@ -1,0 +1,125 @@
+//! Balance under the timing of real agents, and rebalancing amid pauses and churn.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::{PlacementRequest, Purpose};
+
+use crate::workload::Workload;
+
+/// Returns a fleet in which every host has taken requests, after the settling time of its start.
+fn create_loaded_workload(host_count: usize, matches_per_host: usize) -> Workload {
+    let mut workload = Workload::new(host_count, host_count, host_count, 1);
+    workload.start_matches(host_count * matches_per_host, host_count * 3 / 2);
+    workload.run_rebalancer(60);
+    workload
+}
+
+/// Pauses `host` for 2 s, which costs it all its replicas.
+fn pause_host(workload: &mut Workload, host: usize) {
+    workload.fleet.fail_hosts(&[host]);
+    workload.fleet.health[host] = PeerHealth::Alive;
+}
+
+#[track_caller]
+fn assert_refilled(workload: &Workload, host: usize, matches_per_host: usize) {
+    let load = workload.fleet.compute_loads()[host];
+    for (count, mean) in [
+        (load.primary_count, matches_per_host),
+        (load.primary_count + load.backup_count, matches_per_host * 2),
+    ] {
+        assert!((count as usize).abs_diff(mean) * 10 <= mean, "host {host}: {load:?}");
+    }
+}
+
+#[test]
+fn balances_cells_whose_agents_scan_in_phase() {
+    for seed in 1..=4 {
+        let mut workload = Workload::new(400, 400, 110, seed);
+        workload.start_matches(60_000, 650);
+        let remote_count = workload.remote_start_count;
+        workload.fleet.assert_balanced(&format!("seed {seed}, {remote_count} remote starts"));
+        assert!(remote_count <= 9000, "seed {seed}: {remote_count}");
+    }
+}
+
+#[test]
+fn balances_cells_with_unequal_numbers_of_entry_hosts() {
+    for entry_count in [200, 300, 360] {
+        let mut workload = Workload::new(400, entry_count, entry_count, 1);
+        workload.start_matches(60_000, 650);
+        workload.fleet.assert_balanced(&format!("{entry_count} of 400 entry hosts"));
+    }
+}
+
+#[test]
+fn balances_900_hosts_with_12_matches_each_and_ignores_churn() {
+    for (entry_count, share_count) in [(900, 97), (100, 100)] {
+        let mut workload = Workload::new(900, entry_count, share_count, 1);
+        workload.start_matches(10_800, 650);
+        workload.run_rebalancer(60);
+        workload.fleet.assert_balanced(&format!("{entry_count} of 900 entry hosts"));
+        workload.run_churn(30, 50);
+        assert!(workload.move_count <= 50, "{} moves", workload.move_count);
+    }
+}
+
+#[test]
+fn uses_one_delegate_in_each_other_cell() {
+    let mut fleet = Workload::new(400, 1, 1, 1).fleet;
+    let request = PlacementRequest {
+        purpose: Purpose::Primary,
+        memory_bytes: 0,
+        avoid_racks: Vec::new(),
+        exclude_agents: Vec::new(),
+    };
+    let placement = &mut fleet.placements[0];
+    let mut agents: BTreeSet<_> =
+        (0..2000).map(|_| placement.choose_host(fleet.now, &request).unwrap().agent).collect();
+    agents.retain(|&agent| !placement.is_in_cell(agent));
+    assert_eq!(agents.len(), 11);
+}
+
+#[test]
+fn refills_paused_hosts_while_others_keep_pausing() {
+    for (matches_per_host, pause_interval_seconds) in [(12, 25), (150, 40)] {
+        let mut workload = create_loaded_workload(40, matches_per_host);
+        for host in 0..12 {
+            pause_host(&mut workload, host);
+            workload.run_rebalancer(pause_interval_seconds - 2);
+            let loads = workload.fleet.compute_loads();
+            for (host, load) in loads.iter().enumerate().take(host.saturating_sub(2)) {
+                let primary_count = load.primary_count as usize;
+                assert!(primary_count * 10 >= matches_per_host * 9, "host {host}: {load:?}");
+            }
+        }
+        workload.run_rebalancer(90);
+        workload.fleet.assert_balanced(&format!("{} moves after 12 pauses", workload.move_count));
+    }
+}
+
+#[test]
+fn empty_host_that_keeps_failing_does_not_delay_rebalancing() {
+    let mut workload = create_loaded_workload(40, 50);
+    workload.fleet.unstable_hosts.push(1);
+    pause_host(&mut workload, 0);
+    for _ in 0..40 {
+        pause_host(&mut workload, 1);
+        workload.run_rebalancer(3);
+    }
+    assert_refilled(&workload, 0, 50);
+}
+
+#[test]
+fn dead_host_delays_rebalancing_for_30_seconds() {
+    let mut workload = create_loaded_workload(40, 50);
+    pause_host(&mut workload, 0);
+    workload.fleet.exchange_heartbeats(Duration::ZERO);
+    workload.fleet.fail_hosts(&[1]);
+    workload.move_count = 0;
+    workload.run_rebalancer(27);
+    assert_eq!(workload.move_count, 0);
+    workload.run_rebalancer(120);
+    assert_refilled(&workload, 0, 50);
+}
