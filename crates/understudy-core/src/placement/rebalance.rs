@@ -88,7 +88,7 @@ impl Placement {
             .filter(|host| host.is_heard() && !host.is_cordoned() && !host.is_avoided(now))
             .collect();
         let mut random = self.random.fork();
-        let [successors, targets] = [&mut self.primary_imbalance, &mut self.replica_imbalance]
+        let [successors, mut targets] = [&mut self.primary_imbalance, &mut self.replica_imbalance]
             .map(|tracker| tracker.draw_recipients(now, &mut random, local_host, &partners));
         if !self.rebalance_schedule.take_turn(now, &mut random) {
             return None;
@@ -98,13 +98,8 @@ impl Placement {
         let local_load = local_host.get_reported_load();
         let replica_count = count_replicas(local_load) + u64::from(local_load.spare_count);
         let mean_memory_bytes = local_load.memory_bytes / replica_count.max(1);
-        let mut choose_target = |hosts: &[&Host]| {
-            let mut hosts = hosts.to_vec();
-            hosts.retain(|host| {
-                host.has_room(host.get_expected_load(), Purpose::Backup, mean_memory_bytes)
-            });
-            sample_for_balance(&mut random, &hosts, Purpose::Backup)
-                .map(|host| host.record.identity.clone())
+        let has_room = |host: &&Host| {
+            host.has_room(host.get_expected_load(), Purpose::Backup, mean_memory_bytes)
         };
 
         // A host that has just joined holds no backup that could succeed a primary, so the two
@@ -115,14 +110,17 @@ impl Placement {
                 let hosts = successors.iter().filter(|host| host.get_rack() != rack);
                 hosts.map(|host| host.record.identity.agent).collect()
             };
-            let target = [targets, partners].into_iter().find_map(|mut hosts| {
-                hosts.retain(|host| !list_successors(host.get_rack()).is_empty());
-                choose_target(&hosts)
-            })?;
+            // The target is uniformly random. If the least loaded were preferred, two refilled
+            // hosts would share most of their matches, and one would seed them all after a failure.
+            let mut hosts = partners;
+            hosts.retain(|host| has_room(host) && !list_successors(host.get_rack()).is_empty());
+            let target = random.choice(hosts)?.record.identity.clone();
             let successors = list_successors(&target.rack);
             Some(RebalanceAdvice::ShedPrimary { successors, target })
         } else if local_load.backup_count > 0 {
-            Some(RebalanceAdvice::ShedBackup { target: choose_target(&targets)? })
+            targets.retain(has_room);
+            let target = sample_for_balance(&mut random, &targets, Purpose::Backup)?;
+            Some(RebalanceAdvice::ShedBackup { target: target.record.identity.clone() })
         } else {
             None
         }

@@ -1,11 +1,12 @@
 //! Balance under the timing of real agents, and rebalancing amid pauses and churn.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::{PlacementRequest, Purpose};
 
+use crate::fleet::Match;
 use crate::workload::Workload;
 
 /// Returns a fleet in which every host has taken requests, after the settling time of its start.
@@ -95,6 +96,14 @@ fn refills_paused_hosts_while_others_keep_pausing() {
             }
         }
         workload.run_rebalancer(90);
+        // The survivor of a pair seeds all their common matches at once.
+        let mut pair_counts = BTreeMap::new();
+        for &Match { primary, backup, .. } in &workload.fleet.matches {
+            *pair_counts.entry((primary.min(backup), primary.max(backup))).or_insert(0) += 1;
+        }
+        let largest_count = pair_counts.into_values().max().unwrap();
+        println!("at most {largest_count} matches on one pair of hosts");
+        assert!(largest_count <= 30, "{largest_count} matches on one pair of hosts");
         workload.fleet.assert_balanced(&format!("{} moves after 12 pauses", workload.move_count));
     }
 }

@@ -27,6 +27,7 @@ pub struct Fleet {
     pub health: Vec<PeerHealth>,
     pub unstable_hosts: Vec<usize>,
     pub now: HostTime,
+    random: fastrand::Rng,
 }
 
 impl Fleet {
@@ -46,6 +47,7 @@ impl Fleet {
             unstable_hosts: Vec::new(),
             now: HostTime(0),
             records,
+            random,
         };
         fleet.exchange_heartbeats(Duration::ZERO);
         fleet
@@ -191,11 +193,13 @@ impl Fleet {
             .then_some(placed.backup),
             None => (placed.backup == host).then_some(placed.primary),
         };
-        let selection = self.matches.iter().enumerate().find_map(|(index, placed)| {
+        let movable = self.matches.iter().enumerate().filter_map(|(index, placed)| {
             let primary = find_remaining_member(placed)?;
             (self.get_rack(primary) != target.rack).then_some((index, primary))
         });
-        let Some((index, primary)) = selection else { return false };
+        let Some((index, primary)) = self.random.choice(movable.collect::<Vec<_>>()) else {
+            return false;
+        };
         self.matches[index] = Match { primary, backup: target.agent.0 as usize, spare: None };
         true
     }
