@@ -83,6 +83,65 @@ mean. So an agent keeps at most 5 a second.
 | 400, 400 | 4.3% / 6.0% | 6.0% / 10.7% |
 | 1,000, 10 | 4.7% / 6.0% | 4.7% |
 
+## Why 400 real hosts were unbalanced
+
+The real run had 277 of 400 hosts within 10%, where the table above predicts all. The simulation spread the scans of the liveness records
+evenly over their 40 s period. Real agents start together and scan together. A cell that was 2% above the mean then sent away almost all its starts
+for 40 s of a 92 s ramp, and rebalancing, which stays within a cell, saw nothing wrong. `workload.rs` now has the timing of the agent: scans within
+10 s of each other, records of 0 to 3 s, heartbeats every 100 ms, the default capacity, and 110 load processes with 3 or 4 entry hosts.
+I did not have the loads of the real run by cell, so the evidence is that the simulation now gives the same picture.
+
+| 400 hosts, 60,000 starts, four seeds | Primaries on 96% of the hosts | Hosts within 10% | Means of the cells | Starts in another cell |
+|---|---|---|---|---|
+| Real | 128 to 175 | 277 | | |
+| Former rule, best seed | 124 to 169 | 259 | 127 to 165 | 33% |
+| Former rule, worst seed | 109 to 181 | 15 | 112 to 178 | 23% |
+| **Shares of the excess** | All within 2.0% to 4.7% | 400 | | 0.5% to 11% |
+
+The changes, in the order in which they were measured:
+
+- **An agent sends away only its share of the excess of its cell.** It estimates the share from its requests and the new primaries that heartbeats show.
+  The correction of a period is then the measured error, whatever the phases. An agent with far more than an even share uses a round robin over
+  the cells, which needs no current loads. With 100 entry hosts of 900 and 12 matches a host, the cells went from 6.0 to 20.2 to 11.8 to 12.4.
+- That failed with 300 entry hosts of 400 (cells of 128 to 158): cells with few entry hosts spread their starts, and those with many kept theirs.
+  Now all agents use the round robin once a scan shows an unbalanced cell during fast growth, which gives 1.3%. A threshold of 4% also caught even
+  requests and sent 27% to 59% of their starts to other cells, so it is 7%.
+- A round robin for every start would be simpler, and gave cells of 149.8 to 150.3 with 100 entry hosts. I rejected it because every agent would have
+  a connection to every cell. The price: 700 entry hosts that fill 900 hosts in 17 s, before most have scanned, leave cells of 10.5 to 13.4.
+- **A delegate in the other cell chooses the host,** so every choice of a host has current loads. That allows the least loaded of four without a random factor:
+  889 to 896 of 900 hosts have 11 to 13 primaries before any move, against 778 to 788. Spares, and backups in the 3 s after a failure, keep the former rule.
+
+Matches do not move between cells. It would take two migrations and a new spare for each, with members in different cells in between.
+
+## Rebalancing at 12 matches a host, and amid pauses
+
+At a mean of 12, 10% is one replica, and the former minimum difference of 4 left 55 of 900 hosts outside. I lowered it to 2, and the rebalancer
+oscillated: all partners of a host that lacked two replicas sent one each. A host must now be unbalanced for 10 s, and its balanced partners act with a probability
+that fills half the deficit in one interval. The two were not measured separately.
+
+| 900 hosts, two seeds | Within 10% after 60 s | Moves | Further moves with 50 short matches a second |
+|---|---|---|---|
+| Former placement and rebalancer | 844 to 846 | 323 to 348 | 6 a second |
+| Minimum difference of 2 | 898 to 900 | 195 to 307 | 62 to 77 a second |
+| **And the delay and the probability** | 900 | 25 | At most 0.1 a second |
+
+Every failure delayed rebalancing by 30 s, so a cell with more frequent pauses never rebalanced. The delay now ends 5 s after a paused host answers. At 150 matches a host,
+a refill takes about 430 moves, and a cell of 40 keeps up with a pause every 40 s but not every 25 s. I left the rate of moves alone, since each is a freeze.
+
+With two hosts to refill, one received the primaries and the other their backups. Up to 36 matches then shared one pair of hosts (mean 8), and
+the survivor of that pair seeds them all. The least loaded of four partners as the target gave 31, and a uniformly random one gives 18.
+
+Real agents: 60 in two cells on four cores, a failure timeout of 1 s, and 720 idle matches started at 20 a second. One run each.
+
+| Run | Hosts with 11 to 13 primaries and 22 to 26 replicas |
+|---|---|
+| Former code, 3 entry hosts | 57, after 53 moves |
+| 3 entry hosts | All, within 15 s of the last start, after 3 moves |
+| 60 entry hosts | All, within 15 s of the last start |
+| Then a pause of another host every 12 s, eight times | Each paused host after 40 to 85 s; all 40 s after the last pause |
+
+In the last run a host was also stopped while it was being refilled. The two moves to it were withdrawn, and all matches were protected 6 s later.
+
 ## An idle host, measured
 
 Real agents and etcd on four cores, for 20 s or 10 s, one run each. 100 agents with the default timeout saturate those cores, so 400 were not tried.
