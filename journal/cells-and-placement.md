@@ -111,6 +111,9 @@ The changes, in the order in which they were measured:
 - **A delegate in the other cell chooses the host,** so every choice of a host has current loads. That allows the least loaded of four without a random factor:
   889 to 896 of 900 hosts have 11 to 13 primaries before any move, against 778 to 788. Spares, and backups in the 3 s after a failure, keep the former rule.
 
+One local run of the former code put 8 of 8 concurrent starts on one of 5 hosts, and I could not repeat it. One cause exists in the simulation: an agent that avoids all its
+partners, because it has not heard them yet or they seem unstable, chose only itself. A choice of a primary now ignores avoidance that covers most partners.
+
 Matches do not move between cells. It would take two migrations and a new spare for each, with members in different cells in between.
 
 ## Rebalancing at 12 matches a host, and amid pauses

@@ -201,8 +201,14 @@ fn select_primary_hosts<'a>(
             && !request.exclude_agents.contains(&host.record.identity.agent)
             && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
     });
+    // The local host is never avoided. After its own start or packet loss it would avoid all its
+    // partners, and take every new match.
+    let partners = candidates.clone().filter(|(host, _)| host.is_partner);
+    let avoided_count = partners.clone().filter(|(host, _)| host.is_avoided(now)).count();
+    let ignores_avoidance = avoided_count * 2 > partners.count();
     select_best_tier(candidates.map(|&(host, _)| host), |host| {
-        (request.avoid_racks.contains(&host.record.identity.rack), host.is_avoided(now))
+        let is_avoided = host.is_avoided(now) && !ignores_avoidance;
+        (request.avoid_racks.contains(&host.record.identity.rack), is_avoided)
     })
 }
 

@@ -177,6 +177,13 @@ fn skips_cordoned_incompatible_and_unstable_hosts() {
 }
 
 #[test]
+fn spreads_primaries_when_most_partners_are_unstable() {
+    let mut fleet = Fleet::new(create_records(5, 5), 1);
+    fleet.unstable_hosts.extend(1..5);
+    assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn leaves_the_cell_only_when_it_has_no_room() {
     let mut records = create_records(100, 20);
     let fleet = Fleet::new(records.clone(), 1);
