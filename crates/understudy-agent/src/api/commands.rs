@@ -13,6 +13,7 @@ use understudy_operator::api::{
 };
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
+use understudy_protocol::records::MatchRecord;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName};
@@ -168,13 +169,11 @@ pub(super) async fn migrate_match(
     view.require_running()?;
     let source = state.read_host(from_host).await?;
     let record = view.get_record();
-    let is_member =
-        |host: &String| [&record.primary, &record.backup].iter().any(|it| it.host.name == *host);
-    if !is_member(from_host) {
-        return Ok(Json(view.summarize_match()));
+    if !has_member_on(record, from_host) {
+        return report_migration(&view, &request);
     }
     if let Some(host) = to_host {
-        if is_member(host) {
+        if has_member_on(record, host) {
             let message = format!("host {host} already holds a member of match {name}");
             return Err(RequestError::new(ErrorCode::Conflict, message));
         }
@@ -194,7 +193,28 @@ pub(super) async fn migrate_match(
         };
         RequestError::new(code, format!("cannot move match {name} off host {from_host}: {error}"))
     })?;
-    Ok(Json(state.read_match(&name, None).await?.summarize_match()))
+    report_migration(&state.read_match(&name, None).await?, &request)
+}
+
+fn has_member_on(record: &MatchRecord, host: &str) -> bool {
+    [&record.primary, &record.backup].iter().any(|member| member.host.name == host)
+}
+
+/// Answers `request` once its member has left. A failover may have replaced that member on another host.
+fn report_migration(view: &MatchView, request: &MigrateRequest) -> ApiResult<Json<MatchInfo>> {
+    let record = view.get_record();
+    match &request.to_host {
+        Some(to_host) if !has_member_on(record, to_host) => {
+            let (name, from_host) = (&record.descriptor.name, &request.from_host);
+            let message = format!(
+                "match {name} has no member on host {from_host} to move to {to_host}: its members \
+                 are on {} and {}",
+                record.primary.host.name, record.backup.host.name
+            );
+            Err(RequestError::new(ErrorCode::Conflict, message))
+        }
+        _ => Ok(Json(view.summarize_match())),
+    }
 }
 
 /// Remove an ended or lost match, which frees its name.

@@ -260,5 +260,6 @@ fn migrates_either_member() {
     assert_eq!(migrate_member("--from host-4 --to host-3"), "host-2 host-3");
     assert_eq!(migrate_member("--from host-4 --to host-3"), "host-2 host-3");
     cluster.expect_failure("match migrate one --to host-3", "already holds a member");
+    cluster.expect_failure("match migrate one --from host-4 --to host-1", "on host-2 and host-3");
     wait_until(|| cluster.run_command("match show one").contains("migration"), TIMEOUT);
 }
