@@ -23,7 +23,7 @@ pub(super) enum AgentCondition {
     Live,
     /// The heartbeats of the agent do not reach this host, but its liveness record still exists.
     Silent,
-    /// The liveness record of the agent has expired. A paused agent can still return.
+    /// The liveness record of the agent has expired, and it does not answer. A paused agent can still return.
     Expired,
     /// The host has been restarted or removed, so the agent never returns.
     Replaced,
@@ -112,10 +112,11 @@ impl ApiState {
             self.arbiter.list_records::<HostLiveness>(ListOptions::default()),
         )?;
         let mut liveness: BTreeMap<_, _> = liveness.records.into_iter().collect();
-        let records = records.records.into_iter();
-        Ok(records
+        let mut entries: Vec<_> = (records.records.into_iter())
             .map(|(name, record)| self.create_entry(record, liveness.remove(&name)))
-            .collect())
+            .collect();
+        self.verify_expiries(&mut entries).await;
+        Ok(entries.into_iter().collect())
     }
 
     /// Returns the hosts of the members and of the spare. It calls the arbiter only if heartbeats do
@@ -175,7 +176,9 @@ impl ApiState {
     async fn find_host(&self, name: &str) -> ApiResult<Option<HostEntry>> {
         let (record, liveness) =
             tokio::try_join!(self.arbiter.get_record(name), self.arbiter.get_record(name))?;
-        Ok(record.map(|record| self.create_entry(record, liveness)))
+        let mut entry = record.map(|record| self.create_entry(record, liveness));
+        self.verify_expiries(entry.as_mut_slice()).await;
+        Ok(entry)
     }
 
     fn create_entry(

@@ -5,6 +5,7 @@ mod downloads;
 mod error;
 mod extract;
 mod forward;
+mod host_probe;
 mod host_table;
 mod hosts;
 mod listing;
@@ -29,6 +30,7 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
+use self::host_probe::ProbeFailures;
 pub use self::server::serve_api;
 use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
@@ -46,6 +48,7 @@ pub struct ApiState {
     arbiter: Arbiter,
     metrics: Arc<Metrics>,
     transport: Transport,
+    probe_failures: ProbeFailures,
     cluster_key: ClusterKey,
     /// Comparing hashes takes constant time.
     operator_token_hash: blake3::Hash,
@@ -75,6 +78,7 @@ impl ApiState {
             arbiter,
             metrics,
             transport: Transport::new(&credentials.ca_certificate, &credentials.operator_token)?,
+            probe_failures: ProbeFailures::default(),
             cluster_key: ClusterKey::from_bytes(credentials.cluster_key),
             operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
             retention: config.limits.get_retention(),

@@ -22,10 +22,29 @@ pub(super) struct ReadinessQuery {
     converged: Option<bool>,
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HealthQuery {
+    /// The expected `agent_id`. Another agent at the same address fails the check.
+    agent_id: Option<String>,
+}
+
 /// Check that the agent runs.
-#[utoipa::path(get, path = "/healthz", security(()), responses((status = OK, description = "It runs")))]
-pub(super) async fn check_health() -> &'static str {
-    "ok\n"
+#[utoipa::path(
+    get, path = "/healthz", params(HealthQuery), security(()),
+    responses((status = OK, description = "It runs")),
+)]
+pub(super) async fn check_health(
+    State(state): SharedState,
+    UrlQuery(query): UrlQuery<HealthQuery>,
+) -> ApiResult<&'static str> {
+    if let Some(agent_id) = query.agent_id
+        && agent_id != state.node.get_membership().get_local_record().identity.agent.to_string()
+    {
+        let message = "agent_id names another agent than this one";
+        return Err(RequestError::new(ErrorCode::HostUnavailable, message));
+    }
+    Ok("ok\n")
 }
 
 /// Check that the agent reaches the arbiter and is not shutting down.

@@ -260,6 +260,11 @@ impl Membership {
         self.work.shared.lock_placement().choose_cell_primary(read_host_time(), request)
     }
 
+    /// Returns whether the liveness record of `agent` has been missing since several renewals ago.
+    pub fn has_earlier_expiry(&self, agent: AgentId) -> bool {
+        self.work.shared.lock_placement().has_earlier_expiry(read_host_time(), agent)
+    }
+
     /// Returns whether `agent` is this host or one of its partners.
     pub fn is_in_cell(&self, agent: AgentId) -> bool {
         self.work.shared.lock_placement().is_in_cell(agent)

@@ -174,14 +174,14 @@ impl Placement {
     ) -> Vec<(&'a Host, PeerHealth)> {
         let mut rack_health = BTreeMap::new();
         for host in self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent)) {
-            if let Some(report) = host.report.filter(|_| host.has_liveness) {
+            if let Some(report) = host.report.filter(|_| host.has_liveness()) {
                 let health = rack_health.entry(host.rack_key).or_insert(report.health);
                 *health = report.health.min(*health);
             }
         }
         let get_health = |host: &Host| match host.report {
             Some(report) => report.health,
-            None if !host.has_liveness => PeerHealth::Failed,
+            None if !host.has_liveness() => PeerHealth::Failed,
             None => rack_health.get(&host.rack_key).copied().unwrap_or(PeerHealth::Alive),
         };
         hosts

@@ -37,8 +37,8 @@ pub(super) struct Host {
     pub(super) is_partner: bool,
     /// The primaries in a liveness record. They have about the same age for all hosts.
     pub(super) scanned_primary_count: u32,
-    /// Whether the arbiter had its liveness record, or it has announced itself since.
-    pub(super) has_liveness: bool,
+    /// The first of the latest scans that found no liveness record, unless it has announced itself since.
+    pub(super) liveness_missing_since: Option<HostTime>,
     /// The verdict of the detector, if the host is watched.
     pub(super) report: Option<PeerReport>,
     /// The end of the avoidance that follows a restart.
@@ -81,7 +81,7 @@ impl Host {
             cell_index: None,
             is_partner: false,
             scanned_primary_count: 0,
-            has_liveness: true,
+            liveness_missing_since: None,
             report: None,
             avoided_until,
             reported_load: HostLoad::default(),
@@ -140,6 +140,10 @@ impl Host {
 
     pub(super) fn get_rack(&self) -> &str {
         &self.record.identity.rack
+    }
+
+    pub(super) fn has_liveness(&self) -> bool {
+        self.liveness_missing_since.is_none()
     }
 
     /// Returns whether heartbeats currently prove that the host runs.

@@ -150,8 +150,9 @@ impl Placement {
                 host.scanned_primary_count = load.map_or(0, |load| load.primary_count);
             }
             let has_liveness = load.is_some() || host.is_heard() || *agent == self.local_agent;
-            self.are_partners_outdated |= host.has_liveness != has_liveness;
-            host.has_liveness = has_liveness;
+            self.are_partners_outdated |= host.has_liveness() != has_liveness;
+            host.liveness_missing_since =
+                (!has_liveness).then(|| host.liveness_missing_since.unwrap_or(now));
             if let Some(&load) = load.filter(|_| !host.is_heard()) {
                 host.set_load(measured_at, load);
             }
@@ -184,9 +185,9 @@ impl Placement {
             classes.entry(host.class_key).or_default().push(host);
         }
         for mut hosts in classes.into_values() {
-            let dead_count = hosts.iter().filter(|host| !host.has_liveness).count();
+            let dead_count = hosts.iter().filter(|host| !host.has_liveness()).count();
             if hosts.len() > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > hosts.len() {
-                hosts.retain(|host| host.has_liveness);
+                hosts.retain(|host| host.has_liveness());
             }
             let identities: Vec<_> = hosts.iter().map(|host| &host.record.identity).collect();
             for (cell_index, host) in cells::assign_cells(&identities).into_iter().zip(hosts) {
@@ -246,6 +247,13 @@ impl Placement {
         }
     }
 
+    /// Returns whether a scan missed the liveness record of `agent` so long ago that a running agent
+    /// would have renewed it, and no scan has found it since.
+    pub fn has_earlier_expiry(&self, now: HostTime, agent: AgentId) -> bool {
+        let missing_since = self.hosts.get(&agent).and_then(|host| host.liveness_missing_since);
+        missing_since.is_some_and(|time| now - time > 3 * LIVENESS_RENEWAL_INTERVAL)
+    }
+
     /// Returns whether `agent` is this host or one of its partners.
     pub fn is_in_cell(&self, agent: AgentId) -> bool {
         agent == self.local_agent || self.partners.contains(&agent)
@@ -262,7 +270,7 @@ impl Placement {
             record: host.get_current_record(),
             health: match host.report {
                 Some(report) => report.health,
-                None if host.has_liveness => PeerHealth::Alive,
+                None if host.has_liveness() => PeerHealth::Alive,
                 None => PeerHealth::Failed,
             },
             load: host.get_reported_load(),
@@ -293,7 +301,7 @@ impl Placement {
     /// An introduction may be delayed, so it never displaces an agent that answers heartbeats.
     fn accept_introduction(&mut self, now: HostTime, record: HostRecord) {
         if let Some(host) = self.hosts.get_mut(&record.identity.agent) {
-            self.are_partners_outdated |= !std::mem::replace(&mut host.has_liveness, true);
+            self.are_partners_outdated |= host.liveness_missing_since.take().is_some();
         } else if !(self.hosts.values())
             .any(|host| host.is_heard() && host.record.identity.name == record.identity.name)
         {

@@ -1,15 +1,12 @@
 //! Hosts of different compatibility classes.
 
-use understudy_arbiter::Arbiter;
-use understudy_operator::AgentConfig;
 use understudy_protocol::records::{HostLiveness, HostRecord};
 
 use crate::support::TestCluster;
 
 /// Writes the records of the running host `other`, whose class differs from that of `host-1`.
 async fn register_host_of_other_class(cluster: &TestCluster) {
-    let config = AgentConfig::load_file(cluster.get_path("cluster/hosts/host-1/agent.toml"));
-    let arbiter = Arbiter::connect_client(&config.unwrap().arbiter).await.unwrap();
+    let arbiter = cluster.connect_arbiter().await;
     let mut record: HostRecord = arbiter.get_record("host-1").await.unwrap().unwrap().value;
     record.identity.name = "other".into();
     record.identity.agent.0 ^= 1;

@@ -4,6 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::{Signal, kill_process};
+use understudy_protocol::records::HostRecord;
 use understudy_testing::wait_until;
 
 use crate::support::{TIMEOUT, TestCluster, is_process_alive};
@@ -75,6 +76,33 @@ fn a_terminated_agent_logs_what_its_drain_waits_for() {
     cluster.run_command("host uncordon host-3");
     wait_until(|| !is_process_alive(pid), TIMEOUT);
     cluster.wait_until_moved("one", "host-1");
+}
+
+#[tokio::test]
+async fn a_host_without_a_liveness_record_is_up_while_its_agent_answers() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    // Like the hosts of another cell, these exchange no heartbeats with those of `cluster`.
+    let other_cell = TestCluster::start_cluster("--hosts 2");
+    other_cell.run_command("cluster down --state-dir cluster");
+    for entry in fs::read_dir(cluster.get_path("cluster/authority")).unwrap().map(Result::unwrap) {
+        let copy_path = other_cell.get_path("cluster/authority").join(entry.file_name());
+        fs::copy(entry.path(), copy_path).unwrap();
+    }
+    other_cell.restart_dead_agents();
+    let stored = other_cell.connect_arbiter().await.get_record::<HostRecord>("host-1").await;
+    let mut record = stored.unwrap().unwrap().value;
+    record.compatibility_class = "other-class".into();
+    let arbiter = cluster.connect_arbiter().await;
+    for name in ["running", "predecessor"] {
+        record.identity.name = name.into();
+        arbiter.put_record(name, &record).await.unwrap();
+        record.identity.agent.0 ^= 1;
+    }
+
+    wait_until(|| cluster.get_host_state("running") == "up", TIMEOUT);
+    assert_eq!(cluster.get_host_state("predecessor"), "down");
+    other_cell.signal_host("host-1", Signal::STOP);
+    wait_until(|| cluster.get_host_state("running") == "down", TIMEOUT);
 }
 
 #[test]

@@ -9,7 +9,9 @@ use std::{fs, thread};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
 use tempfile::TempDir;
+use understudy_arbiter::Arbiter;
 use understudy_guests::build::compile_source;
+use understudy_operator::AgentConfig;
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_understudy");
@@ -61,6 +63,11 @@ impl TestCluster {
 
     pub fn get_path(&self, relative_path: impl AsRef<OsStr>) -> PathBuf {
         self.directory.path().join(relative_path.as_ref())
+    }
+
+    pub async fn connect_arbiter(&self) -> Arbiter {
+        let config = AgentConfig::load_file(self.get_path("cluster/hosts/host-1/agent.toml"));
+        Arbiter::connect_client(&config.unwrap().arbiter).await.unwrap()
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
