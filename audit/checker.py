@@ -1,7 +1,8 @@
 """Checks a record against the promises. Every rule but P5 compares order or content, not durations."""
 
+import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -10,9 +11,11 @@ from record import (
     KIND_CORRUPT_MEMORY,
     KIND_FINAL,
     KIND_REPLY,
+    ControlPacket,
     Interval,
     Members,
     Outcome,
+    Packet,
     Record,
     Session,
     mix_hash,
@@ -69,15 +72,29 @@ def check_updates(session: Session) -> Iterator[Violation]:
             yield Violation("P1.chain", f"{detail} but does not extend its state", new.time)
 
 
+def list_sealed_packets(session: Session) -> list[Packet | ControlPacket]:
+    return [*session.packets, *session.control_packets]
+
+
+def check_close_packets(session: Session) -> Iterator[Violation]:
+    for packet in session.control_packets:
+        expected_reason = session.expected_close_reason or packet.close_reason
+        if packet.close_reason not in (None, expected_reason):
+            yield Violation("end.reason", f"{packet}, expected {expected_reason!r}", packet.time)
+
+
 def check_packets(session: Session) -> Iterator[Violation]:
-    epoch = acknowledged_count = 0
     nonces = set()
+    for sealed in list_sealed_packets(session):
+        if (sealed.epoch, sealed.number) in nonces:
+            yield Violation("protocol.nonce", f"{sealed} reuses a nonce", sealed.time)
+        nonces.add((sealed.epoch, sealed.number))
+        if sealed.acknowledged_count > len(session.inputs):
+            yield Violation("P2.acknowledged", f"{sealed} covers unsent inputs", sealed.time)
+    epoch = acknowledged_count = 0
     for packet in sorted(session.packets, key=lambda packet: (packet.epoch, packet.number)):
         if packet.is_conflicting:
             yield Violation("P4.bytes", f"epoch {packet.epoch} sent other bytes", packet.time)
-        if (packet.epoch, packet.number) in nonces:
-            yield Violation("protocol.nonce", f"{packet} reuses a nonce", packet.time)
-        nonces.add((packet.epoch, packet.number))
         if packet.acknowledged_count < acknowledged_count:
             detail = f"epoch {epoch} acknowledged {acknowledged_count} inputs, then {packet}"
             yield Violation("P2.acknowledged", detail, packet.time)
@@ -93,7 +110,7 @@ def check_output_commit(
 ) -> Iterator[Violation]:
     """No output may reflect an input that was first sent while the backup could not receive it."""
     outputs = [(u.time, u.epoch, u.applied_count) for u in session.updates]
-    outputs += [(p.time, p.epoch, p.acknowledged_count) for p in session.packets]
+    outputs += [(p.time, p.epoch, p.acknowledged_count) for p in list_sealed_packets(session)]
     for time, epoch, count in outputs:
         if not 0 < count <= len(session.inputs):
             continue
@@ -119,10 +136,26 @@ def list_freezes(record: Record, session: Session) -> Iterator[tuple[float, floa
     outcome = record.outcomes[session.match]
     if not (session.has_left or outcome.has_exited_early):
         times.append(max(times[-1], outcome.loss_time or record.end_time))
-    exemptions = sorted(
-        (e.start, e.end) for e in record.exemptions if e.match in (None, session.match)
-    )
-    for start, end in pairwise(times):
+    return subtract_exemptions(record, session, pairwise(times))
+
+
+def list_input_latencies(record: Record, session: Session) -> Iterator[tuple[float, float]]:
+    """Yields the start and length of the wait of the oldest input that each update adds."""
+    periods = []
+    applied_count = 0
+    for update in session.updates:
+        if applied_count < update.applied_count <= len(session.inputs):
+            periods.append((session.inputs[applied_count].time, update.time))
+            applied_count = update.applied_count
+    return subtract_exemptions(record, session, periods)
+
+
+def subtract_exemptions(
+    record: Record, session: Session, periods: Iterable[tuple[float, float]]
+) -> Iterator[tuple[float, float]]:
+    intervals = record.exemptions + session.exemptions
+    exemptions = sorted((e.start, e.end) for e in intervals if e.match in (None, session.match))
+    for start, end in periods:
         for exemption_start, exemption_end in exemptions:
             if exemption_start < min(end, start + RESUME_LIMIT_SECONDS):
                 start = max(start, min(end, exemption_end))
@@ -133,10 +166,16 @@ def check_completion(record: Record, session: Session) -> Iterator[Violation]:
     for start, length in list_freezes(record, session):
         if length > RESUME_LIMIT_SECONDS:
             yield Violation("P5.resume", f"no update for {length:.2f} s", start)
+    for start, length in list_input_latencies(record, session):
+        if length > RESUME_LIMIT_SECONDS:
+            yield Violation("P5.input", f"an input had no effect for {length:.2f} s", start)
     outcome = record.outcomes[session.match]
     if session.has_left:
         return
-    if outcome.loss_time is not None:
+    expected_reasons: list[str | None]
+    if session.expected_close_reason is not None:
+        expected_reasons = [session.expected_close_reason]
+    elif outcome.loss_time is not None:
         expected_reasons = CLOSE_REASONS_AFTER_LOSS[session.kind]
     else:
         expected_reasons = CLOSE_REASONS_AFTER_EXIT[session.kind]
@@ -151,17 +190,37 @@ def check_completion(record: Record, session: Session) -> Iterator[Violation]:
         yield Violation("end.reason", detail)
 
 
-def check_epochs(sessions: list[Session], members: dict[int, Members]) -> Iterator[Violation]:
-    for route in (route for session in sessions for route in session.routes):
+def check_stale_commits(sessions: list[Session]) -> Iterator[Violation]:
+    """No epoch acknowledges an input that was first sent after a later epoch had sent a packet."""
+    first_times: dict[int, float] = {}
+    for packet in sorted(packet for session in sessions for packet in session.packets):
+        first_times.setdefault(packet.epoch, packet.time)
+    successor_times = {
+        epoch: min((time for later, time in first_times.items() if later > epoch), default=math.inf)
+        for epoch in first_times
+    }
+    for session in sessions:
+        for packet in session.packets:
+            if 0 < (count := packet.acknowledged_count) <= len(session.inputs) and (
+                session.inputs[count - 1].time > successor_times[packet.epoch]
+            ):
+                yield Violation("P4.stale", f"{packet} commits after a later epoch", packet.time)
+
+
+def check_epochs(
+    sessions: list[Session], routes: list[Members], members: dict[int, Members]
+) -> Iterator[Violation]:
+    for route in routes:
         if route != members[route.epoch] or route.primary == route.backup:
             yield Violation("P4.members", f"{route} and {members[route.epoch]}")
     senders = {epoch: route.primary for epoch, route in members.items()}
+    for sealed in (sealed for session in sessions for sealed in list_sealed_packets(session)):
+        if senders.setdefault(sealed.epoch, sealed.host) != sealed.host:
+            detail = f"{sealed.host} and {senders[sealed.epoch]} send in epoch {sealed.epoch}"
+            yield Violation("P4.sender", detail, sealed.time)
     first_stale_times: dict[int, float] = {}
     highest_epoch = 0
     for packet in sorted(packet for session in sessions for packet in session.packets):
-        if senders.setdefault(packet.epoch, packet.host) != packet.host:
-            detail = f"{packet.host} and {senders[packet.epoch]} send in epoch {packet.epoch}"
-            yield Violation("P4.sender", detail, packet.time)
         highest_epoch = max(highest_epoch, packet.epoch)
         if packet.epoch < highest_epoch and packet.stream_length > 0:
             first_time = first_stale_times.setdefault(packet.epoch, packet.time)
@@ -179,6 +238,9 @@ def check_history(sessions: list[Session], outcome: Outcome) -> Iterator[Violati
     for update in updates:
         if chains.setdefault(update.tick, update.chain) != update.chain:
             yield Violation("P4.fork", f"tick {update.tick} has two states", update.time)
+    for prefix in outcome.log_prefixes:
+        if not all(text.startswith(prefix) for text in outcome.tick_logs.values()):
+            yield Violation("P1.console", f"the output up to {prefix[-30:]!r} was rolled back")
     for source, text in outcome.tick_logs.items():
         lines = text.splitlines()
         for tick, line in enumerate(lines, 1):
@@ -196,10 +258,12 @@ def check_outcome(outcome: Outcome) -> Iterator[Violation]:
     expected_state = "ended" if outcome.loss_time is None else "lost"
     if outcome.state != expected_state:
         yield Violation("end.state", f"state is {outcome.state!r}, expected {expected_state!r}")
-    elif outcome.state == "ended" and str(GAME_EXIT_CODE) not in outcome.exit_status:
+    elif outcome.state == "ended" and outcome.exit_status != json.dumps({"exited": GAME_EXIT_CODE}):
         yield Violation("end.status", f"exit_status is {outcome.exit_status}")
     if (outcome.drift_count > 0) != outcome.is_drift_expected:
         yield Violation("drift.count", f"drift_count is {outcome.drift_count}")
+    if outcome.memory_drift_step is not None and not outcome.is_drift_expected:
+        yield Violation("drift.memory", f"memory_drift_step is {outcome.memory_drift_step}")
 
 
 def check_record(record: Record) -> list[Violation]:
@@ -212,14 +276,18 @@ def check_record(record: Record) -> list[Violation]:
 
     for match, outcome in record.outcomes.items():
         sessions = [session for session in record.sessions if session.match == match]
-        members = {route.epoch: route for session in sessions for route in session.routes}
-        add_violations(match, check_epochs(sessions, members))
+        routes = [route for session in sessions for route in session.routes]
+        routes += record.listed_members.get(match, [])
+        members = {route.epoch: route for route in routes}
+        add_violations(match, check_epochs(sessions, routes, members))
+        add_violations(match, check_stale_commits(sessions))
         add_violations(match, check_history(sessions, outcome))
         add_violations(match, check_outcome(outcome))
         for index, session in enumerate(sessions):
             subject = f"{match} {session.kind} player {index}"
             add_violations(subject, check_updates(session))
             add_violations(subject, check_packets(session))
+            add_violations(subject, check_close_packets(session))
             add_violations(subject, check_output_commit(record, session, members))
             add_violations(subject, check_completion(record, session))
     return [*found.values(), *(Violation(*failure) for failure in record.failed_expectations)]

@@ -4,6 +4,9 @@
 // does not deduplicate or reorder inputs. record.py decodes the messages.
 //
 // Usage: game ARENA_MIB DRIFT_INTERVAL_TICKS (0 disables the untrappable rdrand)
+//
+// GAME_LOOP selects a UDP-only loop with an exact tick rate and no replies: `collect` reads inputs
+// as they arrive, and `drain` sleeps and reads them once per tick.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <netinet/in.h>
@@ -13,6 +16,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <time.h>
 #include <unistd.h>
@@ -20,7 +24,7 @@
 
 enum { PORT = 7000, MAX_PLAYERS = 256, PAGE_WORDS = 512, MAX_PADDING = 4096, EXIT_CODE = 7 };
 enum { KIND_TICK, KIND_REPLY, KIND_FINAL, KIND_CORRUPT_MEMORY };
-enum { REPLY_INTERVAL = 8, PAGES_PER_TICK = 16, TICK_NS = 33333333 };
+enum { REPLY_INTERVAL = 8, PAGES_PER_TICK = 16, TICK_NS = 33333333, SCRATCH_PAGES = 128 };
 
 struct input {
     uint64_t player_id, sequence, value, is_exit_request;
@@ -46,7 +50,9 @@ static struct player players[MAX_PLAYERS];
 static size_t player_count, page_count;
 static struct update state;
 static uint64_t world_digest, *arena, *page_sums;
+static uint64_t *scratch, scratch_values[SCRATCH_PAGES];
 static int udp_socket;
+static const char *fixed_loop;  // The value of GAME_LOOP, or NULL.
 static volatile sig_atomic_t is_exiting;
 
 static void require_success(int is_successful, const char *operation) {
@@ -77,6 +83,35 @@ static uint64_t sum_page(size_t page) {
     uint64_t sum = 0;
     for (size_t word = 0; word < PAGE_WORDS; word++) sum += arena[page * PAGE_WORDS + word];
     return sum;
+}
+
+static void *map_pages(void *address, size_t count) {
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | (address != NULL ? MAP_FIXED : 0);
+    void *pages = mmap(address, count * PAGE_WORDS * 8, PROT_READ | PROT_WRITE, flags, -1, 0);
+    require_success(pages != MAP_FAILED, "mmap");
+    return pages;
+}
+
+// Writes, zeroes, discards or remaps one page, so that an old copy has pages that must be cleared.
+static void change_scratch_page(uint64_t entropy) {
+    size_t index = entropy % SCRATCH_PAGES;
+    uint64_t *page = scratch + index * PAGE_WORDS;
+    scratch_values[index] = 0;
+    switch (entropy / SCRATCH_PAGES % 6) {
+        case 0: *page = 0; break;
+        case 1: require_success(madvise(page, PAGE_WORDS * 8, MADV_DONTNEED) == 0, "madvise"); break;
+        case 2: map_pages(page, 1); break;
+        default: *page = scratch_values[index] = entropy;
+    }
+}
+
+// Checks every scratch page, and with `is_arena_included` every page of the arena.
+static int is_memory_intact(int is_arena_included) {
+    for (size_t index = 0; index < SCRATCH_PAGES; index++)
+        if (scratch[index * PAGE_WORDS] != scratch_values[index]) return 0;
+    for (size_t page = 0; is_arena_included && page < page_count; page++)
+        if (sum_page(page) != page_sums[page]) return 0;
+    return 1;
 }
 
 static void flush_output(struct player *player) {
@@ -116,7 +151,7 @@ static void apply_input(struct player *player, const struct input *input) {
     player->input_digest = mix_hash(mix_hash(player->input_digest, input->sequence), input->value);
     world_digest = mix_hash(world_digest, player->input_digest);
     if (input->is_exit_request) is_exiting = 1;
-    if (input->sequence % REPLY_INTERVAL == 0) send_update(player, KIND_REPLY);
+    if (!fixed_loop && input->sequence % REPLY_INTERVAL == 0) send_update(player, KIND_REPLY);
 }
 
 static struct player *add_player(int tcp_socket, struct sockaddr_in address) {
@@ -175,6 +210,8 @@ static void run_tick(uint64_t kind, uint64_t drift_interval, FILE *tick_file) {
         arena[page * PAGE_WORDS + entropy % PAGE_WORDS] += entropy;
         page_sums[page] += entropy;
     }
+    if (!is_memory_intact(kind == KIND_FINAL)) kind = KIND_CORRUPT_MEMORY;
+    change_scratch_page(entropy);
     state.entropy = entropy;
     state.chain = mix_hash(mix_hash(state.chain, entropy), state.monotonic_ns ^ state.realtime_ns);
     printf("%lu %lu\n", state.tick, state.chain);
@@ -198,20 +235,31 @@ static void allocate_arena(size_t mebibytes) {
     arena = malloc(mebibytes << 20);
     page_sums = malloc(page_count * sizeof *page_sums);
     require_success(arena != NULL && page_sums != NULL, "malloc");
+    scratch = map_pages(NULL, SCRATCH_PAGES);
     uint64_t seed = read_random();
     for (size_t word = 0; word < page_count * PAGE_WORDS; word++) arena[word] = mix_hash(seed, word);
     for (size_t page = 0; page < page_count; page++) page_sums[page] = sum_page(page);
 }
 
-int main(int argument_count, char **arguments) {
-    require_success(argument_count == 3, "usage: game ARENA_MIB DRIFT_INTERVAL_TICKS");
-    allocate_arena(strtoul(arguments[1], NULL, 10));
-    uint64_t drift_interval = strtoul(arguments[2], NULL, 10);
-    state.instance_id = read_random();
-    signal(SIGTERM, request_exit);
-    FILE *tick_file = fopen("ticks.log", "w");
-    require_success(tick_file != NULL, "fopen ticks.log");
-    udp_socket = bind_socket(SOCK_DGRAM);
+static void run_fixed_loop(uint64_t drift_interval, FILE *tick_file) {
+    uint64_t deadline_ns = read_clock(CLOCK_MONOTONIC);
+    while (!is_exiting) {
+        receive_datagrams();
+        uint64_t now_ns = read_clock(CLOCK_MONOTONIC);
+        if (now_ns >= deadline_ns) {
+            run_tick(KIND_TICK, drift_interval, tick_file);
+            deadline_ns += TICK_NS;
+        } else if (strcmp(fixed_loop, "drain") == 0) {
+            struct timespec deadline = {deadline_ns / 1000000000, deadline_ns % 1000000000};
+            clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL);
+        } else {
+            struct timespec timeout = {0, deadline_ns - now_ns};
+            ppoll(&(struct pollfd){udp_socket, POLLIN, 0}, 1, &timeout, NULL);
+        }
+    }
+}
+
+static void run_replying_loop(uint64_t drift_interval, FILE *tick_file) {
     int listener = bind_socket(SOCK_STREAM);
     require_success(listen(listener, 64) == 0, "listen");
 
@@ -241,6 +289,19 @@ int main(int argument_count, char **arguments) {
             if (sockets[2 + index].revents & ~POLLOUT) receive_stream(&players[index]);
         }
     }
+}
+
+int main(int argument_count, char **arguments) {
+    require_success(argument_count == 3, "usage: game ARENA_MIB DRIFT_INTERVAL_TICKS");
+    allocate_arena(strtoul(arguments[1], NULL, 10));
+    uint64_t drift_interval = strtoul(arguments[2], NULL, 10);
+    state.instance_id = read_random();
+    signal(SIGTERM, request_exit);
+    FILE *tick_file = fopen("ticks.log", "w");
+    require_success(tick_file != NULL, "fopen ticks.log");
+    udp_socket = bind_socket(SOCK_DGRAM);
+    fixed_loop = getenv("GAME_LOOP");
+    (fixed_loop ? run_fixed_loop : run_replying_loop)(drift_interval, tick_file);
     run_tick(KIND_FINAL, 0, tick_file);
     return EXIT_CODE;
 }

@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,9 +11,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from local_cluster import Cluster, wait_until
-from players import Player, ProxyPlayer, Recorder
+from player_process import PlayerGroup, PlayerProcess, wait_for_closes, wait_for_inputs
+from players import Player, Recorder
 from protocol_player import ProtocolPlayer
-from record import GAME_PORT, KIND_FINAL, Interval, Members, Outcome, Record
+from record import GAME_PORT, Interval, Members, Outcome, Record
 
 # The arena in MiB and the inputs per second of each player, in rotation over the matches.
 MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
@@ -32,6 +34,9 @@ class Harness:
         self.proxy_ips: dict[str, str] = {}
         self.log_followers: dict[str, subprocess.Popen[bytes]] = {}
         self.tokens: dict[str, str] = {}
+        # The GAME_LOOP of each match that has a fixed tick rate and no TCP port.
+        self.fixed_loops: dict[str, str] = {}
+        self.player_processes: list[PlayerProcess] = []
         self.pool = ThreadPoolExecutor(16)
 
     def start_fleet(
@@ -51,14 +56,16 @@ class Harness:
         self, name: str, profile_index: int, drift_interval: int = 0
     ) -> list[str]:
         arena = MATCH_PROFILES[profile_index % len(MATCH_PROFILES)][0]
-        options = f"match start --name {name} --udp {GAME_PORT} --tcp {GAME_PORT} --"
+        loop = self.fixed_loops.get(name)
+        loop_option = f"--env GAME_LOOP={loop}" if loop else f"--tcp {GAME_PORT}"
+        options = f"match start --name {name} --udp {GAME_PORT} {loop_option} --"
         return [*options.split(), str(self.game), str(arena), str(drift_interval)]
 
     def start_match(self, name: str, profile_index: int, drift_interval: int = 0) -> None:
         self.cluster.run_command(*self.build_start_command(name, profile_index, drift_interval))
 
-    def connect_matches(self, names: list[str]) -> None:
-        """Starts a proxy, and for each match a log follower and four players."""
+    def prepare_matches(self, names: list[str]) -> None:
+        """Starts a proxy, and for each match issues a token and starts a log follower."""
         executable = str(self.cluster.executable)
         for name in names:
             self.record.outcomes[name] = Outcome()
@@ -75,21 +82,42 @@ class Harness:
         self.proxy_pid = proxy.pid
         if proxy.stdout is None or proxy.stdout.readline() != b"ready\n":
             raise RuntimeError("the proxy did not print `ready`")
+
+    def connect_matches(self, names: list[str]) -> None:
+        self.prepare_matches(names)
         for index, name in enumerate(names):
             self.join_players(name, MATCH_PROFILES[index % len(MATCH_PROFILES)][1])
         has_joined = wait_until(lambda: all(s.updates for s in self.record.sessions), 10)
         self.expect_true("join", has_joined, "a player received no update within 10 s")
 
+    def build_player_group(self, name: str, input_rate: int) -> PlayerGroup:
+        has_tcp = name not in self.fixed_loops
+        return PlayerGroup(
+            name, self.proxy_ips[name], self.tokens[name], self.host_names, has_tcp, input_rate
+        )
+
     def join_players(self, name: str, input_rate: int) -> list[Player]:
-        players: list[Player] = []
-        for is_tcp in (False, True):
-            players.append(ProxyPlayer(name, self.proxy_ips[name], is_tcp, input_rate))
-            players.append(ProtocolPlayer(self.tokens[name], self.host_names, is_tcp, input_rate))
+        players = self.build_player_group(name, input_rate).create_players()
         for player in players:
-            self.players.append(player)
-            self.record.sessions.append(player.session)
-            self.recorder.new_players.put(player)
+            self.add_player(player)
         return players
+
+    def add_player(self, player: Player) -> None:
+        self.players.append(player)
+        self.record.sessions.append(player.session)
+        self.recorder.new_players.put(player)
+
+    def start_relay(self) -> None:
+        """Delays, reorders and duplicates the datagrams of all agents until the scenario ends."""
+        for player in self.players:
+            if isinstance(player, ProtocolPlayer):
+                player.is_duplication_expected = True
+        ip = self.cluster.get_address(self.cluster.hosts[0], "peer")[0]
+        script, seed = Path(__file__).with_name("relay.py"), self.random.getrandbits(32)
+        relay = subprocess.Popen([sys.executable, script, ip, str(seed)], stdout=subprocess.PIPE)
+        if relay.stdout is None or relay.stdout.readline() != b"ready\n":
+            raise RuntimeError("the relay did not print `ready`")
+        self.cluster.log_fault("delay, reorder and duplicate datagrams")
 
     def expect_true(self, rule: str, condition: object, detail: str) -> None:
         if not condition:
@@ -105,7 +133,7 @@ class Harness:
 
     def get_members(self, name: str) -> Members:
         """Returns the members of the latest epoch that was announced to a player."""
-        return max(s.routes[-1] for s in self.record.sessions if s.match == name and s.routes)
+        return max(max(s.routes) for s in self.record.sessions if s.match == name and s.routes)
 
     def pick_members(self) -> Members:
         return self.get_members(self.random.choice(self.list_live_matches()))
@@ -155,6 +183,7 @@ class Harness:
             (session, len(session.inputs))
             for session in self.record.sessions
             if session.match in names and not session.has_left and session.close_reason is None
+            if all(exemption.end < time.time() for exemption in session.exemptions)
         ]
         wait_until(
             lambda: all(s.updates and s.updates[-1].applied_count > n for s, n in counts), timeout
@@ -191,20 +220,19 @@ class Harness:
         for player in self.players:
             player.is_sending = False
         sessions = [s for s in self.record.sessions if s.match in names and not s.has_left]
-        wait_until(
-            lambda: all(
-                s.updates and s.updates[-1].applied_count >= len(s.inputs) for s in sessions
-            ),
-            5,
-        )
+        sessions = [session for session in sessions if session.expected_close_reason is None]
+        wait_for_inputs(sessions)
+        list(self.pool.map(PlayerProcess.finish_inputs, self.player_processes))
         self.record.end_time = time.time()
         self.cluster.log_fault("stop all matches")
         for result in self.pool.map(lambda n: self.cluster.try_command("match", "stop", n), names):
             self.expect_true("cli.stop", result.returncode == 0, result.stderr)
         self.expect_matches_ended()
-        wait_until(lambda: all(s.updates and s.updates[-1].kind == KIND_FINAL for s in sessions), 3)
-        closing = [s for s in self.record.sessions if s.kind != "proxy-udp" and not s.has_left]
-        wait_until(lambda: all(session.close_reason for session in closing), 8)
+        wait_for_closes(sessions, self.record.sessions)
+        for child in self.pool.map(PlayerProcess.collect_result, self.player_processes):
+            self.record.sessions += child.sessions
+            self.recorder.longest_stall = max(self.recorder.longest_stall, child.longest_stall)
+            self.expect_true("protocol", child.is_complete, "a recorder raised an exception")
         list(self.pool.map(self.collect_outcome, self.record.outcomes))
         self.expect_true("protocol", self.recorder.is_alive(), "the recorder raised an exception")
 
@@ -215,6 +243,9 @@ class Harness:
         match = self.cluster.query_json("match", "show", name)
         (self.directory / f"{name}.json").write_text(json.dumps(match, indent=1))
         outcome.state, outcome.drift_count = match["state"], match["drift_count"]
+        outcome.memory_drift_step = match["memory_drift_step"]
+        for entry in match["history"]:
+            self.cluster.record_members(name, entry)
         outcome.exit_status = json.dumps(match["exit_status"])
         if outcome.state != "ended":
             return

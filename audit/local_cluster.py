@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 import tomllib
@@ -13,7 +14,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
-from record import Interval, Record
+from record import Interval, Members, Record
 
 ETCD_CLIENT_PORTS = (2379, 2381, 2383)
 RECOMMENDED_ETCD_FLAGS = "--heartbeat-interval 25 --election-timeout 250 --pre-vote"
@@ -71,6 +72,8 @@ class Cluster:
         self.options: list[str] = []
         self.etcd_flags = RECOMMENDED_ETCD_FLAGS
         self.etcd_pids: list[int] = []
+        # Seconds that a time namespace adds to CLOCK_MONOTONIC of each host.
+        self.clock_offsets: dict[str, int] = {}
         self.open_outages: dict[int, Interval] = {}
         self.link_outages: list[Interval] = []
         os.environ["UNDERSTUDY_CONFIG"] = str(self.state_directory / "admin.toml")
@@ -78,15 +81,19 @@ class Cluster:
         run_nft(RULESET)
 
     def try_command(
-        self, *arguments: str, group: int | None = None
+        self, *arguments: str, host: str | None = None
     ) -> subprocess.CompletedProcess[str]:
+        """With `host`, the command runs with the group id and the clock offset of that host."""
         command = [str(self.executable), *arguments]
+        group = None if host is None else self.get_group_id(host)
+        if host in self.clock_offsets:
+            command[:0] = ["unshare", "--time", "--fork", f"--monotonic={self.clock_offsets[host]}"]
         return subprocess.run(
             command, capture_output=True, text=True, timeout=40, group=group, check=False
         )
 
-    def run_command(self, *arguments: str, group: int | None = None) -> str:
-        result = self.try_command(*arguments, group=group)
+    def run_command(self, *arguments: str, host: str | None = None) -> str:
+        result = self.try_command(*arguments, host=host)
         if result.returncode != 0:
             raise RuntimeError(f"`{' '.join(arguments)}` failed: {result.stderr.strip()}")
         return result.stdout
@@ -95,7 +102,24 @@ class Cluster:
         return json.loads(self.run_command(*arguments, "--json"))
 
     def list_matches(self) -> dict[str, Any]:
-        return {match["name"]: match for match in self.query_json("match", "list")}
+        matches = {match["name"]: match for match in self.query_json("match", "list")}
+        for name, match in matches.items():
+            self.record_members(name, match)
+        return matches
+
+    def record_members(self, name: str, entry: dict[str, Any]) -> None:
+        """Records the members in `entry`, a listed match or an entry of its history."""
+        if entry["epoch"] and entry["primary"] and entry["backup"]:
+            members = Members(entry["epoch"], entry["primary"], entry["backup"])
+            self.record.listed_members.setdefault(name, []).append(members)
+
+    def read_metric(self, host: str, series: str) -> float:
+        context = ssl.create_default_context(cafile=self.state_directory / "authority/ca.pem")
+        ip, port = self.get_address(host, "api")
+        connection = http.client.HTTPSConnection(ip, port, timeout=5, context=context)
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines()
+        return next(float(line.split()[-1]) for line in lines if line.startswith(f"{series} "))
 
     def start_etcd(self) -> None:
         peers = [f"m{port}=http://127.0.0.1:{port + 1}" for port in ETCD_CLIENT_PORTS]
@@ -153,7 +177,7 @@ class Cluster:
 
     def run_cluster_up(self, host: str) -> None:
         location = ["--hosts", str(len(self.hosts)), "--state-dir", str(self.state_directory)]
-        self.run_command("cluster", "up", *location, *self.options, group=self.get_group_id(host))
+        self.run_command("cluster", "up", *location, *self.options, host=host)
 
     def get_group_id(self, host: str) -> int:
         return BASE_GROUP_ID + self.hosts.index(host)

@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from checker import Violation, check_record
-from record import KIND_CORRUPT_MEMORY, KIND_TICK, Input, Interval, Record, Session
+from record import KIND_CORRUPT_MEMORY, KIND_TICK, ControlPacket, Input, Interval, Record, Session
 
 
 def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable[[], object]]]:
@@ -30,11 +30,27 @@ def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable
         for offset in (1, 2):
             packets.append(old_packet._replace(time=packets[-1].time + offset))
 
+    def backdate_last_input() -> None:
+        count = next(
+            u.applied_count for u in reversed(updates) if u.applied_count < len(session.inputs)
+        )
+        session.inputs[count] = session.inputs[count]._replace(time=start)
+
+    def append_control_packet(**changes: Any) -> None:
+        session.control_packets.append(ControlPacket(*packets[-1][:4])._replace(**changes))
+
+    def change_close_reason() -> None:
+        session.expected_close_reason = session.close_reason
+        append_control_packet(number=2**47, close_reason="unknown")
+
+    stale_commit = old_packet._replace(acknowledged_count=len(session.inputs))
+    other_members = {session.match: [first_route._replace(backup="host-99")]}
     return [
         ("P1.rollback", lambda: updates.insert(index, updates[index - 5])),
         ("P1.chain", lambda: alter_update(entropy=update.entropy ^ 1)),
         ("P1.memory", lambda: alter_update(kind=KIND_CORRUPT_MEMORY)),
         ("P1.commit", lambda: record.outages.append(Interval(start, hosts=(first_route.backup,)))),
+        ("P1.console", lambda: outcome.log_prefixes.append("1 0\n")),
         ("P1.unprotected", lambda: record.holds.append(Interval(start))),
         ("P2.once", lambda: session.inputs.insert(5, session.inputs[5])),
         ("P2.once", lambda: session.inputs.pop(5)),
@@ -49,15 +65,23 @@ def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable
         ("P4.sender", lambda: append_packet(host="host-99")),
         ("P4.members", lambda: session.routes.append(first_route._replace(primary="host-99"))),
         ("P4.overlap", append_stale_packets),
+        ("P4.stale", lambda: packets.append(stale_commit)),
+        ("P4.sender", lambda: append_control_packet(host="host-99")),
+        ("P4.members", lambda: setattr(record, "listed_members", other_members)),
+        ("P5.input", backdate_last_input),
         ("P5.resume", delay_updates),
         ("P5.resume", lambda: setattr(record, "end_time", record.end_time + 10)),
         ("clock.order", lambda: alter_update(monotonic_ns=0)),
         ("protocol.nonce", lambda: packets.append(packets[-1])),
+        ("protocol.nonce", append_control_packet),
         ("lost.restart", lambda: alter_update(instance_id=update.instance_id ^ 1)),
         ("end.updates", updates.pop),
         ("end.reason", lambda: setattr(session, "close_reason", "timeout")),
+        ("end.reason", change_close_reason),
         ("end.state", lambda: setattr(outcome, "state", "lost")),
         ("end.status", lambda: setattr(outcome, "exit_status", "null")),
+        ("end.status", lambda: setattr(outcome, "exit_status", '{"code": 137}')),
+        ("drift.memory", lambda: setattr(outcome, "memory_drift_step", 1)),
         ("drift.count", lambda: setattr(outcome, "drift_count", 1)),
         ("logs.content", lambda: outcome.tick_logs.update(logs="".join(log_lines[1:]))),
         ("logs.length", lambda: outcome.tick_logs.update(logs="".join(log_lines[:-1]))),
@@ -68,7 +92,12 @@ def copy_match(record: Record, match: str) -> tuple[Record, Session]:
     """Returns a copy of the record of `match`, and its first direct session."""
     sessions = [
         replace(
-            s, inputs=s.inputs[:], updates=s.updates[:], packets=s.packets[:], routes=s.routes[:]
+            s,
+            inputs=s.inputs[:],
+            updates=s.updates[:],
+            packets=s.packets[:],
+            routes=s.routes[:],
+            control_packets=s.control_packets[:],
         )
         for s in record.sessions
         if s.match == match

@@ -1,13 +1,17 @@
 """Recording players that use `understudy proxy`, and the thread that runs all players."""
 
+import gc
 import queue
 import random
 import selectors
 import socket
+import struct
 import threading
 import time
 
 from record import GAME_PORT, INPUT_FORMAT, UPDATE_FORMAT, Input, Session, Update, mix_hash
+
+SO_TIMESTAMPNS = 35
 
 
 class Player:
@@ -17,6 +21,7 @@ class Player:
         self.session = Session(match, kind, random.getrandbits(64), time.time())
         self.socket = socket.socket(socket.AF_INET, socket_type)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.input_interval = 1 / input_rate
         self.next_input_time = time.time()
         self.is_sending = True
@@ -42,6 +47,12 @@ class Player:
             payloads.append(INPUT_FORMAT.pack(self.session.player_id, sequence, value, is_exit))
         for payload in payloads:
             self.send_input(payload)
+
+    def receive_datagram(self) -> tuple[bytes, tuple[str, int], float]:
+        """Returns a datagram, its source and the kernel's receive timestamp."""
+        datagram, ancillary, _, source = self.socket.recvmsg(8192, 64)
+        seconds, nanoseconds = struct.unpack("qq", ancillary[0][2])
+        return datagram, source, seconds + nanoseconds / 1e9
 
     def record_update(self, message: bytes, now: float, epoch: int) -> None:
         padding_length, *fields = UPDATE_FORMAT.unpack_from(message)
@@ -88,11 +99,11 @@ class ProxyPlayer(Player):
 
     def receive_messages(self) -> None:
         try:
+            while not self.is_tcp:
+                message, _, receive_time = self.receive_datagram()
+                self.record_update(message, receive_time, 0)
             while message := self.socket.recv(65536):
-                if self.is_tcp:
-                    self.record_stream(message, time.time(), 0)
-                else:
-                    self.record_update(message, time.time(), 0)
+                self.record_stream(message, time.time(), 0)
             self.session.close_reason = "end of file"
         except BlockingIOError:
             pass
@@ -108,6 +119,7 @@ class Recorder(threading.Thread):
         self.longest_stall = 0.0
 
     def run(self) -> None:
+        gc.disable()  # A full collection of a large record stalls all players.
         selector = selectors.DefaultSelector()
         players: list[Player] = []
         timer_time = time.time()

@@ -13,18 +13,18 @@ from typing import NamedTuple
 
 from players import Player
 from primitives import TAG_LENGTH, Cipher, compute_keyed_hash
-from record import GAME_PORT, INPUT_FORMAT, Members, Packet
+from record import GAME_PORT, INPUT_FORMAT, ControlPacket, Members, Packet
 
 Address = tuple[str, int]
 CLIENT_DATA, JOIN, LOCATE = 0x10, 0x11, 0x12
 AGENT_DATA, CHALLENGE, CLOSE, LOCATE_REPLY = 0x18, 0x19, 0x1A, 0x1B
-PING = 1
+PING, LEAVE = 1, 2
 ARBITER_UNREACHABLE = 3
 AGENT_HEADER_LENGTH = 20
 INPUT_FRAME_LENGTH = 2 + INPUT_FORMAT.size
 SEGMENT_LENGTH = 1000
 SEND_WINDOW = 262_144
-SO_TIMESTAMPNS, IP_PKTINFO = 35, 8
+IP_PKTINFO = 8
 CLOSE_REASONS = [
     "left",
     "end of file",
@@ -99,7 +99,6 @@ class ProtocolPlayer(Player):
         kind = "direct-tcp" if is_tcp else "direct-udp"
         super().__init__(self.token.name.decode(), kind, socket.SOCK_DGRAM, input_rate)
         self.socket.setblocking(False)
-        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.host_names, self.is_tcp, self.port = host_names, is_tcp, GAME_PORT
         self.salt = os.urandom(16)
         session_hash = compute_keyed_hash(self.token.secret, b"session" + self.salt)
@@ -116,6 +115,12 @@ class ProtocolPlayer(Player):
         self.timer_times: dict[str, float] = {}
         self.attempt_count = 0
         self.source_ip = "127.0.0.1"
+        self.is_reading = True
+        # The index in session.packets, the offset and the bytes of ranges beyond update_stream.
+        self.unverified_ranges: list[tuple[int, int, bytes]] = []
+        # Only on a network that duplicates datagrams is an identical one not a reused nonce.
+        self.is_duplication_expected = False
+        self.received_datagrams: set[bytes] = set()
 
     def send_datagram(self, datagram: bytes, address: Address) -> None:
         source = struct.pack("i4s4x", 0, socket.inet_aton(self.source_ip))
@@ -157,7 +162,8 @@ class ProtocolPlayer(Player):
             ranges[-1][1] += growth
             end += growth
         silence = max(0, int((time.time() - self.data_time) * 1000))
-        fields = [self.announcement_version, silence, len(self.update_stream), 0]
+        unread_length = 0 if self.is_reading else len(self.update_stream) - self.parsed_offset
+        fields = [self.announcement_version, silence, len(self.update_stream), unread_length]
         fields += [self.highest_number, len(ranges[:32]), *chain(*ranges[:32]), flags]
         body = self.address_cookie + b"".join(map(encode_varint, fields)) + stream_range
         self.send_packet(CLIENT_DATA, body, address)
@@ -215,22 +221,26 @@ class ProtocolPlayer(Player):
         if route.hosts != self.route.hosts:
             self.timer_times.pop("probe", None)
         self.route = route
+
+    def record_route(self, route: Route) -> None:
         primary, backup = (self.host_names[address] for address in route.hosts[:2])
         self.session.routes.append(Members(route.epoch, primary, backup))
 
     def receive_messages(self) -> None:
         while self.session.close_reason is None:
             try:
-                packet, ancillary, _, source = self.socket.recvmsg(2048, 64)
+                packet, source, receive_time = self.receive_datagram()
             except BlockingIOError:
                 return
             if len(packet) > 1400:
                 raise ValueError(f"a packet has {len(packet)} bytes, expected at most 1400")
-            seconds, nanoseconds = struct.unpack("qq", ancillary[0][2])
+            if self.is_duplication_expected and packet in self.received_datagrams:
+                continue
+            self.received_datagrams.add(packet)
             if packet[0] == LOCATE_REPLY:
                 self.handle_locate_reply(packet)
             else:
-                self.handle_session_packet(packet, source, seconds + nanoseconds / 1e9)
+                self.handle_session_packet(packet, source, receive_time)
 
     def handle_locate_reply(self, packet: bytes) -> None:
         if packet[-TAG_LENGTH:] != self.compute_locate_tag(packet[:-TAG_LENGTH]):
@@ -242,6 +252,7 @@ class ProtocolPlayer(Player):
         if result != 0:
             self.session.close_reason = {1: "ended", 2: "lost"}[result]
         elif (route := reader.read_route()).epoch > self.route.epoch and route.epoch >= self.epoch:
+            self.record_route(route)
             self.store_route(route)
 
     def handle_session_packet(self, packet: bytes, source: Address, now: float) -> None:
@@ -251,19 +262,31 @@ class ProtocolPlayer(Player):
         is_stale = epoch < max(self.epoch, self.route.epoch)
         if packet[0] == AGENT_DATA:
             self.handle_data(reader, source, now, epoch, number, is_stale)
-        elif is_stale:
             return
-        elif packet[0] == CLOSE:
-            reader.read_varint()
-            self.session.close_reason = CLOSE_REASONS[reader.read_integer(1)]
-        elif packet[0] == CHALLENGE:
-            self.address_cookie = reader.read_bytes(8)
-            if reader.remainder and self.primary is None:
-                self.join_cookie, self.epoch = reader.read_bytes(16), epoch
-                self.send_join(source)
-            elif self.primary is not None:
-                for address in {source, self.primary, *self.route.hosts[:2]}:
-                    self.send_data(address)
+        control = ControlPacket(now, epoch, number, self.host_names[source])
+        if packet[0] == CLOSE:
+            count = reader.read_varint() // INPUT_FRAME_LENGTH
+            reason = CLOSE_REASONS[reader.read_integer(1)]
+            control = control._replace(close_reason=reason, acknowledged_count=count)
+            if not is_stale:
+                self.handle_close(reason)
+        elif packet[0] != CHALLENGE:
+            raise ValueError(f"an agent sent the undefined packet type {packet[0]:#x}")
+        elif not is_stale:
+            self.handle_challenge(reader, source, epoch)
+        self.session.control_packets.append(control)
+
+    def handle_close(self, reason: str) -> None:
+        self.session.close_reason = reason
+
+    def handle_challenge(self, reader: Reader, source: Address, epoch: int) -> None:
+        self.address_cookie = reader.read_bytes(8)
+        if reader.remainder and self.primary is None:
+            self.join_cookie, self.epoch = reader.read_bytes(16), epoch
+            self.send_join(source)
+        elif self.primary is not None:
+            for address in {source, self.primary, *self.route.hosts[:2]}:
+                self.send_data(address)
 
     def handle_data(
         self, reader: Reader, source: Address, now: float, epoch: int, number: int, is_stale: bool
@@ -282,7 +305,11 @@ class ProtocolPlayer(Player):
         host, count = self.host_names[source], consumed_offset // INPUT_FRAME_LENGTH
         is_conflicting = not segment.startswith(overlap)
         packet = Packet(now, epoch, number, host, count, len(segment), is_conflicting)
+        if len(overlap) < len(segment):
+            self.unverified_ranges.append((len(self.session.packets), offset, segment))
         self.session.packets.append(packet)
+        if route is not None:
+            self.record_route(route)
         if is_stale:
             return
         if epoch > self.epoch or self.primary is None:
@@ -303,12 +330,25 @@ class ProtocolPlayer(Player):
             self.segments[offset] = segment
             self.deliver_frames(now)
 
+    def verify_ranges(self) -> None:
+        """Compares ranges that arrived early, stale ones included, with the assembled stream."""
+        stream, packets = self.update_stream, self.session.packets
+        for index, offset, segment in self.unverified_ranges:
+            if not segment.startswith(stream[offset : offset + len(segment)]):
+                packets[index] = packets[index]._replace(is_conflicting=True)
+        self.unverified_ranges = [
+            (index, offset, segment)
+            for index, offset, segment in self.unverified_ranges
+            if offset + len(segment) > len(stream)
+        ]
+
     def deliver_frames(self, now: float) -> None:
         stream = self.update_stream
         for offset in sorted(self.segments):
             if offset <= len(stream):
                 stream += self.segments.pop(offset)[len(stream) - offset :]
-        while (start := self.parsed_offset + 2) <= len(stream):
+        self.verify_ranges()
+        while self.is_reading and (start := self.parsed_offset + 2) <= len(stream):
             length = int.from_bytes(stream[start - 2 : start], "big")
             if start + length > len(stream):  # Also true for 0xffff, the end of a TCP stream.
                 break

@@ -51,6 +51,17 @@ class Packet(NamedTuple):
     is_conflicting: bool  # Its bytes differ from earlier bytes at the same stream offset.
 
 
+class ControlPacket(NamedTuple):
+    """An authentic challenge or close packet of an agent, stale ones included."""
+
+    time: float
+    epoch: int
+    number: int
+    host: str
+    close_reason: str | None = None
+    acknowledged_count: int = 0
+
+
 class Members(NamedTuple):
     epoch: int
     primary: str
@@ -69,6 +80,11 @@ class Session:
     routes: list[Members] = field(default_factory=list)
     close_reason: str | None = None
     has_left: bool = False
+    control_packets: list[ControlPacket] = field(default_factory=list)
+    # Set if the player provokes the end of its session.
+    expected_close_reason: str | None = None
+    # The player does not read or does not send, so P5 does not apply to it.
+    exemptions: list["Interval"] = field(default_factory=list)
 
 
 @dataclass
@@ -89,9 +105,12 @@ class Outcome:
     state: str = ""
     exit_status: str = ""
     drift_count: int = 0
+    memory_drift_step: int | None = None
     is_drift_expected: bool = False
     loss_time: float | None = None  # When the scenario killed both members.
     has_exited_early: bool = False
+    # What `match logs` printed while the match ran.
+    log_prefixes: list[str] = field(default_factory=list)
     tick_logs: dict[str, str] = field(default_factory=dict)
 
 
@@ -99,6 +118,8 @@ class Outcome:
 class Record:
     sessions: list[Session] = field(default_factory=list)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
+    # The members of each match according to `match list` and the history of `match show`.
+    listed_members: dict[str, list[Members]] = field(default_factory=dict)
     faults: list[tuple[float, str]] = field(default_factory=list)
     # A host, one replica or a link is certainly down.
     outages: list[Interval] = field(default_factory=list)

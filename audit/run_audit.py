@@ -16,6 +16,12 @@ from scenarios import SCENARIOS
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_TIMEOUT_SECONDS = 120
+# These run for 85 s on an idle machine, or have a large record to check.
+LONG_SCENARIO_TIMEOUTS_SECONDS = {
+    "fail_hosts_under_load": 300,
+    "fail_member_after_pause": 240,
+    "fail_member_after_partition": 240,
+}
 # The shell is the init process of the namespace: it reaps orphans, and its exit ends them all.
 ISOLATION_COMMAND = [
     *["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"],
@@ -29,12 +35,13 @@ def run_isolated(name: str, seed: int, output_directory: Path, totals: list[Coun
     command = [*ISOLATION_COMMAND, sys.executable, str(SOURCE_DIRECTORY / "run_scenario.py"), name]
     command += [str(output_directory / "understudy"), str(output_directory / "game")]
     command += [str(directory), str(seed)]
+    timeout = LONG_SCENARIO_TIMEOUTS_SECONDS.get(name, SCENARIO_TIMEOUT_SECONDS)
     try:
         result = subprocess.run(
-            command, capture_output=True, text=True, timeout=SCENARIO_TIMEOUT_SECONDS, check=False
+            command, capture_output=True, text=True, timeout=timeout, check=False
         )
     except subprocess.TimeoutExpired:
-        print(f"FAIL {name}: timeout after {SCENARIO_TIMEOUT_SECONDS} s; see {directory}")
+        print(f"FAIL {name}: timeout after {timeout} s; see {directory}")
         return False
     print(result.stdout + result.stderr, end="", flush=True)
     if result.returncode == 0:

@@ -44,7 +44,7 @@ def run_scenario(name: str, executable: Path, game: Path, directory: Path, seed:
     harness.recorder.is_stopping = True
     harness.recorder.join()
     record.end_time = min(record.end_time, time.time())
-    for log_path in directory.glob("cluster/**/*.log"):
+    for log_path in [*directory.glob("cluster/**/*.log"), *directory.glob("proxy.log")]:
         has_panic = "panicked" in log_path.read_text(errors="replace")
         harness.expect_true("panic", not has_panic, str(log_path))
     violations = check_record(record)

@@ -4,9 +4,12 @@ import signal
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 
+from closing_player import PROVOKED_REASONS, ClosingPlayer
 from harness import Harness
 from local_cluster import send_signal, wait_until
+from player_process import PlayerProcess
 from protocol_player import ProtocolPlayer
 from record import Interval
 
@@ -754,3 +757,227 @@ def check_commands(harness: Harness) -> None:
     expect_refusal(limited_token, port, "session limit")
     expect_refusal(expiring_token, port, "expired")
     expect_refusal(harness.tokens["match-1"], port + 1, "no such port")
+
+
+def fail_member_after_return(harness: Harness, is_partition: bool) -> None:
+    """Of three hosts, only the one that has just returned with old pages can become the backup."""
+    cluster = harness.start_fleet(3)
+    # The durations straddle the 15 s for which a primary remembers a former host.
+    schedule = ((0.3, 0), (2, 0), (0.5, 0.02), (1, 0.05), (2, 0.15), (4, 1.5), (13, 0.1), (17, 0))
+    for duration, offset in schedule:
+        host = harness.pick_members().primary
+        (cluster.partition_hosts if is_partition else cluster.stop_hosts)(host)
+        time.sleep(duration)
+        harness.wait_for_progress()
+        if is_partition:
+            cluster.heal_network()
+        else:
+            cluster.resume_hosts(host)
+        time.sleep(offset)
+        others = harness.random.sample([other for other in cluster.hosts if other != host], 2)
+        for other in others:  # After both, all state descends from the copy on `host`.
+            fail_and_restart(harness, other)
+
+
+@register_scenario
+def fail_member_after_pause(harness: Harness) -> None:
+    fail_member_after_return(harness, is_partition=False)
+
+
+@register_scenario
+def fail_member_after_partition(harness: Harness) -> None:
+    fail_member_after_return(harness, is_partition=True)
+
+
+@register_scenario
+def stage_returned_hosts(harness: Harness) -> None:
+    """A host that returns within 15 s becomes the spare, and receives only the changed pages."""
+    cluster = harness.start_fleet(3, match_count=0)
+    cluster.run_command(*harness.build_start_command("large", 0)[:-2], "128", "0")
+    harness.connect_matches(["large"])
+    series = 'understudy_received_bytes_total{class="staging"}'
+    size_limit = 64 << 20  # The game changes less than 2 MiB a second.
+    for role, duration in (("primary", 2), ("backup", 2), ("spare", 2), ("primary", 12)):
+        host = cluster.list_matches()["large"][role]
+        initial_size = cluster.read_metric(host, series)
+        cluster.stop_hosts(host)
+        time.sleep(duration)
+        cluster.resume_hosts(host)
+        time.sleep(1)
+        harness.wait_for_protection()
+        size = cluster.read_metric(host, series) - initial_size
+        harness.expect_true("spare.delta", size < size_limit, f"{role} received {size} bytes")
+        fail_and_restart(harness, harness.get_members("large").primary)
+        size = cluster.query_json("match", "show", "large")["history"][-1]["seeded_bytes"]
+        harness.expect_true("spare.delta", size < size_limit, f"seeding took {size} bytes")
+
+
+@register_scenario
+def close_sessions_across_failovers(harness: Harness) -> None:
+    """Every later primary gives the same close reason, and admits no ended session again."""
+    cluster = harness.start_fleet(4, match_count=1)
+    token = harness.tokens["match-0"]
+    players = {reason: ClosingPlayer(token, harness.host_names) for reason in PROVOKED_REASONS}
+    for player in players.values():
+        harness.add_player(player)
+    harness.wait_for_progress()
+    for reason, player in players.items():
+        player.provoke_close(reason)
+    time.sleep(5)
+    fail_and_restart(harness, harness.get_members("match-0").primary)
+    time.sleep(17)
+    is_closed = players["too slow"].has_close_packet(0)
+    harness.expect_true("end.slow", is_closed, "not disconnected 17 s after the failover")
+    time.sleep(16)  # Completes the 30 s without a packet.
+    last_open_epoch = harness.get_members("match-0").epoch
+    for is_migration in (False, False, True, False):
+        if is_migration:
+            cluster.run_command("match", "migrate", "match-0")
+            harness.wait_for_protection()
+        else:
+            fail_and_restart(harness, harness.get_members("match-0").primary)
+        epoch = harness.get_members("match-0").epoch
+        for reason, player in players.items():
+            player.is_querying = True
+            is_closed = wait_until(partial(player.has_close_packet, epoch), 3)
+            harness.expect_true("end.reason", is_closed, f"no {reason!r} in epoch {epoch}")
+    for reason, player in players.items():
+        epoch = max(packet.epoch for packet in player.session.packets)
+        harness.expect_true("end.rejoin", epoch <= last_open_epoch, f"{reason!r}: epoch {epoch}")
+        player.session.close_reason = player.received_reason
+
+
+@register_scenario
+def fail_hosts_with_unread_updates(harness: Harness) -> None:
+    """Players that read nothing for 11 s fill their window, and miss no update afterwards."""
+    harness.start_fleet(4, match_count=1)
+    token = harness.tokens["match-0"]
+    players = [ProtocolPlayer(token, harness.host_names, is_tcp, 800) for is_tcp in (False, True)]
+    for player in players:
+        harness.add_player(player)
+    harness.wait_for_progress()
+    exemption = Interval(time.time(), time.time() + 11)
+    for player in players:
+        player.session.exemptions.append(exemption)
+        player.is_reading = False
+
+    def resume_reading() -> None:
+        time.sleep(exemption.end - time.time())
+        for player in players:
+            player.is_reading = True
+
+    resumption = harness.pool.submit(resume_reading)
+    time.sleep(7)
+    for _ in range(2):
+        fail_and_restart(harness, harness.get_members("match-0").primary)
+    resumption.result()
+
+
+@register_scenario
+def hold_console_output_and_exit(harness: Harness) -> None:
+    """A primary without a backup publishes neither console output nor its exit, and then dies."""
+    cluster = harness.start_fleet(2, match_count=4)
+    for _ in range(3):
+        names = harness.list_live_matches()
+        _, primary, backup = harness.get_members(names[0])
+        with harness.exempt_matches(names):
+            cluster.cut_links([(primary, backup)])
+            with harness.exempt_matches(names, is_held=True):
+                harness.record.outcomes[names[0]].has_exited_early = True
+                for player in harness.players:
+                    if player.session.match == names[0]:
+                        player.is_exit_requested, player.next_input_time = True, 0
+                time.sleep(4)
+                state = cluster.list_matches()[names[0]]["state"]
+                harness.expect_true("P1.exit", state != "ended", f"{names[0]} ended unprotected")
+                cluster.stop_hosts(backup)  # Only `primary` can answer `match logs` now.
+                for name in names:
+                    text = cluster.run_command("match", "logs", name)
+                    harness.record.outcomes[name].log_prefixes.append(text)
+                cluster.kill_hosts(primary)
+            cluster.heal_network()
+            cluster.resume_hosts(backup)
+            cluster.restart_hosts(primary)
+        harness.wait_for_protection(has_spare=False)
+        harness.log_followers[names[0]].wait(10)
+
+
+@register_scenario
+def fail_hosts_with_reordering(harness: Harness) -> None:
+    cluster = harness.start_fleet(4, match_count=4)
+    harness.start_relay()
+    for duration in (0.1, 0.15, 0.3, 1, 2):
+        fail_and_restart(harness, harness.pick_members().primary)
+        cluster.stop_hosts(host := harness.pick_members().primary)
+        time.sleep(duration)
+        cluster.resume_hosts(host)
+        harness.wait_for_protection()
+        cluster.partition_hosts(harness.pick_members().primary)
+        time.sleep(duration)
+        cluster.heal_network()
+        harness.wait_for_protection()
+    players = [player for player in harness.players if isinstance(player, ProtocolPlayer)]
+    is_reordered = any(
+        old.epoch == new.epoch and old.number > new.number
+        for player in players
+        for old, new in pairwise(player.session.packets)
+    )
+    harness.expect_true("scenario", is_reordered, "the relay reordered no packet")
+
+
+@register_scenario
+def mix_random_faults_with_reordering(harness: Harness) -> None:
+    harness.fixed_loops = {"match-1": "drain", "match-3": "collect"}
+    harness.start_fleet(4, match_count=4)
+    harness.start_relay()
+    for _ in range(6):
+        inject_random_faults(harness, 16, harness.random.randrange(4, 16))
+
+
+@register_scenario
+def fail_hosts_with_clock_offsets(harness: Harness) -> None:
+    """The monotonic clocks of the hosts differ by 2 s to 400 days."""
+    offsets = {"host-1": 400 * 86400, "host-2": 0, "host-3": 3600, "host-4": 2}
+    harness.cluster.clock_offsets = offsets
+    harness.fixed_loops = {"match-1": "drain", "match-3": "collect"}
+    cluster = harness.start_fleet(4)
+    for host in cluster.hosts * 2:
+        fail_and_restart(harness, host)
+    inject_random_faults(harness, 35, None)
+
+
+@register_scenario
+def fail_hosts_with_tick_groups(harness: Harness) -> None:
+    """Light matches with an exact tick rate have 3 s before each fault to form tick groups."""
+    harness.fixed_loops = {f"match-{i}": ("drain", "collect")[i // 6] for i in range(12)}
+    cluster = harness.start_fleet(3, match_count=12)
+    for host in cluster.hosts:
+        time.sleep(3)
+        fail_and_restart(harness, host)
+        time.sleep(3)
+        inject_random_faults(harness, 12, None)
+
+
+@register_scenario
+def fail_hosts_under_load(harness: Harness) -> None:
+    """60 matches with 360 players. Two have 64 players and 2,000 inputs a second."""
+    cluster = harness.start_fleet(5, match_count=0)
+    names = [f"match-{index}" for index in range(60)]
+    harness.fixed_loops = dict.fromkeys(names[1::4], "drain") | dict.fromkeys(
+        names[2::4], "collect"
+    )
+    list(harness.pool.map(harness.start_match, names, [2, 2, *range(58)]))
+    harness.prepare_matches(names)
+    groups = [harness.build_player_group(name, 32) for name in names[:2] * 16]
+    groups += [harness.build_player_group(name, 15) for name in names[2:]]
+    harness.player_processes = [PlayerProcess(groups[index::6]) for index in range(6)]
+    for index, host in enumerate(harness.random.sample(cluster.hosts, 5)):
+        time.sleep(2)
+        cluster.stop_hosts(host)
+        time.sleep(3.5)  # Exceeds the limit of P5, so no match can wait for the host.
+        if index % 2:
+            cluster.resume_hosts(host)
+        else:
+            cluster.kill_hosts(host)
+            cluster.restart_hosts(host, disk="empty")
+        harness.wait_for_protection()
