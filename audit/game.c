@@ -121,6 +121,16 @@ static void flush_output(struct player *player) {
     memmove(player->output, player->output + length, player->output_length);
 }
 
+// Blocks until each TCP socket has accepted its pending output or has failed.
+static void drain_outputs(void) {
+    for (struct player *player = players; player < players + player_count; player++) {
+        struct pollfd socket = {player->tcp_socket, POLLOUT, 0};
+        while (player->is_active && player->output_length > 0 &&
+               (poll(&socket, 1, -1) < 0 || socket.revents == POLLOUT))
+            flush_output(player);
+    }
+}
+
 static void send_update(struct player *player, uint64_t kind) {
     char message[sizeof(struct update) + MAX_PADDING];
     struct update update = state;
@@ -303,5 +313,6 @@ int main(int argument_count, char **arguments) {
     fixed_loop = getenv("GAME_LOOP");
     (fixed_loop ? run_fixed_loop : run_replying_loop)(drift_interval, tick_file);
     run_tick(KIND_FINAL, 0, tick_file);
+    drain_outputs();
     return EXIT_CODE;
 }
