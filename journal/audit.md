@@ -1,0 +1,72 @@
+# The black-box audit
+
+[The audit's page](../audit/README.md) describes the present. This file has the earlier findings, and every change of a
+check with its reason. Models wrote and reviewed all of it.
+
+## Findings of the first audit
+
+Audited commit: `a69a310`, built without link-time optimization. All 39 scenarios passed in 155 s, with 1,110 changes of
+epoch, 496,407 inputs and 310,209 updates, at load averages of 29 to 87 on 32 cores. Runs on three earlier commits had the
+four findings below, and no violation of P1 to P5.
+
+| | Finding | Scenario | Status |
+|---|---|---|---|
+| 1 | A match recorded as lost by `host remove` resumed, and accepted new players, when both paused members returned | `resume_removed_hosts` | Fixed in `5be7355`, confirmed |
+| 2 | A match whose program has exited stays `protected` for 3 s after each failover, and is seeded again. With a failure every 2.5 s, this lasted 22 s | `exit_during_failovers` | Unchanged; now stated in [the state table](../docs/cli.md#match-list-and-match-show) |
+| 3 | One loss of a rack with the etcd leader froze two matches for 3.88 s, at load average 88 with etcd's default timeouts. The election took 1.7 s, so P5 held, but the 3 s target for a rack was missed | `fail_racks_with_etcd_leader` | Seen once. With the [recommended timeouts](../docs/arbiter.md), 16 losses took 0.45 to 1.74 s at load average 180 |
+| 4 | `match logs --follow` exited with `entity not found` when one member restarted empty while the other was paused | `resume_sole_survivor` | Fixed in `909d98b`, confirmed |
+
+Some faults freeze a match for longer than the usual 0.1 to 0.3 s, within P5. At load averages of 50 to 110 on 32 cores:
+1.0 s when two of four hosts stop at once, and in some partitions, 1.3 s for a stopped match process, and 1.6 s for a
+client whose whole route has died.
+
+## Review of the first audit's changed checks
+
+Four checks and the client were changed after they had failed. A second model, which wrote none of those changes, compared
+them with the requirements and the user docs. The verdicts are model-written. Nobody else has reviewed its corrections.
+
+| Change | Was the old check wrong? | Was the new one strict enough? | Correction |
+|---|---|---|---|
+| The rack scenario counts P5 from etcd's first committed write, and `rack.freeze` counts 3 s from the fault | As P5, yes: P5 needs a quorum. As the limit for a rack, no: finding 3 is a real miss | No. etcd's timeouts were shortened in the same change, which removed the failing configuration. Without a known leader, the scenario stopped an arbitrary member | `fail_racks_with_default_etcd_timeouts` restores the configuration, so finding 3 is open and can recur under load. A missing leader fails the scenario. [The guarantees](../docs/guarantees.md) state the cost of an election |
+| The etcd outage counts P5 from the first committed write | Yes. A status reply named a deposed leader, and the election took 3.1 s of the reported 3.2 s | No. A probe could end the exemption 0.2 s late, and probes that all failed exempted 10 s silently | In both scenarios the exemption ends at the start of the last failed write, and 10 s without a commit is a failure |
+| The audit waits 5 s for `ended` | Yes. Nothing promises that state at once | No. The docs now state 3 s, and the 5 s began after other waits of up to 11 s | `end.delay` allows 4 s from `match stop`: 3 s, and 1 s for the exit and the arbiter write |
+| Members that return after `host remove` may send for 1 s | Yes. The output is protected and of one epoch, so P1 to P4 hold, and P5's play without the arbiter rules out a check before each send | Yes, for a reachable arbiter. But the docs called the loss final, and `lost.replicas` passed if its command failed | [`host remove`](../docs/cli.md#host) and the guarantees state the behaviour, which has no limit without the arbiter. That case is not tested. The command must succeed |
+| The client keeps trying after locate reply 3 | Yes. [The protocol](../docs/protocol.md#locating-a-match) requires it. The false `P1.unprotected` came from the closed client's stale route | Yes. P5 still applies, and an undefined reply now raises an error | None |
+
+Only `fail_racks_with_default_etcd_timeouts` has run with these corrections: once, on `5cb859f` at load average 5. It
+passed, with rack freezes of 1.41 to 2.14 s.
+
+## Second audit
+
+Another model listed the promises again from the requirements and the user docs, without reading the implementation, and
+compared them with the checker. The development runs below used a build of `95fe`.
+
+### Holes in the checker
+
+| Hole | Change |
+|---|---|
+| A match that ticked but applied no input passed P5, and `wait_for_progress` timed out silently | `P5.input` |
+| The 0.25 s burst of `P4.overlap` could contain new commits | `P4.stale`, which compares order and has no tolerance |
+| Close and challenge packets were not recorded, so their nonces, senders and acknowledgements were unchecked | They are recorded and checked like data packets |
+| `P4.bytes` ignored ranges that arrived ahead of the contiguous stream | They are compared once the stream reaches them |
+| `P1.commit` skipped an epoch whose route no player had accepted | Members also come from stale packets, `match list` and the history, and all sources must agree |
+| The game checked only 16 random pages a tick, and never zeroed or unmapped one, although a returned host holds old pages | The last tick checks all pages. 128 more pages are written, zeroed, discarded and remapped, and checked at every tick |
+| The game's tick interval varied and it answered inputs, so by the docs it never used tick groups or deferred decryption | Two more loops, selected by `GAME_LOOP` |
+| `end.status` accepted any status that contained the digit 7 | Equality |
+| `memory_drift_step` and panics of the proxy were ignored | `drift.memory`, `panic` |
+
+The stricter rules found no violation in the 39 existing scenarios.
+
+### Failures of the new scenarios
+
+Each was traced to the audit itself. No limit, seed or fault time changed. Nobody else has reviewed these corrections.
+
+| Failure | Evidence | Correction |
+|---|---|---|
+| `end.status` in every match | The new check guessed the JSON key `code`; it is `exited` | The key |
+| Both reordering scenarios froze when the relay started | The relay did not set the TTL that exempts its copies from the drop rule | It sets the TTL. Two plain sockets confirmed delay, reordering and duplication |
+| `match logs` failed in `hold_console_output_and_exit`, and `P1.console` compared with the missing output | The scenario had erased the disks of both last members of an ended match | Hosts restart with their disks. Missing output still fails the scenario |
+| Two TCP players missed the final update in the same scenario, with seed 2 | A backlog of inputs drew 212,082 bytes of replies in one tick. The game got the documented `EAGAIN` at 208 KiB, and exited with output in its own buffer | The game flushes before it exits. With every update padded to 4,000 bytes, the old game failed 2 of 2 runs and the new one 0 of 2 |
+| `fail_hosts_under_load` reported gaps of up to 8.17 s, on 8 shared cores at load average 76 | Recorders stalled for up to 7.5 s. By kernel timestamps the longest gap between stream packets at a direct player was 1.69 s, equal to the longest freeze in the histories. Players behind the proxy had no such timestamps, so a delay in the proxy is not excluded for that run | Recorders disable garbage collection and run in sessions of their own, and UDP players of the proxy use kernel timestamps. The next runs had freezes of 0.35 s at load average 34 and 0.78 s at 74, with recorder stalls of at most 0.13 s |
+
+The relay is a Python process because the test kernel is built without netem.
