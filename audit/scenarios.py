@@ -1,10 +1,11 @@
 """The fault schedules. A sleep here is the duration of a fault or the offset between two."""
 
+import json
 import signal
 import time
 from collections.abc import Callable
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, product
 
 from closing_player import PROVOKED_REASONS, ClosingPlayer
 from harness import Harness
@@ -981,3 +982,42 @@ def fail_hosts_under_load(harness: Harness) -> None:
             cluster.kill_hosts(host)
             cluster.restart_hosts(host, disk="empty")
         harness.wait_for_protection()
+
+
+@register_scenario
+def fail_hosts_during_precopies(harness: Harness) -> None:
+    """A host fails while 128 MiB migrate to a host that is not the spare."""
+    cluster = harness.start_fleet(4, match_count=0)
+    cluster.run_command(*harness.build_start_command("large", 0)[:-2], "128", "0")
+    harness.connect_matches(["large"])
+    for offset, role in product((0.08, 0.2, 0.35), ("primary", "backup", "spare", "target")):
+        match = cluster.list_matches()["large"]
+        (target,) = set(cluster.hosts) - {match["primary"], match["backup"], match["spare"]}
+        cluster.log_fault(f"migrate large to {target}")
+        command = ["match", "migrate", "large", "--to", target, "--json"]
+        migration = harness.pool.submit(cluster.try_command, *command)
+        time.sleep(offset)
+        fail_and_restart(harness, match.get(role, target))
+        if (result := migration.result()).returncode == 0:
+            moved = json.loads(result.stdout)
+            is_member = target in (moved["primary"], moved["backup"])
+            harness.expect_true("migrate", is_member, f"succeeded without {target}: {moved}")
+        harness.wait_for_protection()
+
+
+@register_scenario
+def fail_racing_members(harness: Harness) -> None:
+    """Both members seed the one spare after their link is cut, and one of them then fails."""
+    cluster = harness.start_fleet(3, match_count=3)
+    for offset, is_killed in product((0.06, 0.08, 0.1, 0.12, 0.16, 0.25, 0.45), (False, True)):
+        first, second = harness.random.sample(harness.get_members("match-2")[1:], 2)
+        cluster.cut_links([(first, second), (second, first)])
+        time.sleep(offset)
+        cluster.stop_hosts(first)
+        harness.wait_for_progress()
+        cluster.heal_network()
+        if is_killed:
+            fail_and_restart(harness, first)
+        else:
+            cluster.resume_hosts(first)
+            harness.wait_for_protection()
