@@ -233,7 +233,8 @@ class Harness:
             self.record.sessions += child.sessions
             self.recorder.longest_stall = max(self.recorder.longest_stall, child.longest_stall)
             self.expect_true("protocol", child.is_complete, "a recorder raised an exception")
-        list(self.pool.map(self.collect_outcome, self.record.outcomes))
+        uncollected_names = [name for name, o in self.record.outcomes.items() if not o.state]
+        list(self.pool.map(self.collect_outcome, uncollected_names))
         self.expect_true("protocol", self.recorder.is_alive(), "the recorder raised an exception")
 
     def collect_outcome(self, name: str) -> None:

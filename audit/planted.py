@@ -80,7 +80,7 @@ def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable
         ("end.reason", change_close_reason),
         ("end.state", lambda: setattr(outcome, "state", "lost")),
         ("end.status", lambda: setattr(outcome, "exit_status", "null")),
-        ("end.status", lambda: setattr(outcome, "exit_status", '{"code": 137}')),
+        ("end.status", lambda: setattr(outcome, "exit_status", '{"exited": 137}')),
         ("drift.memory", lambda: setattr(outcome, "memory_drift_step", 1)),
         ("drift.count", lambda: setattr(outcome, "drift_count", 1)),
         ("logs.content", lambda: outcome.tick_logs.update(logs="".join(log_lines[1:]))),

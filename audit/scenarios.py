@@ -874,11 +874,10 @@ def fail_hosts_with_unread_updates(harness: Harness) -> None:
     resumption.result()
 
 
-@register_scenario
-def hold_console_output_and_exit(harness: Harness) -> None:
+def kill_unprotected_primaries(harness: Harness, disk: str) -> None:
     """A primary without a backup publishes neither console output nor its exit, and then dies."""
     cluster = harness.start_fleet(2, match_count=4)
-    for _ in range(3):
+    for index in range(3):
         names = harness.list_live_matches()
         _, primary, backup = harness.get_members(names[0])
         with harness.exempt_matches(names):
@@ -898,9 +897,21 @@ def hold_console_output_and_exit(harness: Harness) -> None:
                 cluster.kill_hosts(primary)
             cluster.heal_network()
             cluster.resume_hosts(backup)
-            cluster.restart_hosts(primary)
+            cluster.restart_hosts(primary, disk=disk)
         harness.wait_for_protection(has_spare=False)
         harness.log_followers[names[0]].wait(10)
+        if disk == "empty" and index == 1:
+            harness.collect_outcome("match-0")  # The next iteration erases its last copy.
+
+
+@register_scenario
+def hold_console_output_and_exit(harness: Harness) -> None:
+    kill_unprotected_primaries(harness, disk="current")
+
+
+@register_scenario
+def hold_console_output_with_empty_disks(harness: Harness) -> None:
+    kill_unprotected_primaries(harness, disk="empty")
 
 
 @register_scenario

@@ -59,7 +59,7 @@ The stricter rules found no violation in the 39 existing scenarios.
 
 ### Failures of the new scenarios
 
-Each was traced to the audit itself. No limit, seed or fault time changed. Nobody else has reviewed these corrections.
+Each was traced to the audit itself. No limit, seed or fault time changed. A review follows the table.
 
 | Failure | Evidence | Correction |
 |---|---|---|
@@ -70,3 +70,26 @@ Each was traced to the audit itself. No limit, seed or fault time changed. Nobod
 | `fail_hosts_under_load` reported gaps of up to 8.17 s, on 8 shared cores at load average 76 | Recorders stalled for up to 7.5 s. By kernel timestamps the longest gap between stream packets at a direct player was 1.69 s, equal to the longest freeze in the histories. Players behind the proxy had no such timestamps, so a delay in the proxy is not excluded for that run | Recorders disable garbage collection and run in sessions of their own, and UDP players of the proxy use kernel timestamps. The next runs had freezes of 0.35 s at load average 34 and 0.78 s at 74, with recorder stalls of at most 0.13 s |
 
 The relay is a Python process because the test kernel is built without netem.
+
+### Review of these corrections
+
+A model that wrote none of them compared them with the requirements, the user docs and the records of the failed runs. The
+verdicts are model-written. Nobody else has reviewed its two changes. Of the old tests, only the game is in the history.
+
+| Correction | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The key `exited` | Yes. The docs do not specify the keys of `exit_status` | Yes. But a planted violation still had the key `code`, so it did not test the value. It is now `{"exited": 137}` |
+| The relay's TTL | Yes. It dropped every datagram, so the conditions of P5 did not hold | Yes. `fail_hosts_with_reordering` also requires a reordered packet |
+| Restarts with disks | Yes, for one match of four: only the last members store the output. In that run, `logs --follow` extends every recorded prefix | No. It also removed the valid cases, with one disk erased. `hold_console_output_with_empty_disks` restores the original faults, and reads the first match's results before their last copy is erased |
+| The game's flush | Yes. The runtime cannot deliver bytes that it refused with the documented `EAGAIN` | Yes. The game waits only for its own buffer, so it still exits with unacknowledged output |
+| The recorders | Yes. They reported their own stalls as freezes | Yes. Limits and workload are unchanged. Every recorder has TCP players that are timed at the read, so a stall of 3 s still fails. The proxy no longer shares its session's CPU time with these recorders |
+
+The recorder explains the gap of 8.17 s: by the times of its inputs, it completed only two iterations of its loop in that
+gap. Throughout the run, the proxy's only thread delivered an update less than 1 s old at least every 0.41 s. Each
+iteration reads all ready sockets, which gives a lower bound for each arrival time. By those bounds, no gap behind the
+proxy is proven to exceed 1.44 s, and no input latency 1.67 s. The proxy did contribute: at one point it was at least 0.8 s
+behind the direct players. The record thus shows no violation of P5, and excludes a long stall of the whole proxy. It
+cannot exclude a delay of single sessions while their recorder was stalled.
+
+With these changes, both console scenarios and `kill_hosts_silently`, which checks the planted violations, passed every
+run, four in total.
