@@ -64,3 +64,32 @@ The figures are in `docs/performance.md`. No promise was violated in 2,264 match
   does not explain 128 to 175 on the others. Starts prefer the cell of their entry agent, which is the suspect.
 - In both-alive races the two members seed the same spare, the later displaces the earlier, and the earlier then excludes that host and sends a
   whole snapshot elsewhere. The 40-host logs have over 500 such failures. One retry on the same host was not tried.
+
+These five points led to `arbiter-rack-loss.md`, `listing.md`, `cells-and-placement.md` and `keeping-the-spare.md`. The budget did not allow a
+second run with 60,000 matches, so their gains at that size are not measured.
+
+## 1,000 machines (`82bf203`)
+
+900 hosts of one core carried 9,900 matches with no violation. The run took 243 core-hours, 166 of them before the first command, and left
+about 100 s of play. I chose 11 matches a host and a `failure_timeout` of 300 ms from rehearsals, in which heartbeats at the default interval were
+the largest cost of such a host. The median host then had half of its core idle and the busiest sampled one a fifth, so a few more matches
+might have fitted. etcd was no bottleneck: a rack had only 450 claims.
+
+**The listing after the run showed 680 matches as `lost` and 3,921 as `recovering`, while all of them played.** A few seconds later all were `protected`.
+I first suspected an overloaded etcd, but its members used one core each. The stopped leader had resumed after 8 s, and its
+`etcd_debugging_server_lease_expired_total` was 2,244: it had revoked leases that the new leader was renewing. That is etcd issue 15247, fixed in 3.4.31
+and 3.5.13; Debian 12 has 3.4.23. A cluster of one cell never shows it, because heartbeats override a missing liveness record.
+
+Nothing was stored, but `match remove` and `host remove` trust that state, and a matchmaker could have removed live matches. A newer etcd would not
+suffice, since a cell that is cut off from etcd looks the same.
+
+| Option | Verdict |
+|---|---|
+| Read the records again after one renewal interval | Every listing with a dead host would take 4 s |
+| List the host as silent until two scans agree | Scans are 90 s apart at this size, and live matches would still be `recovering` |
+| **Ask the agent itself (`d1993be`)** | The answer is right at once. A listing takes 0.5 s longer until the next scan confirms a real death |
+
+On 100 hosts with the same schedule, the resumed leader expired 108 leases. A host listing at that instant had 3 hosts down, while the five of the failed
+rack were restarting. Five more in the next 3.5 s had none, and every running match was `protected`.
+
+Placement still believes a scan that falls into those seconds. Such an agent may form other cells until its next scan. I did not observe harm, and did not change it.
