@@ -32,6 +32,8 @@ So the pacer cost something, but the logs showed a larger cause. Placement avoid
 or two hosts, whose links then carried all restaging: 1.1 GiB at 45 MB/s. And two thirds of the faults were pauses or partitions, after which the
 host still had the pages. `f66fa47` uses them. I did not run the 38 faults on the release, so I cannot say that it would have passed them.
 
+The same 38 faults then passed on `4d6e12a`, with a longest gap of 0.9 s, and as the first of 103 on `d1993be`, with 2.0 s over all of them.
+
 ## "The match no longer has this session"
 
 Of 920 faults on `5cb859f` (`bench faults --faults 115`, seeds 316 to 319 and 3104 to 3107), seeds 3104 and 3107 each disconnected one
