@@ -1,32 +1,10 @@
 //! The size of the state, and allocation on the hot path.
 
-use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
-
 use libc::*;
 use understudy_kernel::Outcome;
+use understudy_testing::CountingAllocator;
 
 use crate::*;
-
-thread_local! {
-    static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
-}
-
-struct CountingAllocator;
-
-// SAFETY: Both methods forward to the system allocator, and the counter does not allocate.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
-        // SAFETY: The caller upholds the contract of `alloc`.
-        unsafe { std::alloc::System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: `pointer` came from `alloc` with `layout`.
-        unsafe { std::alloc::System.dealloc(pointer, layout) }
-    }
-}
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
@@ -92,9 +70,9 @@ fn serves_players_without_allocating() {
         machine.guest.encoded_outputs.clear();
     };
     run_tick(1);
-    let initial_count = ALLOCATION_COUNT.get();
+    let initial_count = ALLOCATOR.get_allocation_count();
     (2..1000).for_each(run_tick);
-    assert_eq!(ALLOCATION_COUNT.get(), initial_count);
+    assert_eq!(ALLOCATOR.get_allocation_count(), initial_count);
 }
 
 #[test]
