@@ -13,6 +13,10 @@ use understudy_network::link::{
 };
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
+use understudy_testing::CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 const CLIENT_AGENT: AgentId = AgentId(1);
 const SERVER_AGENT: AgentId = AgentId(2);
@@ -265,4 +269,30 @@ async fn a_link_is_writable_only_while_few_bytes_are_unsent() {
         assert!(server.receive_frame().await.unwrap() == frame);
     }
     client.wait_until_writable().await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_links_hold_no_read_buffer() {
+    let mut fixture = Fixture::start_trusted();
+    let (mut client, mut server) = fixture.connect_pair(Priority::Seeding).await;
+    let frame = vec![1; 1 << 20];
+    tokio::try_join!(client.send_frame(&frame), server.receive_frame()).unwrap();
+    tokio::try_join!(server.send_frame(&frame), client.receive_frame()).unwrap();
+    fixture.pool.release_link(client);
+    assert!(timeout(Duration::ZERO, server.receive_frame()).await.is_err());
+
+    let idle_bytes = ALLOCATOR.get_live_bytes();
+    fixture.pool.remove_links(SERVER_AGENT);
+    drop(server);
+    let link_bytes = idle_bytes - ALLOCATOR.get_live_bytes();
+    assert!(link_bytes < 32 << 10, "the two ends of an idle link hold {link_bytes} bytes");
+}
+
+/// The task of each transfer embeds several copies of both, also while it waits for its turn.
+#[tokio::test]
+async fn link_and_its_opening_future_are_small() {
+    let fixture = Fixture::start_trusted();
+    let future_bytes = size_of_val(&fixture.pool.open_link(&fixture.host, Priority::Staging));
+    let total_bytes = future_bytes + size_of::<Link>();
+    assert!(total_bytes < 512, "a link and the future of open_link take {total_bytes} bytes");
 }

@@ -9,12 +9,13 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
-use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
+use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::ids::AgentId;
 
+use super::buffered_socket::BufferedSocket;
 use super::{LinkError, Priority, run_with_timeout};
 
 /// The largest frame. The page manifest of a match of several GiB fits.
@@ -29,23 +30,14 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
-/// The bytes that one syscall reads. Without this buffer rustls reads 4 KiB at a time.
-const READ_BUFFER_BYTES: usize = 64 << 10;
-
 /// The encrypted bytes that one syscall writes: a chunk of pages. A writer waits on overflow.
 const WRITE_BUFFER_BYTES: usize = 136 << 10;
-
-/// The socket beneath TLS.
-pub(super) type BufferedSocket = BufReader<TcpStream>;
-
-pub(super) fn buffer_socket(socket: TcpStream) -> BufferedSocket {
-    BufReader::with_capacity(READ_BUFFER_BYTES, socket)
-}
 
 /// A framed TLS stream.
 #[derive(Debug)]
 pub(super) struct FrameStream {
-    stream: TlsStream<BufferedSocket>,
+    /// Boxed, because a future that owns a link holds several copies of it.
+    stream: Box<TlsStream<BufferedSocket>>,
     received_length: Vec<u8>,
     received_payload: Vec<u8>,
     has_incomplete_send: bool,
@@ -59,7 +51,7 @@ impl FrameStream {
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
         }
         Self {
-            stream,
+            stream: Box::new(stream),
             received_length: Vec::with_capacity(LENGTH_BYTES),
             received_payload: Vec::new(),
             has_incomplete_send: false,
@@ -67,7 +59,7 @@ impl FrameStream {
     }
 
     pub(super) fn get_socket(&self) -> &TcpStream {
-        self.stream.get_ref().0.get_ref()
+        self.stream.get_ref().0.get_socket()
     }
 
     pub(super) async fn send_frame(&mut self, frame: &[u8]) -> Result<(), LinkError> {

@@ -11,7 +11,8 @@ use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 
-use super::framing::{FrameStream, buffer_socket};
+use super::buffered_socket::BufferedSocket;
+use super::framing::FrameStream;
 use super::tls::{get_host_name, verify_host_name};
 use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
 
@@ -51,7 +52,7 @@ pub(super) async fn connect_link(
         mark_socket(&socket, priority)?;
         let connector = TlsConnector::from(tls.client_config.clone());
         let mut frames = FrameStream::new(
-            connector.connect(get_host_name(), buffer_socket(socket)).await?.into(),
+            connector.connect(get_host_name(), BufferedSocket::new(socket)).await?.into(),
         );
         frames.send_frame(&encode_value(&(LINK_PROTOCOL_VERSION, local_agent, priority))).await?;
         let peer_agent = decode_value(strip_version(&frames.receive_frame().await?)?)?;
@@ -70,8 +71,9 @@ pub(super) async fn accept_link(
 ) -> Result<Link, LinkError> {
     run_with_timeout(HANDSHAKE_TIMEOUT, async {
         configure_socket(&socket)?;
-        let stream =
-            TlsAcceptor::from(tls.server_config.clone()).accept(buffer_socket(socket)).await?;
+        let stream = TlsAcceptor::from(tls.server_config.clone())
+            .accept(BufferedSocket::new(socket))
+            .await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         certificate
             .map_or(Err(rustls::Error::NoCertificatesPresented), verify_host_name)

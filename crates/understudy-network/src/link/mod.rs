@@ -1,5 +1,6 @@
 //! Framed, mutually authenticated TLS connections for seeding, staging and file content.
 
+mod buffered_socket;
 mod framing;
 mod handshake;
 mod listener;

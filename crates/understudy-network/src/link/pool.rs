@@ -66,7 +66,10 @@ impl LinkPool {
     ) -> Result<Link, LinkError> {
         match self.take_idle_link(host.agent, priority) {
             Some(link) => Ok(link),
-            None => handshake::connect_link(&self.tls, self.local_agent, host, priority).await,
+            // Boxed, because the state of a handshake would be most of the future of each caller.
+            None => {
+                Box::pin(handshake::connect_link(&self.tls, self.local_agent, host, priority)).await
+            }
         }
     }
 
