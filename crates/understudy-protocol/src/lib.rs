@@ -13,6 +13,7 @@ pub mod peer;
 pub mod player;
 pub mod prefetch;
 pub mod program;
+pub mod queue;
 pub mod recording;
 pub mod records;
 pub mod sink;

@@ -14,6 +14,7 @@ use understudy_protocol::output::{Output, StepOutput, StepStatus};
 use understudy_protocol::peer::RECENT_CHECK_COUNT;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
+use understudy_protocol::queue::trim_queue;
 use understudy_protocol::recording;
 use understudy_protocol::time::HostTime;
 
@@ -308,6 +309,11 @@ impl Execution {
         self.get_cumulative_update_bytes() - committed.cumulative_update_bytes
             + step_count * size_of::<ExecutedStep>() as u64
             + self.facts.artifacts.get_held_byte_count() as u64
+    }
+
+    pub fn trim_queues(&mut self) {
+        self.running_records.trim_capacity();
+        trim_queue(&mut self.history);
     }
 
     /// Forgets the steps before `step`.

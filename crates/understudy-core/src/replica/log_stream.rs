@@ -7,6 +7,7 @@ use std::time::Duration;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::peer::MAX_LOG_FRAGMENT_BYTES;
 use understudy_protocol::prefetch::prefetch_line;
+use understudy_protocol::queue::trim_queue;
 use understudy_protocol::time::HostTime;
 
 /// The bound on either buffer: several minutes of a match with 2,000 inputs/s, and more than the
@@ -54,6 +55,13 @@ impl ByteQueue {
             self.start = 0;
             self.bytes.shrink_to(RETAINED_CAPACITY_BYTES.max(2 * self.bytes.len()));
         }
+    }
+
+    pub fn trim_capacity(&mut self) {
+        // Both conversions keep the storage.
+        let mut queue = std::mem::take(&mut self.bytes).into();
+        trim_queue(&mut queue);
+        self.bytes = queue.into();
     }
 
     /// Appends `record` after its length.

@@ -23,6 +23,7 @@ mod seeding;
 mod sequencer;
 mod spare;
 mod tick_phase;
+mod trimming;
 mod turn;
 
 use std::net::SocketAddr;
@@ -162,6 +163,7 @@ pub struct Replica {
     /// Timeouts on other replicas count from this time at the earliest.
     observing_since: HostTime,
     next_deadline: Option<HostTime>,
+    next_trim_at: HostTime,
     is_status_stale: bool,
     has_exported_files: bool,
     ending_since: Option<HostTime>,
@@ -243,6 +245,7 @@ impl Replica {
             inherited_report: None,
             observing_since: now,
             next_deadline: None,
+            next_trim_at: now,
             is_status_stale: false,
             has_exported_files: false,
             ending_since: None,
@@ -369,6 +372,7 @@ impl Replica {
             self.advance_without_process(turn);
         }
         self.send_arbiter_request(turn);
+        self.trim_queues(now);
         self.next_deadline = turn.next_deadline;
         turn.next_deadline
     }

@@ -163,6 +163,10 @@ impl Sequencer {
         }
     }
 
+    pub fn free_buffer(&mut self) {
+        self.buffer = Vec::new();
+    }
+
     pub fn queue_signal(&mut self, signal: u8) {
         self.pending_signals |= 1u128.checked_shl(signal.into()).unwrap_or(0);
     }

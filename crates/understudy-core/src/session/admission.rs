@@ -14,6 +14,7 @@ use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
 use understudy_protocol::player::{CloseReason, MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::program::Port;
+use understudy_protocol::queue::trim_queue;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{MatchKeys, TokenClaims};
@@ -173,6 +174,10 @@ impl Admission {
 
     pub(super) fn pop_reply(&mut self) -> Option<Reply> {
         self.replies.pop_front()
+    }
+
+    pub(super) fn trim_replies(&mut self) {
+        trim_queue(&mut self.replies);
     }
 
     pub(super) fn clear_replies(&mut self) {

@@ -30,6 +30,7 @@ use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::player::{CloseReason, SessionId};
 use understudy_protocol::program::{ExitStatus, Transport};
+use understudy_protocol::queue::trim_queue;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::HostTime;
 use understudy_protocol::token::MatchKeys;
@@ -262,7 +263,16 @@ impl PlayerSessions {
         self.primary.is_none() && self.reachability.is_primary_unreachable(now)
     }
 
-    /// Starts to load all links, before work on most of them.
+    /// Releases the capacity that a stall has left. Stream buffers do so by themselves.
+    pub fn trim_queues(&mut self) {
+        self.replicated.trim_queues();
+        if let Some(primary) = &mut self.primary {
+            trim_queue(&mut primary.held_changes);
+            self.admission.trim_replies();
+            self.links.iterate_mut().for_each(|(_, link)| link.updates.trim_segments());
+        }
+    }
+
     /// Starts to load the tables of a match with few players. Larger ones are loaded when needed.
     pub fn prefetch_tables(&self) {
         const MAX_PREFETCHED_PLAYER_COUNT: usize = 4;
@@ -275,6 +285,7 @@ impl PlayerSessions {
         }
     }
 
+    /// Starts to load all links, before work on most of them.
     fn prefetch_links(&self) {
         self.links.prefetch_entries();
         self.links.get_values().iter().for_each(Link::prefetch_streams);

@@ -268,6 +268,10 @@ impl ReplicatedState {
         self.players.iterate_from(first_player)
     }
 
+    pub(super) fn trim_queues(&mut self) {
+        self.players.iterate_mut().for_each(|(_, state)| state.unconsumed_lengths.shrink_to_fit());
+    }
+
     pub(super) fn prefetch_players(&self) {
         self.players.prefetch_entries();
     }

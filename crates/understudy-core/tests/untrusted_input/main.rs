@@ -2,6 +2,7 @@
 
 mod cluster;
 mod heartbeats;
+mod memory;
 mod mutator;
 
 use std::time::Duration;

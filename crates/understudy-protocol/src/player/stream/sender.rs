@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::{ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES};
 use crate::player::message::Acknowledgement;
 use crate::prefetch::prefetch_value;
+use crate::queue::trim_queue;
 use crate::time::HostTime;
 
 /// The smallest congestion window. A game's traffic fits it at any common round-trip time, so
@@ -127,6 +128,11 @@ impl StreamSender {
     /// Starts to load the memory that the next acknowledgement reads.
     pub fn prefetch_segments(&self) {
         self.segments.iter().take(2).for_each(prefetch_value);
+    }
+
+    /// Releases the capacity that a burst of unacknowledged packets has left.
+    pub fn trim_segments(&mut self) {
+        trim_queue(&mut self.segments);
     }
 
     /// Returns the time to wait for an answer after `timeout_count` consecutive timeouts.
