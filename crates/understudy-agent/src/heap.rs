@@ -1,5 +1,11 @@
 //! Returns freed heap memory to the kernel.
 
+use std::env;
+use std::ffi::{CString, OsStr};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::Duration;
 
 use understudy_supervisor::ChunkBuffer;
@@ -12,6 +18,37 @@ const MAPPING_THRESHOLD_BYTES: libc::c_int = 1 << 20;
 
 /// The free end of an arena is released beyond this size.
 const TRIM_THRESHOLD_BYTES: libc::c_int = 2 * MAPPING_THRESHOLD_BYTES;
+
+/// By default glibc caches up to 240 KiB of freed blocks for each thread, which `malloc_trim` cannot
+/// release. This limit leaves 26 KiB, and still covers the tree nodes of the timers of a shard.
+const THREAD_CACHE_TUNABLE: &str = "glibc.malloc.tcache_max=320";
+
+const TUNABLES_VARIABLE: &str = "GLIBC_TUNABLES";
+
+/// Marks the second execution, and holds the process name, which `execve` replaces with "exe".
+const PROCESS_NAME_VARIABLE: &str = "UNDERSTUDY_INTERNAL_PROCESS_NAME";
+
+/// Limits the cache of each thread. glibc reads that setting only from the initial environment, so
+/// the first call replaces the process image, and the call in the new image returns.
+///
+/// It must precede all side effects of the process.
+pub fn reexecute_with_tunables() -> io::Result<()> {
+    if let Some(process_name) = env::var_os(PROCESS_NAME_VARIABLE) {
+        return Ok(rustix::thread::set_name(&CString::new(process_name.as_bytes())?)?);
+    }
+    // A later setting overrides an earlier one, so those of the operator go last.
+    let tunables = match env::var(TUNABLES_VARIABLE) {
+        Ok(inherited) => format!("{THREAD_CACHE_TUNABLE}:{inherited}"),
+        Err(_) => THREAD_CACHE_TUNABLE.to_owned(),
+    };
+    let mut arguments = env::args_os();
+    Err(Command::new("/proc/self/exe")
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .env(TUNABLES_VARIABLE, tunables)
+        .env(PROCESS_NAME_VARIABLE, OsStr::from_bytes(rustix::thread::name()?.as_bytes()))
+        .exec())
+}
 
 /// Bounds the free memory at the ends of the arenas of glibc, which `malloc_trim` does not release.
 /// By default each blocking thread of a burst adds an arena, up to eight for a core, and the

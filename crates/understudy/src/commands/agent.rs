@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use understudy_agent::heap::reexecute_with_tunables;
 use understudy_operator::AgentConfig;
 
 use crate::logging::{LogFormat, initialize_logging};
@@ -18,6 +19,7 @@ pub struct AgentArguments {
 }
 
 pub fn run_command(arguments: &AgentArguments) -> Result<()> {
+    reexecute_with_tunables().context("cannot execute /proc/self/exe with GLIBC_TUNABLES")?;
     let config = AgentConfig::load_file(&arguments.config)?;
     initialize_logging(arguments.log_format);
     understudy_agent::service::run_agent(&config)

@@ -23,6 +23,17 @@ impl Drop for KillOnDrop {
 }
 
 #[test]
+fn agent_limits_the_thread_cache_of_glibc_and_keeps_its_name() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    let pid = cluster.read_agent_pid("host-1");
+    let environment = fs::read(format!("/proc/{pid}/environ")).unwrap();
+    assert!(
+        String::from_utf8_lossy(&environment).contains("GLIBC_TUNABLES=glibc.malloc.tcache_max=")
+    );
+    assert_eq!(fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "understudy\n");
+}
+
+#[test]
 fn starts_group_leaders_in_racks_and_protects_secrets() {
     let cluster = TestCluster::start_cluster("--hosts 3 --racks 2");
     let hosts: Vec<_> = (cluster.list_items("host list").iter())
