@@ -258,7 +258,7 @@ impl Rounds<'_> {
             let outcome = disrupt_victim(&mut experiment).await;
             let starter = experiment.load.starter.clone();
             recording.merge_recording(experiment.load.finish_load(outcome).await?)?;
-            if !recording.problems.is_empty() {
+            if !recording.problems.is_empty() || round_index + 1 == self.round_count {
                 break;
             }
             starter.remove_matches(plans.iter().map(|plan| plan.name.as_str())).await?;
