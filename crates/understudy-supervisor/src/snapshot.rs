@@ -41,6 +41,21 @@ impl PendingChunk {
     }
 }
 
+/// Removes and reads the first of `chunks`, unless that would wait for the process.
+fn try_read_first_chunk(
+    port: &SnapshotPort,
+    chunks: &mut VecDeque<PendingChunk>,
+) -> Option<ChunkBuffer> {
+    let copy = match chunks.front()? {
+        PendingChunk::Copied(_) => None,
+        PendingChunk::Listed(pages) => Some(port.try_read_pages(pages)?),
+    };
+    match chunks.pop_front()? {
+        PendingChunk::Copied(chunk) => Some(chunk.compress_chunk()),
+        PendingChunk::Listed(_) => copy.map(RawChunk::compress_chunk),
+    }
+}
+
 /// The difference between a manifest and the state after one step.
 ///
 /// The process must run no step until [`Self::get_uncopied_bytes`] is zero. Otherwise the target
@@ -84,24 +99,16 @@ impl Snapshot {
 
     /// Returns the next chunk, or `None` after the last one.
     pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
-        self.pop_chunk().map(|chunk| chunk.read_chunk(&self.port)).transpose()
+        let Some(chunk) = self.chunks.pop_front() else { return Ok(None) };
+        self.uncopied_bytes -= chunk.get_listed_bytes();
+        chunk.read_chunk(&self.port).map(Some)
     }
 
     /// Like [`Self::read_chunk`], but also returns `None` where that would wait for the process.
     pub fn try_read_chunk(&mut self) -> Option<ChunkBuffer> {
-        let copy = match self.chunks.front()? {
-            PendingChunk::Copied(_) => None,
-            PendingChunk::Listed(pages) => Some(self.port.try_read_pages(pages)?),
-        };
-        match self.pop_chunk()? {
-            PendingChunk::Copied(chunk) => Some(chunk.compress_chunk()),
-            PendingChunk::Listed(_) => copy.map(RawChunk::compress_chunk),
-        }
-    }
-
-    fn pop_chunk(&mut self) -> Option<PendingChunk> {
-        let chunk = self.chunks.pop_front()?;
-        self.uncopied_bytes -= chunk.get_listed_bytes();
+        let listed_bytes = self.chunks.front()?.get_listed_bytes();
+        let chunk = try_read_first_chunk(&self.port, &mut self.chunks)?;
+        self.uncopied_bytes -= listed_bytes;
         Some(chunk)
     }
 }
@@ -138,5 +145,10 @@ impl StagingPass {
                 };
         }
         self.chunks.pop_front().map(|chunk| chunk.read_chunk(&self.port)).transpose()
+    }
+
+    /// Like [`Self::read_chunk`], but also returns `None` where that would wait for the process.
+    pub fn try_read_chunk(&mut self) -> Option<ChunkBuffer> {
+        try_read_first_chunk(&self.port, &mut self.chunks)
     }
 }

@@ -10,7 +10,7 @@ use crate::host::run_blocking;
 /// Handing work to a thread and back takes less than this while a core is idle.
 const IDLE_HANDOFF_TIME: Duration = Duration::from_micros(300);
 
-/// The pause for each unit of time that a handoff takes beyond that.
+/// The pause for each chunk of a batch, and each unit of time that its handoff took beyond that.
 const PAUSE_FACTOR: u32 = 32;
 
 /// The longest pause for one chunk.
@@ -23,25 +23,35 @@ const MAX_PASS_PAUSE: Duration = Duration::from_secs(2);
 /// The pauses that may be owed, in units of the longest one. A delay shows in only some handoffs.
 const MAX_OWED_PAUSE_COUNT: u32 = 32;
 
-/// The pace of one staging pass.
+/// The pace of one staging pass. It pauses between batches, which are the chunks that one request
+/// to the process lists.
 pub(super) struct StagingPacer {
-    max_pause: Duration,
+    max_chunk_pause: Duration,
     owed_pause: Duration,
-    /// When the pause of the preceding chunk ended.
+    /// The time for which the handoff of the current batch waited for cores.
+    handoff_delay: Duration,
+    /// The pause for the chunks of the current batch so far.
+    batch_pause: Duration,
+    /// When the pause before the current batch ended.
     resumed_at: Instant,
 }
 
 impl StagingPacer {
     /// `chunk_count` is the number of chunks in all memory of the match.
     pub fn new(chunk_count: u64) -> Self {
-        let max_pause = MAX_PASS_PAUSE.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_PAUSE);
-        Self { max_pause, owed_pause: Duration::ZERO, resumed_at: Instant::now() }
+        Self {
+            max_chunk_pause: MAX_PASS_PAUSE.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_PAUSE),
+            owed_pause: Duration::ZERO,
+            handoff_delay: Duration::ZERO,
+            batch_pause: Duration::ZERO,
+            resumed_at: Instant::now(),
+        }
     }
 
-    /// Runs `read_chunk` on a blocking thread, after the pause that earlier delays call for.
+    /// Runs `begin_batch` on a blocking thread, after the pause that earlier delays call for.
     pub async fn run_paced<T: Send + 'static>(
         &mut self,
-        read_chunk: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+        begin_batch: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let queued_at = Instant::now();
         let pause = self.take_pause(queued_at.saturating_duration_since(self.resumed_at));
@@ -51,23 +61,29 @@ impl StagingPacer {
             // The timers of tokio have a resolution of 1 ms.
             std::thread::sleep(pause);
             let oversleep = started_at.elapsed().saturating_sub(pause);
-            read_chunk().map(|value| (value, started_at.elapsed() - oversleep))
+            begin_batch().map(|value| (value, started_at.elapsed() - oversleep))
         })
         .await?;
         self.record_handoff(queued_at.elapsed().saturating_sub(busy_time));
         Ok(value)
     }
 
-    fn record_handoff(&mut self, duration: Duration) {
-        let pause = PAUSE_FACTOR * duration.saturating_sub(IDLE_HANDOFF_TIME);
-        self.owed_pause = (self.owed_pause + pause).min(MAX_OWED_PAUSE_COUNT * self.max_pause);
+    /// Adds a chunk to the current batch.
+    pub fn count_chunk(&mut self) {
+        let owed_pause = (self.owed_pause + PAUSE_FACTOR * self.handoff_delay)
+            .min(MAX_OWED_PAUSE_COUNT * self.max_chunk_pause);
+        let pause = owed_pause.min(self.max_chunk_pause);
+        self.owed_pause = owed_pause - pause;
+        self.batch_pause += pause;
     }
 
-    /// The `chunk_time` of the preceding chunk counts as a pause, so a slow link gets no slower.
-    fn take_pause(&mut self, chunk_time: Duration) -> Duration {
-        let pause = self.owed_pause.min(self.max_pause);
-        self.owed_pause -= pause;
-        pause.saturating_sub(chunk_time)
+    fn record_handoff(&mut self, duration: Duration) {
+        self.handoff_delay = duration.saturating_sub(IDLE_HANDOFF_TIME);
+    }
+
+    /// The `batch_time` of the preceding batch counts as a pause, so a slow link gets no slower.
+    fn take_pause(&mut self, batch_time: Duration) -> Duration {
+        std::mem::take(&mut self.batch_pause).saturating_sub(batch_time)
     }
 }
 
@@ -75,22 +91,33 @@ impl StagingPacer {
 mod tests {
     use super::*;
 
+    const BATCH_CHUNK_COUNT: u32 = 4;
+
+    /// Returns the pause after a batch that took `batch_time`, and whose handoff took `handoff_time`.
+    fn run_batch(
+        pacer: &mut StagingPacer,
+        handoff_time: Duration,
+        batch_time: Duration,
+    ) -> Duration {
+        pacer.record_handoff(handoff_time);
+        (0..BATCH_CHUNK_COUNT).for_each(|_| pacer.count_chunk());
+        pacer.take_pause(batch_time)
+    }
+
     /// Returns the sum of the pauses of a pass in which each handoff takes `handoff_time`.
-    fn sum_pauses(chunk_count: u64, handoff_time: Duration) -> Duration {
-        let mut pacer = StagingPacer::new(chunk_count);
-        let pause_for_chunk = |_| {
-            pacer.record_handoff(handoff_time);
-            pacer.take_pause(Duration::ZERO)
-        };
-        (0..chunk_count).map(pause_for_chunk).sum()
+    fn sum_pauses(chunk_count: u32, handoff_time: Duration) -> Duration {
+        let mut pacer = StagingPacer::new(chunk_count.into());
+        (0..chunk_count / BATCH_CHUNK_COUNT)
+            .map(|_| run_batch(&mut pacer, handoff_time, Duration::ZERO))
+            .sum()
     }
 
     #[test]
     fn a_pass_that_waits_for_its_link_does_not_pause() {
-        let mut pacer = StagingPacer::new(4);
-        pacer.record_handoff(Duration::from_millis(50));
-        assert_eq!(pacer.take_pause(MAX_CHUNK_PAUSE), Duration::ZERO);
-        assert_eq!(pacer.take_pause(MAX_CHUNK_PAUSE / 2), MAX_CHUNK_PAUSE / 2);
+        let (mut pacer, handoff_time) = (StagingPacer::new(8), Duration::from_millis(50));
+        let max_pause = BATCH_CHUNK_COUNT * MAX_CHUNK_PAUSE;
+        assert_eq!(run_batch(&mut pacer, handoff_time, max_pause), Duration::ZERO);
+        assert_eq!(run_batch(&mut pacer, handoff_time, max_pause / 2), max_pause / 2);
     }
 
     #[test]

@@ -298,9 +298,13 @@ impl<'a> Transfer<'a> {
         let page_count = read_resident_page_count(self.source.process_id).unwrap_or(0);
         let mut pacer = StagingPacer::new(page_count / MAX_CHUNK_PAGES);
         loop {
-            let chunk;
-            (chunk, pass) = pacer.run_paced(move || Ok((pass.read_chunk()?, pass))).await?;
+            // A handoff between threads costs more than a chunk, so only requests to the process get one.
+            let mut chunk = pass.try_read_chunk();
+            if chunk.is_none() {
+                (chunk, pass) = pacer.run_paced(move || Ok((pass.read_chunk()?, pass))).await?;
+            }
             let Some(chunk) = chunk else { return Ok(()) };
+            pacer.count_chunk();
             self.send_chunk(chunk).await?;
             self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
         }
