@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt, stream};
+use tokio::time::MissedTickBehavior;
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::RebalanceAdvice;
 use understudy_core::replica::{ReplicaEvent, Role};
@@ -18,6 +19,13 @@ const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
 /// and few enough of those share a link that none delays another.
 const DRAIN_CONCURRENCY: usize = 6;
+
+/// The interval between the moves of a drain. Each move consumes a spare, and faster ones would
+/// restage so many matches at once that the partners delay their ticks. See journal/drain.md.
+const MAX_MOVE_INTERVAL: Duration = Duration::from_millis(45);
+
+/// The interval is shorter on a host whose moves would otherwise not all start within this time.
+const MAX_DRAIN_PACING_TIME: Duration = Duration::from_secs(15);
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -44,6 +52,21 @@ fn is_movable(slot: &Slot, advice: &RebalanceAdvice) -> bool {
             replica.get_role() == Role::Backup && peer.host.rack != target.rack
         }
     }
+}
+
+fn compute_move_interval(replica_count: usize) -> Duration {
+    MAX_DRAIN_PACING_TIME.div_f64(replica_count.max(1) as f64).min(MAX_MOVE_INTERVAL)
+}
+
+/// Yields `match_ids` at the pace of a drain. The time that a slow move takes is not made up.
+fn pace_moves(match_ids: Vec<MatchId>) -> impl Stream<Item = MatchId> {
+    let mut interval = tokio::time::interval(compute_move_interval(match_ids.len()));
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    stream::unfold((match_ids.into_iter(), interval), async |(mut match_ids, mut interval)| {
+        let id = match_ids.next()?;
+        interval.tick().await;
+        Some((id, (match_ids, interval)))
+    })
 }
 
 impl Node {
@@ -129,7 +152,7 @@ impl Node {
         while is_cordoned() {
             let match_ids =
                 collect_from_replicas(host, |slot| slot.replica.get_descriptor().id).await;
-            futures_util::stream::iter(match_ids.clone())
+            pace_moves(match_ids.clone())
                 .take_while(|_| std::future::ready(is_cordoned()))
                 .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
                     if let Err(error @ CommandError::MigrationTimeout) =
@@ -145,6 +168,23 @@ impl Node {
                 return;
             }
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_drain_spaces_its_moves_within_a_bounded_time() {
+        for (replica_count, expected_milliseconds) in
+            [(0, 0), (1, 0), (301, 13_500), (3_000, 14_995)]
+        {
+            let started_at = tokio::time::Instant::now();
+            let moves = pace_moves(vec![MatchId(1); replica_count]);
+            assert_eq!(moves.count().await, replica_count);
+            assert_eq!(started_at.elapsed().as_millis(), expected_milliseconds);
         }
     }
 }
