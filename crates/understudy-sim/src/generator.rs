@@ -205,6 +205,7 @@ fn generate_impairment(random: &mut Rng) -> Impairment {
         duplication: choose_item(random, [0.0, 0.1, 0.5]),
         delay: choose_item(random, [0, 0, 0, 20, 60, 150]) * MILLISECOND,
         jitter: sample_logarithmic(random, MILLISECOND, 600 * MILLISECOND),
+        drops_heartbeats: false,
     }
 }
 

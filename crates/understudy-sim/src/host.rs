@@ -295,7 +295,11 @@ impl World {
     }
 
     fn send_heartbeat(&mut self, host: usize, sender: AgentId, receiver: usize, beat: Heartbeat) {
-        for arrival in self.network.route_packet(self.now, Node::Host(host), Node::Host(receiver)) {
+        let (source, destination) = (Node::Host(host), Node::Host(receiver));
+        if self.network.drops_heartbeats(self.now, source, destination) {
+            return;
+        }
+        for arrival in self.network.route_packet(self.now, source, destination) {
             let Some(agent) = &mut self.hosts[receiver].agent else { return };
             agent.heartbeats.push((arrival, sender, beat.clone()));
             if is_probe(&beat) && agent.paused_until <= arrival {

@@ -63,6 +63,14 @@ pub(crate) struct Rule {
     pub ends_at: Time,
 }
 
+impl Rule {
+    fn covers_path(&self, now: Time, source: Node, destination: Node) -> bool {
+        now < self.ends_at
+            && self.source.contains_node(source)
+            && self.destination.contains_node(destination)
+    }
+}
+
 pub(crate) struct Network {
     latency: Time,
     player_latency: Time,
@@ -80,6 +88,11 @@ impl Network {
         }
     }
 
+    pub fn drops_heartbeats(&self, now: Time, source: Node, destination: Node) -> bool {
+        let mut rules = self.rules.iter().filter(|rule| rule.impairment.drops_heartbeats);
+        rules.any(|rule| rule.covers_path(now, source, destination))
+    }
+
     /// Returns the arrival times of the copies of a packet that leaves at `now`.
     pub fn route_packet(
         &mut self,
@@ -92,11 +105,9 @@ impl Network {
         let latency = if is_player_path { self.player_latency } else { self.latency };
         let arrival = now + latency / 2 + random.u64(..=latency);
         let mut copies = [Some(arrival), None];
-        for Rule { impairment, .. } in self.rules.iter().filter(|rule| {
-            now < rule.ends_at
-                && rule.source.contains_node(source)
-                && rule.destination.contains_node(destination)
-        }) {
+        for Rule { impairment, .. } in
+            self.rules.iter().filter(|rule| rule.covers_path(now, source, destination))
+        {
             if random.f64() < impairment.loss {
                 copies = [None, None];
                 break;

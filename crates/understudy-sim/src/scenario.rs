@@ -229,11 +229,14 @@ pub struct Impairment {
     pub delay: Time,
     /// The bound on a further random delay, which reorders packets.
     pub jitter: Time,
+    /// Whether no heartbeat arrives, while other packets do.
+    pub drops_heartbeats: bool,
 }
 
 impl Impairment {
     /// A path that loses every packet.
-    pub const PARTITION: Self = Self { loss: 1.0, duplication: 0.0, delay: 0, jitter: 0 };
+    pub const PARTITION: Self =
+        Self { loss: 1.0, duplication: 0.0, delay: 0, jitter: 0, drops_heartbeats: false };
 }
 
 /// The damage to a spare.

@@ -388,6 +388,11 @@ impl World {
         match transfer.phase {
             Phase::LoadChunk(byte_count) => {
                 spare.staged_bytes = plan.memory_bytes.min(spare.staged_bytes + byte_count);
+                if transfer.is_seeding() {
+                    let agent = self.get_agent_mut(transfer.target.0);
+                    let host_time = agent.read_heartbeats(now);
+                    agent.detector.handle_transfer_data(host_time, transfer.source.1);
+                }
                 self.schedule_phase(transfer, Phase::SendChunk, 0);
             }
             Phase::BuildManifest => {

@@ -180,6 +180,11 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
+    /// Records that data of a transfer has just arrived from `agent`, as evidence that it is alive.
+    pub fn record_transfer_data(&self, agent: AgentId) {
+        self.work.shared.lock_detector().handle_transfer_data(read_host_time(), agent);
+    }
+
     /// Returns the `read_host_time` at which the latest heartbeat of `agent` was read.
     pub fn get_last_heard(&self, agent: AgentId) -> Option<HostTime> {
         self.work.shared.lock_detector().get_last_heard(agent)

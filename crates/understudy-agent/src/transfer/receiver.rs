@@ -157,6 +157,10 @@ async fn receive_transfer(
     let receive_frame = async |link: &mut Link| {
         let mut frame = ChunkBuffer::default();
         link.receive_frame_into(&mut frame).await?;
+        // Staging yields between chunks, so its frames may have arrived long before they are read.
+        if kind == TransferKind::Seeding {
+            host.membership.record_transfer_data(link.get_peer_agent());
+        }
         let traffic = Traffic {
             received_packets: 1,
             received_bytes: frame.len() as u64,

@@ -192,6 +192,16 @@ impl Detector {
         }
     }
 
+    /// Records that data of `sender` has just arrived on a TCP connection, which needs both
+    /// directions of the path. Heartbeats can wait behind such data, or be dropped from the queue that
+    /// it fills. The next heartbeat to `sender` reports no silence, and so acknowledges the data.
+    pub fn handle_transfer_data(&mut self, now: HostTime, sender: AgentId) {
+        let active_now = self.advance_clock(now);
+        if let Some(peer) = self.peers.get_mut(&sender) {
+            peer.handle_transfer_data(active_now);
+        }
+    }
+
     /// Judges all peers, and passes each due heartbeat and its destination to `send_heartbeat`.
     /// It may be called at any time, and must be called at [`Self::get_next_deadline`].
     pub fn handle_timeout(

@@ -47,7 +47,7 @@ pub(super) struct Peer {
     is_replaced: bool,
     /// The latest report and its arrival time on the host clock.
     latest_report: Option<(HostTime, HeartbeatReport)>,
-    /// When the latest report arrived.
+    /// When the latest report or transfer data arrived.
     heard_at: HostTime,
     /// When the current watch began. Earlier silence does not count.
     watched_at: HostTime,
@@ -138,6 +138,14 @@ impl Peer {
             if silence < base_timeout * 2 && silence > self.get_noise(active_now) {
                 self.noise = (silence, active_now);
             }
+        }
+    }
+
+    pub(super) fn handle_transfer_data(&mut self, active_now: HostTime) {
+        // The kernel of a stopped agent may still retransmit its data, so only a report ends a failure.
+        if self.health != PeerHealth::Failed {
+            self.heard_at = active_now;
+            self.acknowledged_at = active_now;
         }
     }
 

@@ -44,6 +44,10 @@ pub(super) struct Reconfiguration {
     pub excluded_agents: Vec<AgentId>,
     /// Whether a failed transfer to the spare has been repeated. The next failure excludes its host.
     pub has_retried_spare: bool,
+    /// The candidate that was dismissed because the host of the spare counted as failed.
+    pub unreachable_candidate: Option<Member>,
+    /// Whether a whole snapshot has been cancelled for the spare. A host that keeps failing cancels no second one.
+    pub has_returned_to_spare: bool,
     /// Whether the latest attempt did not start because its named host is unknown, local or failed.
     pub is_target_unavailable: bool,
     /// Whether no step may follow the snapshot until the claim, because the candidate would drift.
@@ -130,6 +134,7 @@ impl Replica {
         };
         if verdict.cause != ReconfigurationCause::Migration {
             self.cancel_precopy(turn.environment);
+            self.cancel_whole_snapshot(turn);
         }
         self.record_verdict(turn, verdict);
         self.advance_seeding(turn, verdict);

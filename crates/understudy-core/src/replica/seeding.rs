@@ -204,16 +204,23 @@ impl Replica {
         {
             let host = &candidate.member.host;
             tracing::warn!(name = self.descriptor.name, epoch = %self.epoch, host = host.name, reason, "seeding failed");
+            let is_incremental = self.spare.has_most_pages()
+                && self.spare.get_summary().is_some_and(|(agent, _)| agent == host.agent);
             if candidate.follower.as_ref().is_some_and(|follower| follower.drift_step.is_some()) {
                 self.reconfiguration.should_hold_steps = true;
             } else if candidate.phase == Phase::Failed
-                && self.spare.get_summary().is_some_and(|(agent, _)| agent == host.agent)
-                && self.spare.has_most_pages()
+                && is_incremental
                 && !std::mem::replace(&mut self.reconfiguration.has_retried_spare, true)
             {
                 // The other member may have displaced the transfer, which leaves the pages.
                 self.reconfiguration.next_attempt_at = turn.now + SPARE_RETRY_DELAY;
                 self.arbiter.request_read();
+            } else if is_incremental
+                && turn.environment.get_health(host.agent) == PeerHealth::Failed
+                && self.reconfiguration.unreachable_candidate.is_none()
+            {
+                // The host is not excluded, since it still holds the pages if the verdict is false.
+                self.reconfiguration.unreachable_candidate = Some(candidate.member.clone());
             } else {
                 exclude_agent(&mut self.reconfiguration.excluded_agents, host.agent);
             }
@@ -278,6 +285,29 @@ impl Replica {
         let since = follower.progressed_at.max(unverified.finished_at).max(self.observing_since);
         turn.is_due(since + timeout + unverified.duration)
             .then_some("the new replica makes no progress")
+    }
+
+    /// Ends the transfer of a whole snapshot, if the host of the spare has returned from a failure.
+    pub(super) fn cancel_whole_snapshot<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if let Some(candidate) = &self.reconfiguration.candidate
+            && !self.reconfiguration.has_returned_to_spare
+            && !candidate.should_precopy
+            && !matches!(candidate.phase, Phase::Following | Phase::Failed)
+            && self.spare.has_most_pages()
+            && let Some(spare) = self.find_seedable_spare(turn.environment)
+            && spare.host.agent != candidate.member.host.agent
+            && spare.host.rack != self.identity.host.rack
+            && !self.spare.is_former_host(candidate.member.host.agent)
+        {
+            tracing::info!(name = self.descriptor.name, epoch = %self.epoch, host = spare.host.name, "returning to the spare");
+            self.reconfiguration.has_returned_to_spare = true;
+            self.dismiss_candidate(turn.environment);
+            // The first `Dismissed` may have been lost, and the candidate holds the pages until it retires.
+            if let Some(member) = &self.reconfiguration.unreachable_candidate {
+                self.send_to_member(turn.environment, member, PeerBody::Dismissed);
+                self.reconfiguration.next_attempt_at = turn.now + SPARE_RETRY_DELAY;
+            }
+        }
     }
 
     /// Abandons the seeding attempt, for which no claim has been sent.

@@ -139,6 +139,10 @@ impl SpareState {
         *oldest = latest.replace(former).or(oldest.take());
     }
 
+    pub fn is_former_host(&self, agent: AgentId) -> bool {
+        self.former_hosts.iter().flatten().any(|former| former.host.agent == agent)
+    }
+
     fn remove_former_host(&mut self, agent: AgentId) -> Option<FormerHost> {
         let mut entries = self.former_hosts.iter_mut();
         entries.find_map(|entry| entry.take_if(|former| former.host.agent == agent))

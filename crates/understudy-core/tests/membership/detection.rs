@@ -9,7 +9,7 @@ use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector};
 use understudy_core::placement::Placement;
 use understudy_protocol::ids::AgentId;
 
-use crate::network::{Network, PathConditions};
+use crate::network::{Network, PathConditions, Verdict};
 
 const SEED_COUNT: u64 = 20;
 
@@ -149,6 +149,48 @@ fn both_ends_see_a_one_way_partition() {
         assert!(network.find_verdict(0, 1, Alive).and(network.find_verdict(1, 0, Alive)).is_some());
         assert_eq!(network.detectors[0].get_failure_timeout(AgentId(1)), DEFAULT_FAILURE_TIMEOUT);
     }
+}
+
+/// Gives host 1 transfer data of host 0 every 10 ms, and returns the failures in that time.
+fn run_transfer(network: &mut Network, milliseconds: u64) -> Vec<Verdict> {
+    let deliver_chunk = |_| {
+        network.run_for(10);
+        let now = network.get_time();
+        network.detectors[1].handle_transfer_data(now, AgentId(0));
+        network.list_failures()
+    };
+    (0..milliseconds / 10).flat_map(deliver_chunk).collect()
+}
+
+#[test]
+fn transfer_data_replaces_the_heartbeats_of_its_sender_at_both_ends() {
+    for seed in 0..SEED_COUNT {
+        let mut network = Network::create_cell(4, 4, seed);
+        network.paths[0][1] = create_lossy_path(1.0);
+        let failures = run_transfer(&mut network, 1000);
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+        network.run_for(300);
+        assert_failed(&network, 1, 0, PROMPT_DETECTION);
+        assert_failed(&network, 0, 1, 80..=125);
+    }
+}
+
+#[test]
+fn transfer_does_not_delay_the_detection_of_its_dead_receiver() {
+    let mut network = Network::create_cell(4, 4, 1);
+    run_transfer(&mut network, 500);
+    network.kill_host(1);
+    network.run_for(300);
+    assert_failed(&network, 0, 1, PROMPT_DETECTION);
+}
+
+#[test]
+fn late_transfer_data_does_not_end_a_failure() {
+    let mut network = Network::create_cell(4, 4, 1);
+    network.kill_host(0);
+    network.run_for(200);
+    run_transfer(&mut network, 100);
+    assert_eq!(network.detectors[1].get_health(AgentId(0)), Failed);
 }
 
 #[test]

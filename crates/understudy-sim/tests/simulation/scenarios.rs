@@ -139,6 +139,52 @@ fn seeding_without_a_staged_spare_prefers_a_former_host() {
     assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 1_500);
 }
 
+#[test]
+fn seeding_that_advances_continues_without_the_heartbeats_of_its_sender() {
+    let impairment = Impairment { drops_heartbeats: true, ..Impairment::default() };
+    let fault = Fault::Network(Remote::Host(Candidate), Direction::Outbound, impairment);
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(LARGE_START, target, Fault::Crash, 0),
+            plan_fault(LARGE_START + 120, Seeder, fault, 500),
+        ];
+        let outcomes = run_variants(6, &faults, |scenario| {
+            configure_slow_transfer(scenario);
+            scenario.matches[0].changing_bytes = 24 * MEBIBYTE;
+        });
+        assert_reconfigurations(&outcomes, 1);
+        // The changed pages take 533 ms.
+        assert_freeze(&outcomes, 750);
+    }
+}
+
+#[test]
+fn whole_snapshot_is_cancelled_when_the_host_of_the_spare_returns() {
+    // The second fault starts before the seeding, or in each of its phases.
+    for delay in (0..=140).step_by(10) {
+        for (target, fault) in [(Primary, Fault::Pause), (Backup, ISOLATION)] {
+            let faults = [
+                plan_fault(LARGE_START, target, Fault::Crash, 0),
+                plan_fault(LARGE_START + delay, Spare, fault, 400),
+            ];
+            assert_freeze(&run_variants(6, &faults, configure_slow_transfer), 1_000);
+        }
+    }
+}
+
+#[test]
+fn host_of_the_spare_that_keeps_failing_cancels_only_one_whole_snapshot() {
+    // The host runs for 100 ms at a time, and the changed pages take 320 ms.
+    let pauses =
+        (0..10).map(|index| plan_fault(LARGE_START + 120 + 400 * index, Spare, Fault::Pause, 300));
+    let crash = plan_fault(LARGE_START, Primary, Fault::Crash, 0);
+    let outcomes = run_variants(6, &pauses.chain([crash]).collect::<Vec<_>>(), |scenario| {
+        scenario.matches[0].memory_bytes = 64 * MEBIBYTE;
+        scenario.matches[0].changing_bytes = 32 * MEBIBYTE;
+    });
+    assert_freeze(&outcomes, 1_500);
+}
+
 const PAIR_PARTITION: Fault =
     Fault::Network(Remote::Host(Backup), Direction::Both, Impairment::PARTITION);
 
