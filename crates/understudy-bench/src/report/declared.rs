@@ -14,7 +14,7 @@ use crate::recording::{AffectedMatch, FaultRecord, Recording};
 
 /// How long before its declared time a fault may show at the players. It covers the tick that
 /// precedes the fault, and the offsets between clocks.
-const EARLY_TOLERANCE: Duration = Duration::from_millis(500);
+pub(super) const EARLY_TOLERANCE: Duration = Duration::from_millis(500);
 /// How long after its declared time a fault may cause the loss of a member.
 const LATE_TOLERANCE: Duration = Duration::from_secs(2);
 
@@ -139,7 +139,7 @@ pub fn attribute_losses(
     Ok(notes)
 }
 
-fn round_down(time: WallTime, gap_bucket: Option<Duration>) -> WallTime {
+pub(super) fn round_down(time: WallTime, gap_bucket: Option<Duration>) -> WallTime {
     let unit = gap_bucket.map_or(1, |bucket| bucket.as_nanos() as u64).max(1);
     WallTime(time.0 - time.0 % unit)
 }

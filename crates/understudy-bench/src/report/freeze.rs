@@ -8,6 +8,7 @@ use serde::Serialize;
 use understudy_operator::api::Failover;
 use understudy_protocol::records::ReconfigurationCause;
 
+use super::declared::{EARLY_TOLERANCE, round_down};
 use super::distribution::{Distribution, Milliseconds};
 use crate::recording::{FaultRecord, Recording};
 
@@ -36,6 +37,27 @@ impl FreezeSamples {
         }
         samples
     }
+}
+
+/// Returns the freezes of all matches in a window as long as that of each failure, which ends before
+/// the first fault or pause. It is empty unless every such window fits into the recording.
+fn collect_control_samples(recording: &Recording) -> Vec<f64> {
+    let start_times = recording.faults.iter().chain(&recording.pauses).map(|it| it.started_at);
+    let Some(first_fault_at) = start_times.min() else { return Vec::new() };
+    let quiet_duration = (first_fault_at - recording.started_at).saturating_sub(EARLY_TOLERANCE);
+    let end = round_down(recording.started_at + quiet_duration, recording.gap_bucket);
+    let mut samples = Vec::new();
+    for fault in &recording.faults {
+        let length = fault.ended_at.min(recording.ended_at) - fault.started_at;
+        let Some(offset) = (end - recording.started_at).checked_sub(length) else {
+            return Vec::new();
+        };
+        let timelines = recording.matches.iter().map(|recorded| &recorded.timeline);
+        samples.extend(
+            timelines.filter_map(|it| it.compute_freeze(recording.started_at + offset, end)),
+        );
+    }
+    samples
 }
 
 /// The result of one failure.
@@ -94,6 +116,8 @@ pub struct FreezeReport {
     pub affected: Distribution,
     /// The freeze of the other matches, pooled over all failures.
     pub unaffected: Distribution,
+    /// The same statistic in windows of equal length before the first fault, if the run has room for them.
+    pub control: Distribution,
     /// The longest gap of each match over the whole run.
     pub whole_run: Distribution,
     /// Each failure.
@@ -162,6 +186,7 @@ impl FreezeReport {
         Self {
             affected: Distribution::summarize_samples(pooled.affected),
             unaffected: Distribution::summarize_samples(pooled.unaffected),
+            control: Distribution::summarize_samples(collect_control_samples(recording)),
             whole_run: Distribution::summarize_samples(timelines().filter_map(|timeline| {
                 timeline.compute_freeze(recording.started_at, recording.ended_at)
             })),
@@ -228,6 +253,7 @@ impl fmt::Display for FreezeReport {
         )?;
         self.affected.write_row(formatter, "affected matches")?;
         self.unaffected.write_row(formatter, "unaffected matches")?;
+        self.control.write_row(formatter, "equal windows without a fault")?;
         self.whole_run.write_row(formatter, "every match, whole run")?;
         self.paused.write_row(formatter, &format!("matches hit by {} pauses", self.pause_count))?;
         if (2..=MAX_LISTED_FAILURE_COUNT).contains(&self.failures.len()) {

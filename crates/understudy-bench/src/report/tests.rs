@@ -68,6 +68,19 @@ fn percentiles_use_the_nearest_rank() {
 }
 
 #[test]
+fn control_windows_precede_the_first_fault_and_have_equal_length() {
+    let summarize_control = |first_fault_start| {
+        let stalls = [(5000, Some(5400)), (15_000, Some(15_080)), (19_990, Some(20_200))];
+        let faults = vec![create_fault(first_fault_start, "a"), create_fault(40_000, "a")];
+        let recording = create_recording(vec![create_match("a", &stalls)], faults);
+        Report::default().add_recording(recording).control
+    };
+    let control = summarize_control(20_000);
+    assert_eq!((control.count, control.max_ms.0), (2, 80.0));
+    assert_eq!(summarize_control(5010).count, 0);
+}
+
+#[test]
 fn run_without_updates_fails() {
     assert!(!Report::default().has_passed());
 }
