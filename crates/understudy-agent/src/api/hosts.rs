@@ -10,10 +10,11 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tokio::time::sleep;
 use understudy_core::detector::PeerHealth;
+use understudy_core::placement::find_refusal_reason;
 use understudy_operator::api::{ErrorCode, HostInfo, HostState, ReplicaInfo};
 use understudy_operator::client::format_host_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::records::HostRecord;
+use understudy_protocol::records::{HostLoad, HostRecord};
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName};
@@ -157,12 +158,11 @@ pub(super) async fn drain_host(
     }
     let hosts = state.read_all_hosts().await?;
     let local_record = state.node.get_membership().get_local_record();
-    // A host that is silent may only be paused.
+    // A silent host may only be paused, and a full one may have room later.
     let is_target = |host: &&HostEntry| {
         let record = &host.record.value;
         record.identity.name != name
-            && record.compatibility_class == local_record.compatibility_class
-            && !record.is_cordoned
+            && find_refusal_reason(&local_record, record, HostLoad::default()).is_none()
             && host.condition <= AgentCondition::Silent
     };
     let target_count = hosts.0.values().filter(is_target).count();

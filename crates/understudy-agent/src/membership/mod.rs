@@ -84,10 +84,14 @@ impl Shared {
         self.detector.lock().expect("no code panics while it holds the detector lock")
     }
 
+    /// Returns the placement state as of its latest synchronization with the detector.
+    fn lock_cached_placement(&self) -> MutexGuard<'_, Placement> {
+        self.placement.lock().expect("no code panics while it holds the placement lock")
+    }
+
     /// Returns the placement state, with the current verdicts and loads of the detector.
     fn lock_placement(&self) -> MutexGuard<'_, Placement> {
-        let mut placement =
-            self.placement.lock().expect("no code panics while it holds the placement lock");
+        let mut placement = self.lock_cached_placement();
         let mut detector = self.lock_detector();
         placement.synchronize_detector(read_host_time(), &mut detector);
         placement
@@ -241,8 +245,8 @@ impl Membership {
 
     /// Returns the number of registered hosts.
     pub fn count_hosts(&self) -> usize {
-        let placement = self.work.shared.placement.lock();
-        placement.expect("no code panics while it holds the placement lock").get_host_count()
+        // Shards call this for each suspected match, so it must not delay the heartbeat thread.
+        self.work.shared.lock_cached_placement().get_host_count()
     }
 
     /// Returns the number of other hosts in the cell of this one.

@@ -164,6 +164,7 @@ impl HostListFollower {
             let host_count = self.shared.lock_placement().get_host_count();
             let choice_count = self.shared.primary_choice_count.load(Ordering::Relaxed);
             let mut is_scan_due = choice_count * HOSTS_PER_PRIMARY_CHOICE >= host_count;
+            is_scan_due |= self.shared.lock_placement().take_scan_request(read_host_time());
             if polled_at.elapsed() >= POLL_INTERVAL_PER_HOST * host_count as u32 {
                 polled_at = Instant::now();
                 poll_count = poll_count.wrapping_add(1);

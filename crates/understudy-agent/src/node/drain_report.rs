@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::HostSummary;
+use understudy_core::placement::{HostSummary, find_refusal_reason};
 use understudy_protocol::records::HostRecord;
 
 use super::{Node, ReplicaRole};
@@ -40,7 +40,7 @@ impl Node {
 fn describe_targets(local: &HostRecord, hosts: &[HostSummary]) -> String {
     let mut counts = BTreeMap::new();
     for host in hosts.iter().filter(|host| host.record.identity.name != local.identity.name) {
-        *counts.entry(find_refusal_reason(local, host)).or_insert(0) += 1;
+        *counts.entry(describe_refusal(local, host)).or_insert(0) += 1;
     }
     let mut text = match counts.get(&None).copied().unwrap_or(0) {
         count @ 0..2 => format!("a match needs 2 other hosts, but the number with room is {count}"),
@@ -54,19 +54,9 @@ fn describe_targets(local: &HostRecord, hosts: &[HostSummary]) -> String {
     text
 }
 
-fn find_refusal_reason(local: &HostRecord, host: &HostSummary) -> Option<&'static str> {
-    let HostSummary { record, load, .. } = host;
+fn describe_refusal(local: &HostRecord, host: &HostSummary) -> Option<String> {
     if host.health != PeerHealth::Alive {
-        Some("not responding")
-    } else if record.compatibility_class != local.compatibility_class {
-        Some("in another compatibility class")
-    } else if record.is_cordoned {
-        Some("cordoned")
-    } else if load.primary_count.saturating_add(load.backup_count) >= record.replica_capacity {
-        Some("at replica_capacity")
-    } else if load.memory_bytes >= record.memory_capacity_bytes {
-        Some("at memory_capacity")
-    } else {
-        None
+        return Some("not responding".into());
     }
+    find_refusal_reason(local, &host.record, host.load).map(|reason| reason.to_string())
 }

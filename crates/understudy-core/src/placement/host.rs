@@ -8,8 +8,9 @@ use twox_hash::XxHash3_64;
 use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
-use super::Purpose;
 use super::cell_choice::CellKey;
+use super::refusal::find_exceeded_capacity;
+use super::{EXPIRY_CONFIRMATION_DELAY, Purpose};
 use crate::detector::{PeerHealth, PeerReport};
 
 /// A choice that the load of its host does not reflect after this time was abandoned.
@@ -146,6 +147,11 @@ impl Host {
         self.liveness_missing_since.is_none()
     }
 
+    /// Returns whether the liveness record was first missed over `EXPIRY_CONFIRMATION_DELAY` before `time`.
+    pub(super) fn has_earlier_expiry(&self, time: HostTime) -> bool {
+        self.liveness_missing_since.is_some_and(|since| time - since > EXPIRY_CONFIRMATION_DELAY)
+    }
+
     /// Returns whether heartbeats currently prove that the host runs.
     pub(super) fn is_heard(&self) -> bool {
         self.report
@@ -165,9 +171,7 @@ impl Host {
 
     /// Returns whether one more replica or spare fits beside `load`. A spare needs only memory.
     pub(super) fn has_room(&self, load: HostLoad, purpose: Purpose, memory_bytes: u64) -> bool {
-        load.memory_bytes.saturating_add(memory_bytes) <= self.record.memory_capacity_bytes
-            && (purpose == Purpose::Spare
-                || count_replicas(load) < self.record.replica_capacity.into())
+        find_exceeded_capacity(&self.record, load, purpose, memory_bytes).is_none()
     }
 
     pub(super) fn get_capacity(&self) -> f64 {

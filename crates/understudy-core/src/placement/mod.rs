@@ -9,6 +9,7 @@ mod choice;
 mod host;
 mod imbalance;
 mod rebalance;
+mod refusal;
 mod sampling;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,10 +27,14 @@ use self::host::Host;
 use self::imbalance::{ImbalanceTracker, LoadMetric};
 pub use self::rebalance::RebalanceAdvice;
 use self::rebalance::RebalanceSchedule;
+pub use self::refusal::{RefusalReason, find_refusal_reason};
 use crate::detector::{Detector, PeerHealth, PeerReport};
 
 /// The interval at which an agent renews its liveness record, which bounds the age of its load.
 pub const LIVENESS_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A running agent restores a revoked liveness record within this time.
+const EXPIRY_CONFIRMATION_DELAY: Duration = LIVENESS_RENEWAL_INTERVAL.saturating_mul(3);
 
 /// How long a restarted host is chosen only when there is no other.
 const RESTART_AVOIDANCE: Duration = Duration::from_secs(2);
@@ -59,6 +64,10 @@ pub struct Placement {
     hosts: BTreeMap<AgentId, Host>,
     partners: Vec<AgentId>,
     are_partners_outdated: bool,
+    /// The time of the latest scan of the liveness records.
+    scanned_at: HostTime,
+    /// Whether that scan missed many records that no earlier scan confirms.
+    needs_confirmation_scan: bool,
     cell_chooser: CellChooser,
     /// The hosts that have a report, this one included.
     observed_agents: Vec<AgentId>,
@@ -70,6 +79,11 @@ pub struct Placement {
     random: fastrand::Rng,
 }
 
+/// Returns whether so many hosts are dead that the live ones form new cells.
+fn is_mass_failure(dead_count: usize, host_count: usize) -> bool {
+    host_count > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > host_count
+}
+
 impl Placement {
     /// Creates the state of the agent in `local_record`, which knows no other host yet.
     pub fn new(now: HostTime, local_record: Arc<HostRecord>, seed: u64) -> Self {
@@ -79,6 +93,8 @@ impl Placement {
             hosts: BTreeMap::from([(local_agent, Host::new(local_record, HostTime::default()))]),
             partners: Vec::new(),
             are_partners_outdated: false,
+            scanned_at: now,
+            needs_confirmation_scan: false,
             cell_chooser: CellChooser::default(),
             observed_agents: Vec::new(),
             repairs_end_at: now,
@@ -150,13 +166,26 @@ impl Placement {
                 host.scanned_primary_count = load.map_or(0, |load| load.primary_count);
             }
             let has_liveness = load.is_some() || host.is_heard() || *agent == self.local_agent;
-            self.are_partners_outdated |= host.has_liveness() != has_liveness;
+            let was_dead = host.has_earlier_expiry(self.scanned_at);
             host.liveness_missing_since =
                 (!has_liveness).then(|| host.liveness_missing_since.unwrap_or(now));
+            self.are_partners_outdated |= host.has_earlier_expiry(now) != was_dead;
             if let Some(&load) = load.filter(|_| !host.is_heard()) {
                 host.set_load(measured_at, load);
             }
         }
+        self.scanned_at = now;
+        let mut expired_hosts = self.hosts.values().filter(|host| !host.has_liveness());
+        self.needs_confirmation_scan =
+            is_mass_failure(expired_hosts.clone().count(), self.hosts.len())
+                && expired_hosts.any(|host| !host.has_earlier_expiry(now));
+    }
+
+    /// Returns whether the driver should scan the liveness records ahead of its schedule, to confirm
+    /// or refute a mass failure. It returns true at most once for each scan.
+    pub fn take_scan_request(&mut self, now: HostTime) -> bool {
+        now - self.scanned_at > EXPIRY_CONFIRMATION_DELAY
+            && std::mem::take(&mut self.needs_confirmation_scan)
     }
 
     /// Adds the hosts that have introduced themselves to `detector`, makes it watch the current
@@ -174,7 +203,8 @@ impl Placement {
     /// Recomputes the cells if the host list has changed, and returns whether it had.
     ///
     /// Dead hosts keep their positions, so a failure moves no survivor to another cell. Once more
-    /// than a quarter of a fleet of several cells is dead, only live hosts count.
+    /// than a quarter of a fleet of several cells is dead, only live hosts count. A host is dead only
+    /// after two scans, because etcd can revoke the liveness records of running agents.
     pub fn update_partners(&mut self) -> bool {
         if !std::mem::take(&mut self.are_partners_outdated) {
             return false;
@@ -185,9 +215,9 @@ impl Placement {
             classes.entry(host.class_key).or_default().push(host);
         }
         for mut hosts in classes.into_values() {
-            let dead_count = hosts.iter().filter(|host| !host.has_liveness()).count();
-            if hosts.len() > cells::MAX_CELL_HOST_COUNT && dead_count * 4 > hosts.len() {
-                hosts.retain(|host| host.has_liveness());
+            let is_dead = |host: &Host| host.has_earlier_expiry(self.scanned_at);
+            if is_mass_failure(hosts.iter().filter(|host| is_dead(host)).count(), hosts.len()) {
+                hosts.retain(|host| !is_dead(host));
             }
             let identities: Vec<_> = hosts.iter().map(|host| &host.record.identity).collect();
             for (cell_index, host) in cells::assign_cells(&identities).into_iter().zip(hosts) {
@@ -250,8 +280,7 @@ impl Placement {
     /// Returns whether a scan missed the liveness record of `agent` so long ago that a running agent
     /// would have renewed it, and no scan has found it since.
     pub fn has_earlier_expiry(&self, now: HostTime, agent: AgentId) -> bool {
-        let missing_since = self.hosts.get(&agent).and_then(|host| host.liveness_missing_since);
-        missing_since.is_some_and(|time| now - time > 3 * LIVENESS_RENEWAL_INTERVAL)
+        self.hosts.get(&agent).is_some_and(|host| host.has_earlier_expiry(now))
     }
 
     /// Returns whether `agent` is this host or one of its partners.

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_core::placement::Placement;
 use understudy_core::placement::cells::{MAX_CELL_HOST_COUNT, assign_cells};
+use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
@@ -76,23 +78,63 @@ fn growth_past_a_cell_count_moves_a_minority() {
     assert!(moved_count < 200, "{moved_count}");
 }
 
+/// The placement state of one of 400 hosts in 20 racks.
+struct LivenessObserver {
+    placement: Placement,
+    now: HostTime,
+}
+
+impl LivenessObserver {
+    fn new() -> Self {
+        let records: Vec<_> = create_records(400, 20).into_iter().map(Arc::new).collect();
+        let mut placement = Placement::new(HostTime(0), records[0].clone(), 1);
+        placement.update_hosts(HostTime(0), records);
+        Self { placement, now: HostTime(0) }
+    }
+
+    /// Scans the records of `live_rack_count` racks after `delay_seconds`, and returns the partners.
+    fn scan_liveness(&mut self, delay_seconds: u64, live_rack_count: u64) -> Vec<u64> {
+        self.now = self.now + Duration::from_secs(delay_seconds);
+        let liveness: Vec<_> = ((0..400).filter(|agent| agent % 20 < live_rack_count))
+            .map(|agent| HostLiveness { agent: AgentId(agent), load: HostLoad::default() })
+            .collect();
+        self.placement.replace_liveness(self.now, &liveness);
+        self.placement.update_partners();
+        self.placement.list_partners().map(|host| host.agent.0).collect()
+    }
+
+    /// Returns the seconds of the next minute in which placement requests a scan.
+    fn list_scan_requests(&mut self) -> Vec<u64> {
+        let is_requested = |second: &u64| {
+            self.placement.take_scan_request(self.now + Duration::from_secs(*second))
+        };
+        (0..60).filter(is_requested).collect()
+    }
+}
+
 #[test]
 fn cell_survives_a_dead_rack_and_reforms_when_many_hosts_stay_dead() {
-    let records: Vec<_> = create_records(400, 20).into_iter().map(Arc::new).collect();
-    let mut placement = Placement::new(HostTime(0), records[0].clone(), 1);
-    placement.update_hosts(HostTime(0), records.clone());
-    let mut list_partners = |live_rack_count: u64| -> Vec<u64> {
-        let liveness: Vec<_> = (records.iter().map(|record| record.identity.agent))
-            .filter(|agent| agent.0 % 20 < live_rack_count)
-            .map(|agent| HostLiveness { agent, load: HostLoad::default() })
-            .collect();
-        placement.replace_liveness(HostTime(0), &liveness);
-        placement.update_partners();
-        placement.list_partners().map(|host| host.agent.0).collect()
+    let mut observer = LivenessObserver::new();
+    let mut list_partners = |live_rack_count| {
+        observer.scan_liveness(40, live_rack_count);
+        observer.scan_liveness(10, live_rack_count)
     };
     let initial_partners = list_partners(20);
     assert_eq!(list_partners(19), initial_partners);
     let partners = list_partners(5);
     assert!(partners.len() >= 24 && partners.iter().all(|agent| agent % 20 < 5), "{partners:?}");
-    assert_eq!(list_partners(20), initial_partners);
+    assert_eq!(observer.list_scan_requests(), [0; 0]);
+    assert_eq!(observer.scan_liveness(60, 20), initial_partners);
+}
+
+#[test]
+fn cell_survives_a_brief_revocation_of_most_liveness_records() {
+    let mut observer = LivenessObserver::new();
+    let initial_partners = observer.scan_liveness(0, 19);
+    assert_eq!(observer.list_scan_requests(), [0; 0]);
+    assert_eq!(observer.scan_liveness(60, 5), initial_partners);
+    assert_eq!(observer.scan_liveness(2, 5), initial_partners);
+    assert_eq!(observer.list_scan_requests(), [10]);
+    assert_eq!(observer.scan_liveness(60, 19), initial_partners);
+    assert_eq!(observer.scan_liveness(40, 5), initial_partners);
 }
