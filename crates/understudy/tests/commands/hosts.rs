@@ -43,6 +43,27 @@ fn explains_a_drain_that_times_out() {
 }
 
 #[test]
+fn withdraws_a_rebalancing_move_whose_target_fails() {
+    // The other hosts keep choosing a stopped host for over half of this timeout.
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 10s");
+    cluster.run_command("host cordon host-4");
+    let names: Vec<_> = (0..24).map(|index| format!("match-{index}")).collect();
+    names.iter().for_each(|name| drop(cluster.start_match(name, "")));
+    cluster.run_command("host uncordon host-4");
+    let is_move_target =
+        || cluster.list_items("match list").iter().any(|summary| summary["backup"] == "host-4");
+    wait_until(is_move_target, TIMEOUT);
+
+    cluster.signal_host("host-4", Signal::STOP);
+    let has_withdrawal = |host: &str| {
+        let log = fs::read_to_string(cluster.get_path(format!("cluster/hosts/{host}/agent.log")));
+        log.unwrap().contains("the target host of the migration has failed")
+    };
+    wait_until(|| ["host-1", "host-2", "host-3"].into_iter().any(has_withdrawal), TIMEOUT);
+    names.iter().for_each(|name| cluster.wait_until_moved(name, "host-4"));
+}
+
+#[test]
 fn rolling_restart_with_sigterm_needs_no_takeover() {
     // A long timeout keeps a busy test machine from causing a takeover of its own.
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 10s");
