@@ -14,7 +14,7 @@ use crate::request::{Entry, Scan, ScanResult, Selection};
 const PAGE_ENTRY_COUNT: usize = 8192;
 
 /// The number of pages that wait for the consumer. The next request is sent once there is room.
-const PREFETCHED_PAGE_COUNT: usize = 2;
+const PREFETCHED_PAGE_COUNT: usize = 4;
 
 /// The records to list. The default selects all.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -1,11 +1,12 @@
 //! Measures `understudy match list` of a large fleet: the time, and the bytes and CPU of each hop.
-//! One agent reads generated records from three etcd members over TLS.
+//! One agent reads generated records from three etcd members over TLS. The hosts and the matches of
+//! those records do not run.
 //!
-//! `cargo bench -p understudy --bench listing -- [--link-rate MIB_PER_SECOND]`
+//! `cargo bench -p understudy --bench listing -- [--link-rate MIB_PER_SECOND] [--busy-cores]`
 //!
 //! It runs in a network namespace of its own, so it needs root or `unshare --map-root-user`.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -17,8 +18,9 @@ use procfs::process::{Process, all_processes};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError, LocalEtcd, LocalEtcdOptions};
+use understudy_bench::testbed::cpu_load::CpuLoad;
 use understudy_operator::api::{MatchInfo, MatchState};
-use understudy_operator::{AgentConfig, LocalCluster, LocalClusterOptions};
+use understudy_operator::{AgentConfig, LocalCluster, LocalClusterOptions, count_cores};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::records::{
@@ -28,6 +30,7 @@ use understudy_protocol::records::{
 
 const ETCD_IP: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 2));
 const HOST_COUNT: usize = 400;
+const RACK_COUNT: usize = 20;
 const CONCURRENT_WRITE_COUNT: usize = 512;
 const AGENT_START_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -39,7 +42,7 @@ struct Arguments {
     /// The number of matches. A third of them have had a failover
     #[arg(long, default_value_t = 60_000)]
     match_count: usize,
-    /// The number of listings for each rate and output format
+    /// The number of listings for each rate and output format, with and without a failed rack
     #[arg(long, default_value_t = 3)]
     run_count: usize,
     /// The `understudy` command to measure
@@ -48,6 +51,9 @@ struct Arguments {
     /// Store the records with field names, as earlier releases do
     #[arg(long = "named-fields")]
     has_named_fields: bool,
+    /// Run one spinning thread for each core during the listings
+    #[arg(long = "busy-cores")]
+    has_busy_cores: bool,
     #[arg(long, hide = true)]
     bench: bool,
 }
@@ -58,6 +64,54 @@ struct NamedFields<T>(T);
 
 impl<T: StoredRecord> StoredRecord for NamedFields<T> {
     const KEY_PREFIX: &'static str = T::KEY_PREFIX;
+}
+
+/// The stored records.
+struct GeneratedFleet {
+    arbiter: Arbiter,
+    hosts: Vec<HostRecord>,
+    /// The expected listing while all hosts are up.
+    matches: Vec<MatchInfo>,
+    failure_count: usize,
+}
+
+impl GeneratedFleet {
+    /// Returns the hosts of another rack on each call, so that the agent has not probed them lately.
+    fn select_failed_hosts(&mut self) -> Vec<HostRecord> {
+        self.failure_count += 1;
+        self.hosts
+            .iter()
+            .skip(self.failure_count % RACK_COUNT)
+            .step_by(RACK_COUNT)
+            .cloned()
+            .collect()
+    }
+
+    /// Runs and checks one listing, and returns its seconds. Meanwhile `failed_hosts` have no liveness
+    /// records and leave probes unanswered, and none of their matches is repaired.
+    async fn time_listing(
+        &self,
+        command: &mut Command,
+        is_json: bool,
+        failed_hosts: &[HostRecord],
+    ) -> Result<f64> {
+        let mut silent_listeners = Vec::new();
+        for host in failed_hosts {
+            silent_listeners.push(TcpListener::bind(host.api_address)?);
+            self.arbiter.delete_record::<HostLiveness>(&host.identity.name, None).await?;
+        }
+        let started_at = Instant::now();
+        let output = command.output()?;
+        let seconds = started_at.elapsed().as_secs_f64();
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let expected: Vec<_> =
+            self.matches.iter().map(|it| remove_failed_hosts(it.clone(), failed_hosts)).collect();
+        verify_output(&String::from_utf8(output.stdout)?, is_json, &expected)?;
+        for host in failed_hosts {
+            store_liveness(&self.arbiter, host).await?;
+        }
+        Ok(seconds)
+    }
 }
 
 fn main() -> Result<()> {
@@ -77,7 +131,7 @@ async fn run_benchmark(arguments: &Arguments) -> Result<()> {
         (0..arguments.match_count).map(|index| generate_match(index, &hosts)).collect();
     store_fleet(&arbiter, &hosts, &matches, arguments.has_named_fields).await?;
     matches.sort_by(|a, b| a.0.descriptor.name.cmp(&b.0.descriptor.name));
-    let expected: Vec<_> = matches.into_iter().map(summarize_match).collect();
+    let matches: Vec<_> = matches.into_iter().map(summarize_match).collect();
 
     // A local cluster supplies the credentials and addresses, but cannot use etcd over TLS.
     let directory = tempfile::tempdir()?;
@@ -98,7 +152,10 @@ async fn run_benchmark(arguments: &Arguments) -> Result<()> {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         create_links(config.api_address)?;
-        measure_listings(arguments, &cluster.get_admin_config_path(), &expected)?;
+        let _cpu_load =
+            arguments.has_busy_cores.then(|| CpuLoad::start_threads(count_cores(), 100));
+        let mut fleet = GeneratedFleet { arbiter, hosts, matches, failure_count: 0 };
+        measure_listings(arguments, &cluster.get_admin_config_path(), &mut fleet).await?;
         let peak_kibibytes = Process::new(agent.id() as i32)?.status()?.vmhwm.unwrap_or_default();
         println!("peak memory of the agent: {} MiB", peak_kibibytes >> 10);
         Ok(())
@@ -152,24 +209,24 @@ fn read_counters() -> Result<[f64; 5]> {
     Ok(counters)
 }
 
-fn measure_listings(
+async fn measure_listings(
     arguments: &Arguments,
     config_path: &Path,
-    expected: &[MatchInfo],
+    fleet: &mut GeneratedFleet,
 ) -> Result<()> {
     for &link_rate in &arguments.link_rate {
         set_link_rate(link_rate)?;
-        for is_json in [true, false] {
+        for (has_failed_rack, is_json) in
+            [(false, true), (false, false), (true, true), (true, false)]
+        {
             let mut command = Command::new(&arguments.executable);
             command.args(["match", "list", "--config"]).arg(config_path);
             command.args(is_json.then_some("--json"));
             let (before, mut durations) = (read_counters()?, Vec::new());
             for _ in 0..arguments.run_count {
-                let started_at = Instant::now();
-                let output = command.output()?;
-                durations.push(started_at.elapsed().as_secs_f64());
-                ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-                verify_output(&String::from_utf8(output.stdout)?, is_json, expected)?;
+                let failed_hosts =
+                    if has_failed_rack { fleet.select_failed_hosts() } else { Vec::new() };
+                durations.push(fleet.time_listing(&mut command, is_json, &failed_hosts).await?);
             }
             let after = read_counters()?;
             let [etcd_size, api_size, etcd_cpu, agent_cpu, command_cpu] =
@@ -177,10 +234,11 @@ fn measure_listings(
                     (after[index] - before[index]) / arguments.run_count as f64
                 });
             println!(
-                "{link_rate} MiB/s, {}: {durations:.2?} s; MB from etcd {etcd_size:.1}, from the \
+                "{link_rate} MiB/s, {}{}: {durations:.2?} s; MB from etcd {etcd_size:.1}, from the \
                  agent {api_size:.1}; CPU s of etcd {etcd_cpu:.2}, agent {agent_cpu:.2}, command \
                  {command_cpu:.2}",
                 if is_json { "JSON" } else { "table" },
+                if has_failed_rack { ", failed rack" } else { "" },
             );
         }
     }
@@ -195,7 +253,9 @@ fn verify_output(output: &str, is_json: bool, expected: &[MatchInfo]) -> Result<
             let mut cells = line.split_whitespace();
             (cells.next(), cells.nth(4))
         });
-        rows.eq(expected.iter().map(|it| (Some(it.name.as_str()), it.spare.as_deref())))
+        rows.eq(expected
+            .iter()
+            .map(|it| (Some(it.name.as_str()), it.spare.as_deref().or(Some("-")))))
     };
     ensure!(is_equal, "the listing differs from the stored matches");
     Ok(())
@@ -209,6 +269,11 @@ async fn store_record<T: StoredRecord>(arbiter: &Arbiter, name: &str, record: &T
     }
 }
 
+async fn store_liveness(arbiter: &Arbiter, host: &HostRecord) -> Result<()> {
+    let liveness = HostLiveness { agent: host.identity.agent, load: HostLoad::default() };
+    store_record(arbiter, &host.identity.name, &liveness).await
+}
+
 async fn store_fleet(
     arbiter: &Arbiter,
     hosts: &[HostRecord],
@@ -216,9 +281,8 @@ async fn store_fleet(
     has_named_fields: bool,
 ) -> Result<()> {
     for host in hosts {
-        let liveness = HostLiveness { agent: host.identity.agent, load: HostLoad::default() };
         store_record(arbiter, &host.identity.name, host).await?;
-        store_record(arbiter, &host.identity.name, &liveness).await?;
+        store_liveness(arbiter, host).await?;
     }
     let writes = stream::iter(matches).map(async |(record, status)| {
         let name = &record.descriptor.name;
@@ -240,7 +304,7 @@ fn generate_host(index: usize) -> HostRecord {
         identity: HostIdentity {
             agent: AgentId(fastrand::u64(..)),
             name: format!("game-{index}"),
-            rack: format!("rack-{}", index % 20),
+            rack: format!("rack-{}", index % RACK_COUNT),
             peer_address: create_address(7401),
             player_address: create_address(7402),
         },
@@ -306,6 +370,18 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         end: None,
     };
     (record, status)
+}
+
+/// Returns the summary that is expected while `failed_hosts` are down.
+fn remove_failed_hosts(mut summary: MatchInfo, failed_hosts: &[HostRecord]) -> MatchInfo {
+    for name in [&mut summary.primary, &mut summary.backup, &mut summary.spare] {
+        name.take_if(|name| failed_hosts.iter().any(|host| host.identity.name == *name));
+    }
+    match (&summary.primary, &summary.backup) {
+        (Some(_), Some(_)) => summary,
+        (None, None) => MatchInfo { state: MatchState::Lost, spare: None, ..summary },
+        _ => MatchInfo { state: MatchState::Recovering, ..summary },
+    }
 }
 
 fn summarize_match((record, status): (MatchRecord, MatchStatus)) -> MatchInfo {

@@ -18,7 +18,7 @@ use understudy_protocol::records::HostRecord;
 use super::ApiState;
 use super::host_table::{AgentCondition, HostEntry};
 
-/// A listing takes this much longer in the first minutes after a host has failed in another cell.
+/// A listing takes up to this much longer in the first minutes after a host has failed in another cell.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Few enough TLS handshakes for one core to complete within `PROBE_TIMEOUT`.
@@ -32,16 +32,19 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
 pub(super) struct ProbeFailures(Mutex<HashMap<AgentId, Instant>>);
 
 impl ProbeFailures {
+    fn remove_expired_failures(&self) {
+        self.0.lock().retain(|_, failed_at| failed_at.elapsed() < FAILURE_LIFETIME);
+    }
+
     fn has_failed(&self, agent: AgentId) -> bool {
-        let mut failures = self.0.lock();
-        failures.retain(|_, failed_at| failed_at.elapsed() < FAILURE_LIFETIME);
-        failures.contains_key(&agent)
+        self.0.lock().contains_key(&agent)
     }
 }
 
 impl ApiState {
     /// Marks the `entries` with an expired liveness record as live if their agents answer.
     pub(super) async fn verify_expiries(&self, entries: &mut [HostEntry]) {
+        self.probe_failures.remove_expired_failures();
         let verify_expiry = async |entry: &mut HostEntry| {
             if entry.condition == AgentCondition::Expired
                 && self.probe_agent(&entry.record.value).await

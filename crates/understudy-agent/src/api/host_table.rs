@@ -71,7 +71,7 @@ impl HostEntry {
 ///
 /// A table must be read after the match records that it is compared with. An agent registers before
 /// it becomes a member, so another agent under the name of a member is then a later one.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(super) struct HostTable(pub(super) HashMap<String, HostEntry>);
 
 impl HostTable {
@@ -107,16 +107,22 @@ pub(super) fn require_same_class(first: &HostRecord, second: &HostRecord) -> Api
 
 impl ApiState {
     pub(super) async fn read_all_hosts(&self) -> ApiResult<HostTable> {
+        Ok(self.read_versioned_hosts().await?.value)
+    }
+
+    /// Returns all hosts, and the revision of the arbiter up to which the table reflects every write.
+    pub(super) async fn read_versioned_hosts(&self) -> ApiResult<Versioned<HostTable>> {
         let (records, liveness) = tokio::try_join!(
             self.arbiter.list_records::<HostRecord>(ListOptions::default()),
             self.arbiter.list_records::<HostLiveness>(ListOptions::default()),
         )?;
+        let revision = records.revision.min(liveness.revision);
         let mut liveness: BTreeMap<_, _> = liveness.records.into_iter().collect();
         let mut entries: Vec<_> = (records.records.into_iter())
             .map(|(name, record)| self.create_entry(record, liveness.remove(&name)))
             .collect();
         self.verify_expiries(&mut entries).await;
-        Ok(entries.into_iter().collect())
+        Ok(Versioned { value: entries.into_iter().collect(), revision })
     }
 
     /// Returns the hosts of the members and of the spare. It calls the arbiter only if heartbeats do

@@ -2,35 +2,43 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use understudy_arbiter::ListOptions;
 use understudy_operator::api::{
-    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, Overview, RecentFailover,
+    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, Overview, RecentFailover,
 };
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
 use super::match_scan::{MatchBatch, MatchScan};
-use super::page_encoder::PageEncoder;
+use super::page_encoder::{PageEncoder, PageFormat};
 use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
 use super::{ApiState, SharedState};
 use crate::match_history::{HistoryArchive, MAX_STATUS_HISTORY_LENGTH, merge_history};
 
-/// Four batches. Their transfer from the arbiter and their encoding overlap only within one page.
+/// Four batches.
 const MAX_PAGE_LENGTH: usize = 32_768;
+/// The number of pages of one stream that are encoded at a time.
+const ENCODING_CONCURRENCY: usize = 3;
 const RECENT_FAILOVER_COUNT: usize = 50;
 /// An overview is reused for this long for each page that it scanned, which bounds the load that
 /// open status pages put on the arbiter.
 const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(2);
 
 /// List matches.
+///
+/// With `Accept: application/x-ndjson`, the body is a stream of pages, one on each line.
 #[utoipa::path(
     get, path = "/v1/matches", params(ListMatchesQuery),
     responses((status = OK, description = "One page", body = MatchPage)),
@@ -46,32 +54,85 @@ pub(super) async fn list_matches(
         return Err(RequestError::reject_request(message));
     }
     let labels = parse_labels(query.labels.as_deref().unwrap_or_default())?;
+    let filter = MatchFilter { state: query.state, host: query.host, labels };
+    let format = PageFormat::negotiate_format(&headers);
     let options = ListOptions {
         start_after: query.start_after,
-        limit: Some(limit),
+        limit: if format.is_stream { query.limit } else { Some(limit) },
         ..ListOptions::default()
     };
-    let mut scan = MatchScan::start_scan(&state, options);
-    let is_selected = move |summary: &MatchInfo| {
-        let hosts = [&summary.primary, &summary.backup, &summary.spare];
-        query.state.is_none_or(|state| state == summary.state)
-            && (query.host.is_none() || hosts.contains(&&query.host))
-            && labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    let scan = MatchScan::start_scan(state, options).await?;
+    let body = match format.is_stream {
+        true => stream_pages(scan, filter, format).await?,
+        false => encode_single_page(scan, filter, format).await?,
     };
-    let mut encoder = PageEncoder::new(&headers)?;
-    while let Some(MatchBatch { matches, hosts }) = scan.read_batch().await? {
-        let is_selected = is_selected.clone();
-        // A batch takes milliseconds, which a claim on the same worker must not wait for.
-        let encode_batch = move || {
-            (matches.into_iter())
-                .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &hosts))
-                .filter(is_selected)
-                .try_for_each(|summary| encoder.append_match(&summary))
-                .map(|()| encoder)
-        };
+    Ok(format.create_response(body))
+}
+
+/// The conditions that a listed match must meet.
+#[derive(Clone)]
+struct MatchFilter {
+    state: Option<MatchState>,
+    host: Option<String>,
+    labels: Vec<(String, String)>,
+}
+
+impl MatchFilter {
+    fn is_selected(&self, summary: &MatchInfo) -> bool {
+        let hosts = [&summary.primary, &summary.backup, &summary.spare];
+        self.state.is_none_or(|state| state == summary.state)
+            && (self.host.is_none() || hosts.contains(&&self.host))
+            && self.labels.iter().all(|(key, value)| summary.labels.get(key) == Some(value))
+    }
+
+    /// It takes milliseconds, which a claim must not wait for, so it runs on a blocking thread.
+    fn append_batch(&self, encoder: &mut PageEncoder, batch: &MatchBatch) -> io::Result<()> {
+        (batch.matches.iter())
+            .map(|it| summarize_match(&it.record.value, it.status.as_ref(), &batch.hosts))
+            .filter(|summary| self.is_selected(summary))
+            .try_for_each(|summary| encoder.append_match(&summary))
+    }
+}
+
+async fn encode_single_page(
+    mut scan: MatchScan,
+    filter: MatchFilter,
+    format: PageFormat,
+) -> ApiResult<Body> {
+    let (mut encoder, mut next_start_after) = (PageEncoder::new(format)?, None);
+    while let Some(batch) = scan.read_batch().await? {
+        next_start_after.clone_from(&batch.next_start_after);
+        let filter = filter.clone();
+        let encode_batch = move || filter.append_batch(&mut encoder, &batch).map(|()| encoder);
         encoder = tokio::task::spawn_blocking(encode_batch).await??;
     }
-    Ok(encoder.finish_page(scan.next_start_after.as_deref())?)
+    Ok(encoder.finish_page(next_start_after.as_deref())?.into())
+}
+
+/// Sends each batch as a page. A failure of the arbiter after the first batch ends the stream. The
+/// client continues from the last `next_start_after`, and that request has a status code to report it.
+async fn stream_pages(
+    mut scan: MatchScan,
+    filter: MatchFilter,
+    format: PageFormat,
+) -> ApiResult<Body> {
+    let first_batch = scan.read_batch().await?;
+    let later_batches = stream::unfold(scan, |mut scan| async move {
+        let result = scan.read_batch().await;
+        let batch =
+            result.inspect_err(|error| tracing::warn!(error = %error.0, "a listing ends early"));
+        Some((batch.ok()??, scan))
+    });
+    let spawn_encoder = move |batch: MatchBatch| {
+        let filter = filter.clone();
+        tokio::task::spawn_blocking(move || {
+            let mut encoder = PageEncoder::new(format)?;
+            filter.append_batch(&mut encoder, &batch)?;
+            encoder.finish_page(batch.next_start_after.as_deref())
+        })
+    };
+    let encoders = stream::iter(first_batch).chain(later_batches).map(spawn_encoder);
+    Ok(Body::from_stream(encoders.buffered(ENCODING_CONCURRENCY).map(|page| page?)))
 }
 
 fn parse_labels(text: &str) -> ApiResult<Vec<(String, String)>> {
@@ -119,10 +180,10 @@ pub(super) async fn get_overview(State(state): SharedState) -> ApiResult<Json<Ov
 }
 
 /// Returns the overview and the number of pages that it took.
-async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
+async fn compute_overview(state: &Arc<ApiState>) -> ApiResult<(Overview, u32)> {
     let mut match_counts = BTreeMap::new();
     let mut recent_failovers = Vec::new();
-    let mut scan = MatchScan::start_scan(state, ListOptions::default());
+    let mut scan = MatchScan::start_scan(state.clone(), ListOptions::default()).await?;
     let mut match_count = 0;
     while let Some(batch) = scan.read_batch().await? {
         match_count += batch.matches.len();
@@ -139,7 +200,7 @@ async fn compute_overview(state: &ApiState) -> ApiResult<(Overview, u32)> {
         keep_latest_failovers(&mut recent_failovers);
     }
     add_archived_failovers(state, &mut recent_failovers).await?;
-    let hosts = state.describe_hosts(state.read_all_hosts().await?);
+    let hosts = state.describe_hosts(scan.into_hosts());
     let page_count = match_count.div_ceil(MAX_PAGE_LENGTH).max(1) as u32;
     Ok((Overview { hosts, match_counts, recent_failovers }, page_count))
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ListOptions, RecordPages, Versioned};
+use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
 use super::ApiState;
@@ -25,44 +26,57 @@ const EXTRA_STATUS_COUNT: usize = 512;
 pub(super) struct MatchBatch {
     pub(super) matches: Vec<StoredMatch>,
     pub(super) hosts: Arc<HostTable>,
-}
-
-/// A read of the matches in a range of names.
-pub(super) struct MatchScan<'a> {
-    state: &'a ApiState,
-    records: RecordPages<MatchRecord>,
-    statuses: StatusCursor,
-    hosts: Option<Arc<HostTable>>,
-    /// The last name that the batches so far cover, if another match follows it.
+    /// The last name that the batch covers, if another match follows it.
     pub(super) next_start_after: Option<String>,
 }
 
-impl<'a> MatchScan<'a> {
-    pub(super) fn start_scan(state: &'a ApiState, options: ListOptions) -> Self {
+/// A read of the matches in a range of names.
+pub(super) struct MatchScan {
+    state: Arc<ApiState>,
+    records: RecordPages<MatchRecord>,
+    statuses: StatusCursor,
+    hosts: Arc<HostTable>,
+    /// The revision up to which `hosts` reflects every write.
+    hosts_revision: Revision,
+}
+
+impl MatchScan {
+    pub(super) async fn start_scan(state: Arc<ApiState>, options: ListOptions) -> ApiResult<Self> {
         let records = state.arbiter.start_listing(options.clone());
         let statuses = StatusCursor::new(&state.arbiter, options);
-        Self { state, records, statuses, hosts: None, next_start_after: None }
+        // The batches arrive in the background, also while failed hosts are probed.
+        let Versioned { value: hosts, revision: hosts_revision } =
+            state.read_versioned_hosts().await?;
+        let hosts = Arc::new(hosts);
+        Ok(Self { state, records, statuses, hosts, hosts_revision })
+    }
+
+    /// Returns the hosts of the latest batch.
+    pub(super) fn into_hosts(self) -> HostTable {
+        Arc::unwrap_or_clone(self.hosts)
     }
 
     /// Returns the next batch, or `None` at the end of the range.
     pub(super) async fn read_batch(&mut self) -> ApiResult<Option<MatchBatch>> {
         let Some(page) = self.records.receive_page().await? else { return Ok(None) };
-        self.next_start_after = page.last_name.filter(|_| page.has_more);
+        let next_start_after = page.last_name.filter(|_| page.has_more);
         let mut matches = Vec::with_capacity(page.records.len());
+        let mut are_hosts_outdated = false;
         for (name, record) in page.records {
-            matches.push(StoredMatch::new(record, self.statuses.take_status(&name).await?));
+            let status = self.statuses.take_status(&name).await?;
+            let status_revision = status.as_ref().map(|it| it.revision).unwrap_or_default();
+            let is_newer = record.revision.max(status_revision) > self.hosts_revision;
+            let stored = StoredMatch::new(record, status);
+            // A table that is older than a record cannot show that one of its hosts has failed.
+            are_hosts_outdated |= is_newer && !self.is_healthy(&stored, &self.hosts);
+            matches.push(stored);
         }
-        // A table that is older than a record cannot show that one of its hosts has failed.
-        let hosts = match self.hosts.take() {
-            Some(hosts) if matches.iter().all(|it| self.is_healthy(it, &hosts)) => hosts,
-            _ => {
-                let hosts = self.state.read_all_hosts().await?;
-                self.settle_orphans(&mut matches, &hosts).await?;
-                Arc::new(hosts)
-            }
-        };
-        self.hosts = Some(hosts.clone());
-        Ok(Some(MatchBatch { matches, hosts }))
+        if are_hosts_outdated {
+            let hosts = self.state.read_versioned_hosts().await?;
+            (self.hosts, self.hosts_revision) = (Arc::new(hosts.value), hosts.revision);
+        }
+        self.settle_orphans(&mut matches, &self.hosts).await?;
+        Ok(Some(MatchBatch { matches, hosts: self.hosts.clone(), next_start_after }))
     }
 
     /// Returns whether no failure in `hosts` affects the summary or the record of the match.
@@ -81,7 +95,7 @@ impl<'a> MatchScan<'a> {
         matches: &mut Vec<StoredMatch>,
         hosts: &HostTable,
     ) -> ApiResult<()> {
-        let state = self.state;
+        let state = &self.state;
         let orphans: Vec<_> =
             matches.extract_if(.., |it| state.needs_settlement(&it.record.value, hosts)).collect();
         if orphans.is_empty() {

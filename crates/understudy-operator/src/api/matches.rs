@@ -141,7 +141,7 @@ pub struct ListMatchesQuery {
     pub labels: Option<String>,
     /// Starts after this name: the `next_start_after` of the preceding page.
     pub start_after: Option<String>,
-    /// The number of matches to examine, from 1 to 32,768. The default is 32,768.
+    /// The number of matches to examine, from 1 to 32,768. The default is 32,768, or all in a stream.
     pub limit: Option<usize>,
 }
 

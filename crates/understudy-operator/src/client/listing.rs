@@ -2,17 +2,16 @@
 
 use std::convert::identity;
 use std::fmt::Display;
+use std::io::{self, BufRead, Write};
 
-use bytes::Bytes;
-use futures_util::future::OptionFuture;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use hyper::header::CONTENT_ENCODING;
 use hyper::{Method, Response};
 
-use super::transport::{ApiRequest, decode_body, read_body};
+use super::transport::{ApiRequest, convert_body_error, decode_body};
 use super::{ApiClient, ClientError};
-use crate::api::{
-    ErrorCode, ListMatchesQuery, MatchInfo, MatchPage, NEXT_PAGE_HEADER, PAGE_ENCODING,
-};
+use crate::api::{ErrorCode, ListMatchesQuery, MatchInfo, MatchPage, PAGE_ENCODING};
 
 impl ApiClient {
     /// Returns all matches, sorted by name.
@@ -29,50 +28,84 @@ impl ApiClient {
     }
 
     /// Returns the result of `convert` for each page of `query`, in order. A page may be empty.
-    /// `convert` runs on a blocking thread, during the request for the next page.
+    /// `convert` runs on a blocking thread, while the next page arrives.
     pub async fn map_match_pages<T: Send + 'static>(
         &self,
-        query: ListMatchesQuery,
+        mut query: ListMatchesQuery,
         convert: fn(Vec<MatchInfo>) -> T,
     ) -> Result<Vec<T>, ClientError> {
+        let spawn_decoder = move |line: Vec<u8>| {
+            tokio::task::spawn_blocking(move || {
+                let page = decode_body::<MatchPage>(&line);
+                page.map(|page| (convert(page.matches), page.next_start_after))
+            })
+        };
         let mut results = Vec::new();
-        let mut response = self.fetch_page(&query, query.start_after.clone()).await?;
         loop {
-            let header = response.headers().get(NEXT_PAGE_HEADER);
-            let next_name = header.and_then(|value| value.to_str().ok()).map(String::from);
-            let decoder = tokio::task::spawn_blocking(move || {
-                decode_page(&response).map(|page| (convert(page.matches), page.next_start_after))
-            });
-            let prefetch = next_name.map(|name| self.fetch_page(&query, Some(name)));
-            let next_response = OptionFuture::from(prefetch).await.transpose()?;
-            let (result, next_start_after) = decoder.await.map_err(create_decoding_error)??;
-            results.push(result);
-            response = match (next_start_after, next_response) {
-                (None, _) => return Ok(results),
-                (_, Some(next_response)) => next_response,
-                // An agent of an earlier release sends no `NEXT_PAGE_HEADER`.
-                (start_after, None) => self.fetch_page(&query, start_after).await?,
-            };
+            let request =
+                ApiRequest::new(Method::GET, "/v1/matches").set_query(&query).accept_page_stream();
+            let receive = |response| map_body_lines(response, spawn_decoder);
+            let decoders = self.endpoints.send_request(&request, receive).await?;
+            if decoders.is_empty() {
+                return Err(create_decoding_error("the response is empty"));
+            }
+            for decoder in decoders {
+                let (result, next_start_after) = decoder.await.map_err(create_decoding_error)??;
+                results.push(result);
+                query.start_after = next_start_after;
+            }
+            if query.start_after.is_none() {
+                return Ok(results);
+            }
         }
-    }
-
-    async fn fetch_page(
-        &self,
-        query: &ListMatchesQuery,
-        start_after: Option<String>,
-    ) -> Result<Response<Bytes>, ClientError> {
-        let query = ListMatchesQuery { start_after, ..query.clone() };
-        let request = ApiRequest::new(Method::GET, "/v1/matches").set_query(&query);
-        self.endpoints.send_request(&request.accept_compression(), read_body).await
     }
 }
 
-fn decode_page(response: &Response<Bytes>) -> Result<MatchPage, ClientError> {
-    let body = &response.body()[..];
-    if response.headers().get(CONTENT_ENCODING).is_some_and(|value| value == PAGE_ENCODING) {
-        return decode_body(&zstd::decode_all(body).map_err(create_decoding_error)?);
+/// Calls `map_line` with each line of the decompressed body as soon as that line has arrived.
+async fn map_body_lines<T: Send>(
+    response: Response<Incoming>,
+    map_line: impl Fn(Vec<u8>) -> T + Send + Sync,
+) -> Result<Vec<T>, ClientError> {
+    let mut results = Vec::new();
+    let mut splitter =
+        LineSplitter { line: Vec::new(), handle_line: |line| results.push(map_line(line)) };
+    let mut writer: Box<dyn Write + Send> = match response.headers().get(CONTENT_ENCODING) {
+        Some(value) if value == PAGE_ENCODING => Box::new(
+            zstd::stream::write::Decoder::new(&mut splitter).map_err(create_decoding_error)?,
+        ),
+        _ => Box::new(&mut splitter),
+    };
+    let mut body = response.into_body();
+    while let Some(frame) = body.frame().await {
+        if let Some(bytes) = frame.map_err(convert_body_error)?.data_ref() {
+            writer.write_all(bytes).and_then(|()| writer.flush()).map_err(create_decoding_error)?;
+        }
     }
-    decode_body(body)
+    drop(writer);
+    // An agent of an earlier release sends one page without a newline.
+    let remainder = splitter.line;
+    results.extend((!remainder.is_empty()).then(|| map_line(remainder)));
+    Ok(results)
+}
+
+/// Passes each complete line that is written to it to `handle_line`.
+struct LineSplitter<F> {
+    line: Vec<u8>,
+    handle_line: F,
+}
+
+impl<F: FnMut(Vec<u8>)> Write for LineSplitter<F> {
+    fn write(&mut self, mut bytes: &[u8]) -> io::Result<usize> {
+        let length = bytes.read_until(b'\n', &mut self.line)?;
+        if self.line.ends_with(b"\n") {
+            (self.handle_line)(std::mem::take(&mut self.line));
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn create_decoding_error(error: impl Display) -> ClientError {

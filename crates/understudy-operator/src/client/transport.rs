@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::ClientError;
-use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER, PAGE_ENCODING};
+use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER, PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE};
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
 /// The time without a response after which the health of the agent is probed.
@@ -37,7 +37,7 @@ pub struct ApiRequest {
     path_and_query: String,
     body: Bytes,
     is_forwarded: bool,
-    accepts_compression: bool,
+    accepts_page_stream: bool,
 }
 
 impl ApiRequest {
@@ -48,7 +48,7 @@ impl ApiRequest {
             path_and_query: path.into(),
             body: Bytes::new(),
             is_forwarded: false,
-            accepts_compression: false,
+            accepts_page_stream: false,
         }
     }
 
@@ -72,10 +72,10 @@ impl ApiRequest {
         Self { is_forwarded: true, ..self }
     }
 
-    /// Allows the agent to compress the body of the response.
+    /// Allows the agent to respond with a compressed stream of pages.
     #[must_use]
-    pub(super) fn accept_compression(self) -> Self {
-        Self { accepts_compression: true, ..self }
+    pub(super) fn accept_page_stream(self) -> Self {
+        Self { accepts_page_stream: true, ..self }
     }
 }
 
@@ -133,7 +133,8 @@ impl Transport {
         if request.is_forwarded {
             builder = builder.header(FORWARDED_HEADER, "true");
         }
-        if request.accepts_compression {
+        if request.accepts_page_stream {
+            builder = builder.header(ACCEPT, PAGE_STREAM_MEDIA_TYPE);
             builder = builder.header(ACCEPT_ENCODING, PAGE_ENCODING);
         }
         let http_request = builder

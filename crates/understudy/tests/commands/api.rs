@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use understudy_operator::api::{FORWARDED_HEADER, ListMatchesQuery, MatchState};
 use understudy_operator::{AdminConfig, ApiClient};
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord, MatchStatus};
 use understudy_testing::{expect_success, wait_until};
 
 use crate::support::{TIMEOUT, TestCluster, get_text};
@@ -185,8 +185,49 @@ async fn joins_records_and_statuses_across_batches_and_pages() {
             .map(|it| (it.name, it.state, it.spare.is_some(), it.ended_at.is_some()));
         assert!(actual.eq(expected.iter().cloned()), "limit {limit:?}");
     }
+    let (_, single_page) = fetch_json(&cluster, "GET /v1/matches", "");
+    let (token, header) = (load_admin_config(&cluster).token, "Accept: application/x-ndjson");
+    let (_, body) = send_request_with_headers(&cluster, "GET /v1/matches", &token, "", &[header]);
+    let pages: Vec<Value> = body.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(pages.len() > 1 && pages[pages.len() - 1]["next_start_after"].is_null());
+    let streamed_matches = pages.iter().flat_map(|page| page["matches"].as_array().unwrap());
+    assert!(streamed_matches.eq(single_page["matches"].as_array().unwrap()));
     let (_, overview) = fetch_json(&cluster, "GET /v1/overview", "");
     assert_eq!(overview["match_counts"], json!({"protected": expected.len() - 1, "lost": 1}));
+}
+
+#[tokio::test]
+async fn match_on_a_host_that_registers_during_a_scan_is_not_lost() {
+    // More than a scan reads while it waits for its first table of hosts.
+    const COPY_COUNT: usize = 34_000;
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 60s");
+    cluster.start_match("real", "");
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record = arbiter.get_record::<MatchRecord>("real").await.unwrap().unwrap().value;
+    let names = (0..COPY_COUNT).map(|index| format!("copy-{index}")).chain(["moved".into()]);
+    record.descriptor.name = "moved".into();
+    let write_copy = async |name: String| arbiter.put_record(&name, &record).await.unwrap();
+    stream::iter(names).for_each_concurrent(256, &write_copy).await;
+    let probe_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut host = arbiter.get_record::<HostRecord>("host-2").await.unwrap().unwrap().value;
+    host.api_address = probe_listener.local_addr().unwrap();
+    host.compatibility_class = "other-class".into();
+    (host.identity.name, host.identity.agent) = ("probed".into(), AgentId(1));
+    arbiter.put_record("probed", &host).await.unwrap();
+
+    let scan = tokio::task::spawn_blocking(move || {
+        (fetch_json(&cluster, "GET /v1/overview", "").1, cluster)
+    });
+    let probe = probe_listener.accept().await.unwrap();
+    (host.identity.name, host.identity.agent) = ("new".into(), AgentId(2));
+    let liveness = HostLiveness { agent: host.identity.agent, load: Default::default() };
+    arbiter.put_record("new", &liveness).await.unwrap();
+    arbiter.put_record("new", &host).await.unwrap();
+    (record.primary.host, record.backup.host) = (host.identity.clone(), host.identity);
+    arbiter.put_record("moved", &record).await.unwrap();
+    drop(probe);
+    let (overview, _cluster) = scan.await.unwrap();
+    assert_eq!(overview["match_counts"], json!({"protected": COPY_COUNT + 2}));
 }
 
 #[test]
