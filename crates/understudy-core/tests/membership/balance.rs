@@ -132,3 +132,17 @@ fn dead_host_delays_rebalancing_for_30_seconds() {
     workload.run_rebalancer(120);
     assert_refilled(&workload, 0, 50);
 }
+
+#[test]
+fn stays_balanced_under_churn_and_refills_a_rack() {
+    let mut workload = create_loaded_workload(100, 80);
+    for second in 0..60 {
+        workload.replace_matches(50);
+        workload.fleet.assert_balanced(&format!("second {second} of churn"));
+    }
+    let rack: Vec<_> = (0..100).step_by(20).collect();
+    workload.fleet.fail_hosts(&rack);
+    rack.into_iter().for_each(|host| workload.fleet.health[host] = PeerHealth::Alive);
+    workload.run_rebalancer(120);
+    workload.fleet.assert_balanced("after the return of a rack");
+}

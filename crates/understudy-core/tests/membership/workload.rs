@@ -91,15 +91,30 @@ impl Workload {
                 end_steps.pop_front();
                 self.fleet.matches.remove(permanent_count);
             }
-            // Half of the hosts decide from the same loads, as if a move took 0.5 s.
-            if self.step.is_multiple_of(5) {
-                for host in (self.step / 5 % 2..self.liveness.len()).step_by(2) {
-                    self.move_count += usize::from(self.fleet.follow_advice(host));
-                }
-            }
-            self.run_step();
+            self.run_rebalancing_step();
         }
         self.fleet.matches.truncate(permanent_count);
+    }
+
+    /// Rebalances for a second, in which new matches replace the `match_count` oldest.
+    pub fn replace_matches(&mut self, match_count: usize) {
+        for _ in 0..STEPS_PER_SECOND {
+            for _ in 0..match_count / STEPS_PER_SECOND {
+                self.fleet.matches.remove(0);
+                self.start_match();
+            }
+            self.run_rebalancing_step();
+        }
+    }
+
+    fn run_rebalancing_step(&mut self) {
+        // Half of the hosts decide from the same loads, as if a move took 0.5 s.
+        if self.step.is_multiple_of(5) {
+            for host in (self.step / 5 % 2..self.liveness.len()).step_by(2) {
+                self.move_count += usize::from(self.fleet.follow_advice(host));
+            }
+        }
+        self.run_step();
     }
 
     fn start_match(&mut self) {
