@@ -35,6 +35,9 @@ const PIPE_READ_BYTES: usize = 4096;
 /// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
 /// written later, and so raises another readiness event.
 const MAX_PIPE_READ_COUNT: usize = 18;
+/// The pages of both rings are freed after this many records, because a stall fills pages that
+/// ordinary steps never use. The next step then takes one fault in each process for each 4 KiB.
+pub(crate) const RELEASE_RECORD_COUNT: u64 = 512;
 
 /// The reason why a channel is unusable.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -106,6 +109,7 @@ pub fn create_channel() -> io::Result<(AgentEnd, ProcessDescriptors)> {
         outputs: FrameReader::default(),
         unanswered_count: 0,
         has_unflushed_records: false,
+        record_count_since_release: 0,
         diagnostics: VecDeque::new(),
         failure: None,
     };
@@ -125,6 +129,7 @@ pub struct StepEnd {
     /// An upper bound on the outputs to come, so that the process cannot keep a poll loop busy.
     unanswered_count: u64,
     has_unflushed_records: bool,
+    record_count_since_release: u64,
     diagnostics: VecDeque<u8>,
     failure: Option<ChannelError>,
 }
@@ -151,6 +156,8 @@ impl StepEnd {
             if this.records.get_backlog_bytes() > MAX_BACKLOG_BYTES {
                 return Err(ChannelError::BacklogFull);
             }
+            this.release_idle_rings();
+            this.record_count_since_release += 1;
             this.unanswered_count += 1;
             this.has_unflushed_records = true;
             let generation = this.shared.generation.load(SeqCst);
@@ -217,6 +224,15 @@ impl StepEnd {
             return Err(failure.clone());
         }
         operation(self).inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    /// Without an unanswered record, both rings are empty and the process has nothing to write.
+    fn release_idle_rings(&mut self) {
+        if self.record_count_since_release >= RELEASE_RECORD_COUNT && self.unanswered_count == 0 {
+            self.record_count_since_release = 0;
+            self.shared.memory.get_record_ring().release_pages();
+            self.shared.memory.get_output_ring().release_pages();
+        }
     }
 
     fn publish_records(&mut self) -> Result<(), ChannelError> {

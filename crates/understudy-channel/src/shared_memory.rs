@@ -8,9 +8,11 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use rustix::fs::{MemfdFlags, SealFlags};
-use rustix::mm::{MapFlags, ProtFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::thread::futex;
 use understudy_protocol::prefetch::{prefetch_line, prefetch_value};
+
+use crate::control::PAGE_BYTES;
 
 /// Holds half a second of 2,000 inputs/s. Larger records and batches stream through.
 const RECORD_RING_BYTES: usize = 64 << 10;
@@ -94,6 +96,17 @@ impl Ring<'_> {
         for offset in [0, 64, 128, 192] {
             prefetch_line(self.bytes.get().cast::<u8>().wrapping_add(offset));
         }
+    }
+
+    /// Frees the whole pages of the ring, which must be empty. They read as zeros afterwards.
+    pub fn release_pages(&self) {
+        let base = self.bytes.get().cast::<u8>();
+        let offset = base.align_offset(PAGE_BYTES);
+        let length = (self.get_capacity() - offset) / PAGE_BYTES * PAGE_BYTES;
+        // SAFETY: the range is inside the ring, and no reference to it exists. After an error the
+        // pages only stay resident.
+        let _ =
+            unsafe { rustix::mm::madvise(base.add(offset).cast(), length, Advice::LinuxRemove) };
     }
 
     pub fn write_bytes(&self, position: u32, source: &[u8]) {

@@ -10,7 +10,7 @@ use understudy_protocol::ids::ContentHash;
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::time::GuestTime;
 
-use crate::agent::{AgentEnd, ChannelError, StepEnd, create_channel};
+use crate::agent::{AgentEnd, ChannelError, RELEASE_RECORD_COUNT, StepEnd, create_channel};
 use crate::content::ContentClient;
 use crate::descriptors::receive_descriptors;
 use crate::frames::{FrameReader, FrameWriter};
@@ -31,6 +31,29 @@ fn poll_outputs(steps: &mut StepEnd) -> Result<Vec<Vec<u8>>, ChannelError> {
         outputs.push(buffer.clone());
     }
     Ok(outputs)
+}
+
+#[test]
+fn frees_the_pages_of_a_burst_once_every_record_is_answered() {
+    let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
+    let [file, _] = receive_descriptors(descriptors.control.as_fd()).unwrap();
+    let memory = SharedMemory::map_file(file.as_fd()).unwrap();
+    let (mut reader, mut writer) = (FrameReader::default(), FrameWriter::default());
+    let mut measure_after_echo = |record_count: u64| {
+        let (records, mut buffer) = (vec![vec![7; 50]; record_count as usize], Vec::new());
+        for record in &records {
+            steps.submit_record(record);
+            steps.flush_records().unwrap();
+            reader.read_frame(memory.get_record_ring(), MAX_RECORD_BYTES, &mut buffer).unwrap();
+            writer.write_frame(memory.get_output_ring(), 0, &[&buffer]).unwrap();
+            writer.flush_frames(memory.get_output_ring()).unwrap();
+        }
+        assert_eq!(poll_outputs(&mut steps), Ok(records));
+        rustix::fs::fstat(&file).unwrap().st_blocks
+    };
+    let expected_block_count = measure_after_echo(1);
+    assert!(measure_after_echo(2 * RELEASE_RECORD_COUNT) > expected_block_count);
+    assert_eq!(measure_after_echo(1), expected_block_count);
 }
 
 #[test]
