@@ -3,6 +3,7 @@
 //! A failed host restarts with new processes, which hides a leak in any total. The report therefore
 //! also follows the processes that have run from the start.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
@@ -11,7 +12,7 @@ use serde::Serialize;
 const MAX_ROW_COUNT: usize = 10;
 
 /// The use of resources at one time of a long run. Memory is the proportional set size.
-#[derive(Debug, Clone, Copy, Default, Serialize)]
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct ResourceSample {
     /// The time since measurement began.
     pub elapsed_seconds: f64,
@@ -29,6 +30,9 @@ pub struct ResourceSample {
     pub original_replica_count: usize,
     /// The mean growth of those processes since the first sample, or NaN if there is none.
     pub original_replica_growth_mib: f64,
+    /// The memory of each of those processes, by process id. It omits the page cache, because the
+    /// share of a process rises whenever another that maps the same files exits.
+    pub original_mib_by_process: BTreeMap<u32, f64>,
 }
 
 /// The memory of one agent, and the load that explains it.
@@ -45,17 +49,30 @@ pub struct HostSample {
 /// Returns one figure of a sample.
 pub type Figure = fn(&ResourceSample) -> f64;
 
-fn compute_mean(samples: &[ResourceSample], get_figure: impl Fn(&ResourceSample) -> f64) -> f64 {
-    samples.iter().map(get_figure).sum::<f64>() / samples.len() as f64
+fn compute_mean(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let (sum, count) = values.fold((0.0, 0), |(sum, count), value| (sum + value, count + 1));
+    (count > 0).then(|| sum / f64::from(count))
 }
 
 /// Returns the mean of `get_figure` in the last quarter of `samples` less that in the second, or `None`
-/// if either is missing. The first quarter is the warm-up, and the means even out the failures.
-pub fn compute_growth(samples: &[ResourceSample], get_figure: Figure) -> Option<f64> {
+/// if either has no figure. The first quarter is the warm-up, and the means even out the failures.
+pub fn compute_growth(
+    samples: &[ResourceSample],
+    get_figure: impl Fn(&ResourceSample) -> Option<f64>,
+) -> Option<f64> {
     let quarter_length = samples.len() / 4;
-    let early_mean = compute_mean(&samples[quarter_length..2 * quarter_length], get_figure);
-    let late_mean = compute_mean(&samples[samples.len() - quarter_length..], get_figure);
-    Some(late_mean - early_mean).filter(|growth| growth.is_finite())
+    let [early_mean, late_mean] = [quarter_length, samples.len() - quarter_length].map(|start| {
+        compute_mean(samples[start..][..quarter_length].iter().filter_map(&get_figure))
+    });
+    Some(late_mean? - early_mean?)
+}
+
+/// Returns the mean growth of the original replicas that run in the last quarter of `samples`, or `None`
+/// if there is none. Each is compared with itself, so the exit of another does not change the result.
+pub fn compute_original_replica_growth(samples: &[ResourceSample]) -> Option<f64> {
+    compute_mean(samples.first()?.original_mib_by_process.keys().filter_map(|process_id| {
+        compute_growth(samples, |sample| sample.original_mib_by_process.get(process_id).copied())
+    }))
 }
 
 /// Writes `samples`, which is not empty, as a table over time.
@@ -85,7 +102,8 @@ pub fn write_memory_table(
     for part in samples.chunks(samples.len().div_ceil(MAX_ROW_COUNT)) {
         writeln!(formatter)?;
         for (_, precision, get_figure) in columns {
-            write!(formatter, "{:>10.precision$}", compute_mean(part, get_figure))?;
+            let mean = compute_mean(part.iter().map(get_figure)).unwrap_or(f64::NAN);
+            write!(formatter, "{mean:>10.precision$}")?;
         }
     }
     writeln!(formatter)
@@ -99,7 +117,19 @@ mod tests {
         let create_sample =
             |index| ResourceSample { agent_mib: get_mib(f64::from(index)), ..Default::default() };
         let samples: Vec<_> = (0..sample_count).map(create_sample).collect();
-        compute_growth(&samples, |sample| sample.agent_mib)
+        compute_growth(&samples, |sample| Some(sample.agent_mib))
+    }
+
+    /// Each of `replicas` is the number of samples in which a process runs, and its growth per sample.
+    fn compute_replica_growth(replicas: &[(u32, f64)]) -> Option<f64> {
+        let mut samples = vec![ResourceSample::default(); 100];
+        for (process_id, &(sample_count, mib_per_sample)) in (1..).zip(replicas) {
+            for (index, sample) in (0..sample_count).zip(&mut samples) {
+                let mib = f64::from(100 * process_id) + f64::from(index) * mib_per_sample;
+                sample.original_mib_by_process.insert(process_id, mib);
+            }
+        }
+        compute_original_replica_growth(&samples)
     }
 
     #[test]
@@ -111,6 +141,17 @@ mod tests {
     #[test]
     fn growth_is_unknown_without_a_figure_for_both_quarters() {
         assert_eq!(compute_agent_growth(3, |index| index), None);
-        assert_eq!(compute_agent_growth(8, |index| if index < 7.0 { 1.0 } else { f64::NAN }), None);
+        assert_eq!(compute_replica_growth(&[(75, 1.0)]), None);
+    }
+
+    #[test]
+    fn exit_of_a_replica_neither_adds_growth_nor_hides_a_leak() {
+        assert_eq!(compute_replica_growth(&[(60, -1.0), (100, 0.0)]), Some(0.0));
+        assert_eq!(compute_replica_growth(&[(100, 1.0), (60, 9.0)]), Some(50.0));
+    }
+
+    #[test]
+    fn replica_that_exits_in_the_last_quarter_counts() {
+        assert_eq!(compute_replica_growth(&[(80, 1.0)]), Some(40.0));
     }
 }

@@ -21,7 +21,8 @@ pub(super) struct ResourceMeter {
 }
 
 fn measure_process_mib(process_id: u32) -> Result<f64> {
-    Ok(measure_footprint(&[process_id.cast_signed()])?.memory_mib)
+    let footprint = measure_footprint(&[process_id.cast_signed()])?;
+    Ok(footprint.memory_mib - footprint.page_cache_mib)
 }
 
 fn measure_disk_mib(testbed: &Testbed) -> Result<f64> {
@@ -84,6 +85,7 @@ impl ResourceMeter {
             surviving_host,
             original_replica_count: originals.len(),
             original_replica_growth_mib: growth_mib / originals.len() as f64,
+            original_mib_by_process: mib_by_process,
         })
     }
 }

@@ -11,7 +11,7 @@ use super::{ClusterArguments, Environment, get_default_match_count, parse_second
 use crate::experiment::Experiment;
 use crate::load::plan::LoadOptions;
 use crate::report::Report;
-use crate::report::memory::{Figure, ResourceSample, compute_growth};
+use crate::report::memory::{ResourceSample, compute_growth, compute_original_replica_growth};
 use crate::testbed::cpu_load::CpuLoad;
 use crate::testbed::usage::MachineMeter;
 use crate::testbed::{ArbiterKind, DiskContent};
@@ -89,17 +89,18 @@ fn add_memory_targets(report: &mut Report, replica_count: usize) {
     let samples = &report.resources;
     let surviving_replica_count =
         samples.last().map_or(1, |last| last.surviving_host.replica_count.max(1));
-    let figures: [(&str, Figure, usize); 3] = [
-        ("all processes", |sample| sample.agent_mib + sample.replica_mib, replica_count),
-        ("oldest agent", |sample| sample.surviving_host.agent_mib, surviving_replica_count),
-        ("oldest replicas", |sample| sample.original_replica_growth_mib, 1),
-    ];
-    let growths = figures.map(|(subject, get_mib, divisor)| {
-        Some((subject, compute_growth(samples, get_mib)? / divisor as f64))
-    });
-    for (subject, growth_mib) in growths.into_iter().flatten() {
-        let name = format!("T11 growth per replica, {subject} (MiB)");
-        report.add_target(&name, growth_mib, MAX_GROWTH_MIB);
+    let total_growth =
+        compute_growth(samples, |sample| Some(sample.agent_mib + sample.replica_mib));
+    let agent_growth = compute_growth(samples, |sample| Some(sample.surviving_host.agent_mib));
+    for (subject, growth_mib, divisor) in [
+        ("all processes", total_growth, replica_count),
+        ("oldest agent", agent_growth, surviving_replica_count),
+        ("oldest replicas", compute_original_replica_growth(samples), 1),
+    ] {
+        if let Some(growth_mib) = growth_mib {
+            let name = format!("T11 growth per replica, {subject} (MiB)");
+            report.add_target(&name, growth_mib / divisor as f64, MAX_GROWTH_MIB);
+        }
     }
 }
 

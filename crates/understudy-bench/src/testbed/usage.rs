@@ -15,6 +15,9 @@ pub struct Footprint {
     pub descriptor_count: usize,
     /// The proportional set size, which counts a shared page once over all its users.
     pub memory_mib: f64,
+    /// The part of `memory_mib` that is page cache of mapped files. It rises when another user of
+    /// those pages exits, and falls when the kernel evicts them.
+    pub page_cache_mib: f64,
 }
 
 /// Returns the footprint of the processes `process_ids`. One that has exited counts as nothing.
@@ -27,8 +30,13 @@ pub fn measure_footprint(process_ids: &[i32]) -> Result<Footprint> {
             if process.is_alive() {
                 footprint.descriptor_count += process.fd_count()?;
                 let rollup = process.smaps_rollup()?.memory_map_rollup;
-                let bytes: u64 = rollup.iter().filter_map(|map| map.extension.map.get("Pss")).sum();
-                footprint.memory_mib += bytes as f64 / f64::from(1 << 20);
+                let get_mib = |field: &str| {
+                    let bytes: u64 =
+                        rollup.iter().filter_map(|map| map.extension.map.get(field)).sum();
+                    bytes as f64 / f64::from(1 << 20)
+                };
+                footprint.memory_mib += get_mib("Pss");
+                footprint.page_cache_mib += get_mib("Pss_File");
             }
             Ok(())
         };
