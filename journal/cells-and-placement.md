@@ -155,3 +155,31 @@ Real agents and etcd on four cores, for 20 s or 10 s, one run each. 100 agents w
 | 36 | 100 ms | 35 | 73 | 4.5% | 1.9 |
 | 100 | 100 ms | 33 | 65 to 69 | Saturated | |
 | 100 | 500 ms | | | 2.5% | 1.2 |
+
+## Balance with real agents
+
+`cargo bench -p understudy --bench balance` on six cores: real agents, three etcd members, idle matches and a failure timeout of 2 s. One run each, with 59 to 92 starts
+a second, 40 s of churn and racks of up to 3 hosts. Each percentage is the largest distance of any host from the mean, in primaries or in replicas.
+
+| Hosts (cells), matches a host, entry agents | After the starts | Churn a second: samples with all within 10%, worst | Survivors 15 s after a rack failure | All within 10% after its return |
+|---|---|---|---|---|
+| 50 (2), 50, 50 | 4.0% | 20: 18 of 18, 7.6% | 10.9% | 66 s |
+| 50 (2), 50, 30 | 2.0% | 20: 19 of 19, 7.9% | 10.0% | 68 s |
+| 50 (2), 50, 1, `--continuous-churn` | 2.0% | 20: 19 of 19, 5.5% | 5.7% | 24 s |
+| 50 (2), 40, 50 | 5.0% | 20: 16 of 19, **12.4%** | 17.5% | 63 s |
+| 81 (3), 12, 81 | **25%**; 8.3% after 18 s | 1: 4 of 20, **16.7%** | 20.4% | 45 s |
+
+The last row resembles the 900 hosts, which were listed under churn at most 31 s after a rack failure, when that rack still had 0 to 4 replicas a host. Here 51 of 78 survivors were within 10% at such
+a time, and all 81 hosts later. At 12 matches a host, two ends in a row exceed 10%, whatever placement does.
+
+I guessed that the least loaded of eight hosts instead of four would remove the misses under churn at 40 matches. In the simulation, over three seeds, the worst sample was 10.0% to 12.5% against 10.0%,
+so placement is unchanged.
+
+100 hosts saturated the six cores during the starts. So did 50 hosts with 80 matches each, which were within 1.2% after their starts. I ended both runs. In the second, shards took 29% of the CPU,
+workers 24%, the memory monitor 16% and heartbeats 12%.
+
+## One wrong scan of the liveness records
+
+A resumed etcd leader can revoke the records of running agents (`scale.md`), and an agent that scanned then formed other cells. Now a host counts as dead for cells only after two scans 9 s apart.
+An agent that misses over a quarter of the records scans again after those 9 s, instead of up to 90 s later. The cost is that cells re-form 9 s later after a real mass failure, also for an agent that starts then.
+One scan still keeps an agent from choosing a host of another cell, which is the safe error.

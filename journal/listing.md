@@ -66,3 +66,31 @@ idle cores in the fleet.
 
 The remaining 0.45 s above the roofline are the first read and the last batch of each page, and the decoding of the last page.
 Removing them needs a streamed response, which cannot report a late failure of the arbiter with a status code. That was not tried.
+
+## A stream of pages
+
+The benchmark now has the busy loops (`--busy-cores`) and a failed rack, whose 20 hosts have no liveness records and leave probes unanswered.
+With both, a listing took up to 2.75 s. The probes began only after the first batch and stopped the pipeline for 0.5 s, and every batch reread the hosts.
+
+- **The hosts are read first,** and four batches instead of two arrive during the probes. The table is read again only for an unhealthy match whose record
+  or status has a later revision than the table. For an older record the table already is "read after the record".
+- **Pages are streamed.** A profile was flat: no symbol had over 5%. CPU samples by process in steps of 50 ms showed the cause instead. etcd was idle for about 0.2 s at
+  the end of each page, the agent for 0.15 s at its start, and both for the 0.25 s in which the command decoded the last page. Now each batch is a line and a zstd
+  frame of one response. My objection above was wrong: after a late failure the stream just ends, and the client's next request gets the status code.
+  An earlier agent answers with one page, which is a stream of one line, so the next-page header and its fallback are gone.
+
+Seconds, on 4 cores that also ran builds of low priority. Old and new ran alternately with busy loops, three times each with two listings of each format. The other rows
+ran once, with three listings. Only the old build had link-time optimisation.
+
+| Build and link | All hosts up | A failed rack |
+|---|---|---|
+| Old, 45 MiB/s, busy loops | 1.54 to 2.19 | 1.89 to 2.75 |
+| Only the hosts read first, likewise | 1.82 to 2.20 | 1.97 to 2.26 |
+| **New, likewise** | 1.37 to 1.69 | 1.24 to 1.69 |
+| New, likewise, at a load average above 100 | 1.58 to 1.90 | 1.55 to 1.92 |
+| New, 45 MiB/s | 1.05 to 1.27 | 1.09 to 1.23 |
+| New, 100 MiB/s | 0.66 to 0.82 | 0.88 to 1.00 |
+
+The peak memory of the agent grew from 80 to 84 MiB to 95 to 98 MiB, and reaches 127 MiB without a link limit. A client that stops reading holds those batches until
+it disconnects. The roofline at 45 MiB/s is 0.87 s. The link probably idles while etcd prepares a batch, since a request needs the last key of the one before.
+The keys of the statuses could serve as split points; that was not built.
