@@ -293,7 +293,8 @@ impl Replica {
             Err(error) => return self.fail_process(format!("invalid step output: {error}")),
         };
         let status = &self.execution.facts.status;
-        if let Some(upstream) = &mut self.upstream {
+        let is_replayed = self.sealed_step.is_none_or(|sealed_step| status.step <= sealed_step);
+        if let Some(upstream) = self.upstream.as_mut().filter(|_| is_replayed) {
             upstream.was_preempted |= status.was_preempted;
             return;
         }

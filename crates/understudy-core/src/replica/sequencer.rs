@@ -247,14 +247,19 @@ impl Replica {
     /// Appends the next record if one is due. Only one step runs at a time, because the clock sample
     /// depends on the timers that the preceding step has set.
     pub(super) fn append_record<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if self.role != Role::Primary
-            || !self.execution.is_idle()
-            || self.execution.facts.status.exit_status.is_some()
-            || self.is_paused(turn.now)
-        {
+        if !self.execution.is_idle() || self.execution.facts.status.exit_status.is_some() {
             return;
         }
-        let Some(trigger) = self.find_trigger(turn) else { return };
+        let trigger = match self.role {
+            Role::Primary if !self.is_paused(turn.now) => self.find_trigger(turn),
+            Role::Backup if self.is_takeover_step_due(turn.now) => {
+                // Players wait for this step, so it gets no memory digest.
+                self.sequencer.memory_digested_at = turn.now;
+                Some(Trigger::Timer)
+            }
+            _ => None,
+        };
+        let Some(trigger) = trigger else { return };
 
         let (sequencer, facts) = (&mut self.sequencer, &mut self.execution.facts);
         let urgency = self.sessions.get_pending_urgency();
@@ -384,6 +389,18 @@ impl Replica {
             && self.get_tick_interval().is_some()
             && deadline - now <= MAX_COLLECTING_TIME
             && (!status.wakes_on_input || self.sequencer.can_inputs_wait(deadline))
+    }
+
+    /// Returns whether a backup that has sent its claim runs its overdue timer now, so that the first
+    /// update is verified when the claim is decided. It holds the output as a sealed primary does, and
+    /// it either wins or retires. See journal/takeover-step.md.
+    fn is_takeover_step_due(&self, now: HostTime) -> bool {
+        let status = &self.execution.facts.status;
+        self.arbiter.claim.is_some()
+            && self.sealed_step == Some(self.execution.submitted_step)
+            && !self.reconfiguration.is_holding_steps()
+            && status.file_request.is_none()
+            && status.next_timer.is_some_and(|timer| self.clock.get_due_time(timer) <= now)
     }
 
     fn is_paused(&self, now: HostTime) -> bool {

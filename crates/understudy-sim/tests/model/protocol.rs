@@ -168,7 +168,7 @@ impl Protocol {
         match action {
             Action::Append(id) => {
                 let replica = &mut replicas[usize::from(id)];
-                require(replica.role == Role::Primary)?;
+                require(replica.role == Role::Primary || replica.claim.is_some())?;
                 require(replica.log.len() < self.max_step_count)?;
                 replica.log.push(id);
             }

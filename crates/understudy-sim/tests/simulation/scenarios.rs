@@ -63,6 +63,23 @@ fn crash_of_either_member_freezes_the_match_for_less_than_300_ms() {
 }
 
 #[test]
+fn first_tick_of_a_takeover_overlaps_the_claim() {
+    let impairment = Impairment { delay: 20 * MILLISECOND, ..Impairment::default() };
+    let slow_arbiter = Fault::Network(Remote::Arbiter, Direction::Both, impairment);
+    // The crash falls between two ticks, so the backup holds no update that it could send instead.
+    let faults = [
+        plan_fault(START - 1, Backup, slow_arbiter, 1_000),
+        plan_fault(START + 12, Primary, Fault::Crash, 0),
+    ];
+    let slow_down_steps =
+        |scenario: &mut Scenario| scenario.matches[0].step_duration = 20 * MILLISECOND;
+    let outcomes = run_variants(4, &faults, slow_down_steps);
+    // Detection and the claim take 140 ms of the freeze. A step after the claim would add 20 ms.
+    let mean_freeze = outcomes.iter().map(|outcome| outcome.longest_gap).sum::<u64>() / SEED_COUNT;
+    assert!(mean_freeze < 160 * MILLISECOND, "{outcomes:?}");
+}
+
+#[test]
 fn match_survives_a_second_fault_at_each_stage() {
     for stage in Stage::ALL {
         for target in [Seeder, Candidate] {
