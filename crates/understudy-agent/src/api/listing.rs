@@ -10,12 +10,13 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::ListOptions;
 use understudy_operator::api::{
-    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, Overview, RecentFailover,
+    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, NEXT_PAGE_HEADER, Overview,
+    RecentFailover,
 };
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
@@ -62,11 +63,10 @@ pub(super) async fn list_matches(
         ..ListOptions::default()
     };
     let scan = MatchScan::start_scan(state, options).await?;
-    let body = match format.is_stream {
-        true => stream_pages(scan, filter, format).await?,
-        false => encode_single_page(scan, filter, format).await?,
-    };
-    Ok(format.create_response(body))
+    match format.is_stream {
+        true => stream_pages(scan, filter, format).await,
+        false => encode_single_page(scan, filter, format).await,
+    }
 }
 
 /// The conditions that a listed match must meet.
@@ -98,7 +98,7 @@ async fn encode_single_page(
     mut scan: MatchScan,
     filter: MatchFilter,
     format: PageFormat,
-) -> ApiResult<Body> {
+) -> ApiResult<Response> {
     let (mut encoder, mut next_start_after) = (PageEncoder::new(format)?, None);
     while let Some(batch) = scan.read_batch().await? {
         next_start_after.clone_from(&batch.next_start_after);
@@ -106,7 +106,9 @@ async fn encode_single_page(
         let encode_batch = move || filter.append_batch(&mut encoder, &batch).map(|()| encoder);
         encoder = tokio::task::spawn_blocking(encode_batch).await??;
     }
-    Ok(encoder.finish_page(next_start_after.as_deref())?.into())
+    let body = encoder.finish_page(next_start_after.as_deref())?;
+    let next_page_header = next_start_after.map(|name| [(NEXT_PAGE_HEADER, name)]);
+    Ok((next_page_header, format.create_response(body.into())).into_response())
 }
 
 /// Sends each batch as a page. A failure of the arbiter after the first batch ends the stream. The
@@ -115,7 +117,7 @@ async fn stream_pages(
     mut scan: MatchScan,
     filter: MatchFilter,
     format: PageFormat,
-) -> ApiResult<Body> {
+) -> ApiResult<Response> {
     let first_batch = scan.read_batch().await?;
     let later_batches = stream::unfold(scan, |mut scan| async move {
         let result = scan.read_batch().await;
@@ -132,7 +134,8 @@ async fn stream_pages(
         })
     };
     let encoders = stream::iter(first_batch).chain(later_batches).map(spawn_encoder);
-    Ok(Body::from_stream(encoders.buffered(ENCODING_CONCURRENCY).map(|page| page?)))
+    let pages = encoders.buffered(ENCODING_CONCURRENCY).map(|page| page?);
+    Ok(format.create_response(Body::from_stream(pages)))
 }
 
 fn parse_labels(text: &str) -> ApiResult<Vec<(String, String)>> {

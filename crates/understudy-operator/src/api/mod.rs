@@ -15,6 +15,8 @@ pub use start::StartMatchRequest;
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.
 pub const LOG_COMPLETE_HEADER: &str = "understudy-log-complete";
+/// The response header that repeats [`MatchPage::next_start_after`] of a single page, unless that is null.
+pub const NEXT_PAGE_HEADER: &str = "understudy-next-start-after";
 /// The media type of consecutive [`MatchPage`]s, one on each line.
 pub const PAGE_STREAM_MEDIA_TYPE: &str = "application/x-ndjson";
 /// The content coding of a [`MatchPage`], if the request accepts it.

@@ -24,6 +24,17 @@ fn send_request(cluster: &TestCluster, request: &str, token: &str, body: &str) -
     send_request_with_headers(cluster, request, token, body, &[])
 }
 
+fn create_curl_command(cluster: &TestCluster, request: &str, token: &str) -> Command {
+    let (method, path) = request.split_once(' ').unwrap();
+    let address = load_admin_config(cluster).endpoints[0];
+    let mut command = Command::new("curl");
+    command.args(["--silent", "--show-error", "--noproxy", "*", "--write-out", "\n%{http_code}"]);
+    command.arg("--cacert").arg(cluster.get_path("cluster/authority/ca.pem"));
+    command.args(["--request", method, "--header", &format!("Authorization: Bearer {token}")]);
+    command.arg(format!("https://{address}{path}"));
+    command
+}
+
 fn send_request_with_headers(
     cluster: &TestCluster,
     request: &str,
@@ -31,17 +42,12 @@ fn send_request_with_headers(
     body: &str,
     headers: &[&str],
 ) -> (u16, String) {
-    let (method, path) = request.split_once(' ').unwrap();
-    let address = load_admin_config(cluster).endpoints[0];
-    let mut command = Command::new("curl");
-    command.args(["--silent", "--show-error", "--noproxy", "*", "--write-out", "\n%{http_code}"]);
-    command.arg("--cacert").arg(cluster.get_path("cluster/authority/ca.pem"));
-    command.args(["--request", method, "--header", &format!("Authorization: Bearer {token}")]);
+    let mut command = create_curl_command(cluster, request, token);
     command.args(headers.iter().flat_map(|header| ["--header", header]));
     if !body.is_empty() {
         command.args(["--http1.1", "--data-raw", body]);
     }
-    let output = expect_success(command.arg(format!("https://{address}{path}")));
+    let output = expect_success(&mut command);
     let (body, status) = output.rsplit_once('\n').unwrap();
     (status.parse().unwrap(), body.to_owned())
 }
@@ -109,6 +115,9 @@ fn starts_and_pages_matches_and_rejects_bad_requests() {
         (page["matches"].as_array().unwrap().len(), &page["next_start_after"]),
         (2, &json!("b"))
     );
+    let token = load_admin_config(&cluster).token;
+    let mut command = create_curl_command(&cluster, "GET /v1/matches?limit=2", &token);
+    assert!(expect_success(command.arg("--include")).contains("understudy-next-start-after: b"));
     let (_, page) = fetch_json(&cluster, "GET /v1/matches?limit=2&start_after=b", "");
     assert_eq!(
         (&page["matches"][0]["name"], &page["next_start_after"]),
