@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_arbiter::Arbiter;
 use understudy_core::replica::ReplicaContext;
@@ -25,6 +26,7 @@ pub(crate) struct Host {
     pub cluster_key: ClusterKey,
     /// The paths that no match may read.
     pub hidden_paths: Vec<PathBuf>,
+    pub drain_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
     pub arbiter: Arbiter,
     pub membership: Membership,

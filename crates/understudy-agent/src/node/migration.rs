@@ -24,8 +24,12 @@ const DRAIN_CONCURRENCY: usize = 6;
 /// restage so many matches at once that the partners delay their ticks. See journal/drain.md.
 const MAX_MOVE_INTERVAL: Duration = Duration::from_millis(45);
 
-/// The interval is shorter on a host whose moves would otherwise not all start within this time.
+/// The interval is shorter if the moves would otherwise not all start within this time, and within
+/// half of `drain_timeout`.
 const MAX_DRAIN_PACING_TIME: Duration = Duration::from_secs(15);
+
+/// The resolution of the timers of tokio.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(1);
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -54,13 +58,14 @@ fn is_movable(slot: &Slot, advice: &RebalanceAdvice) -> bool {
     }
 }
 
-fn compute_move_interval(replica_count: usize) -> Duration {
-    MAX_DRAIN_PACING_TIME.div_f64(replica_count.max(1) as f64).min(MAX_MOVE_INTERVAL)
+fn compute_move_interval(replica_count: usize, drain_timeout: Duration) -> Duration {
+    let pacing_time = MAX_DRAIN_PACING_TIME.min(drain_timeout / 2);
+    pacing_time.div_f64(replica_count.max(1) as f64).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL)
 }
 
 /// Yields `match_ids` at the pace of a drain. The time that a slow move takes is not made up.
-fn pace_moves(match_ids: Vec<MatchId>) -> impl Stream<Item = MatchId> {
-    let mut interval = tokio::time::interval(compute_move_interval(match_ids.len()));
+fn pace_moves(match_ids: Vec<MatchId>, drain_timeout: Duration) -> impl Stream<Item = MatchId> {
+    let mut interval = tokio::time::interval(compute_move_interval(match_ids.len(), drain_timeout));
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     stream::unfold((match_ids.into_iter(), interval), async |(mut match_ids, mut interval)| {
         let id = match_ids.next()?;
@@ -152,7 +157,7 @@ impl Node {
         while is_cordoned() {
             let match_ids =
                 collect_from_replicas(host, |slot| slot.replica.get_descriptor().id).await;
-            pace_moves(match_ids.clone())
+            pace_moves(match_ids.clone(), host.drain_timeout)
                 .take_while(|_| std::future::ready(is_cordoned()))
                 .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
                     if let Err(error @ CommandError::MigrationTimeout) =
@@ -178,11 +183,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_drain_spaces_its_moves_within_a_bounded_time() {
-        for (replica_count, expected_milliseconds) in
-            [(0, 0), (1, 0), (301, 13_500), (3_000, 14_995)]
-        {
+        let cases =
+            [(0, 60, 0), (301, 60, 13_500), (3_000, 60, 14_995), (250, 10, 4_980), (3, 0, 2)];
+        for (replica_count, timeout_seconds, expected_milliseconds) in cases {
             let started_at = tokio::time::Instant::now();
-            let moves = pace_moves(vec![MatchId(1); replica_count]);
+            let moves =
+                pace_moves(vec![MatchId(1); replica_count], Duration::from_secs(timeout_seconds));
             assert_eq!(moves.count().await, replica_count);
             assert_eq!(started_at.elapsed().as_millis(), expected_milliseconds);
         }

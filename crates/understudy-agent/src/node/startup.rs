@@ -125,6 +125,7 @@ impl Node {
             identity,
             cluster_key,
             hidden_paths: list_hidden_paths(config),
+            drain_timeout: config.limits.get_drain_timeout(),
             runtime: tokio::runtime::Handle::current(),
             arbiter: arbiter.clone(),
             membership,
