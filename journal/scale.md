@@ -99,6 +99,6 @@ Placement still believes a scan that falls into those seconds. Such an agent may
 The p99 fell from 914 ms to 577 to 622 ms, and the links still bound it. I scheduled four deaths at fixed times, too tightly: three came before half of the
 matches had started. The budget then allowed one more, so there are three valid deaths instead of five. 997.6 of the 1,000 core-hours are spent.
 
-**Open.** In one of the early deaths, a survivor counted the host of a spare as failed 0.15 s into seeding, and sent a whole snapshot elsewhere, which took 2 s. The
-likely cause is heartbeats that waited behind the seeding in the tunnel of the VM, which ignores packet marks. A larger match would have broken P5. Keeping the transfer
-while it makes progress, whatever the detector says, has not been tried.
+In one of the early deaths, a survivor counted the host of a spare as failed 0.15 s into seeding, and sent a whole snapshot elsewhere, which took 2 s. The
+likely cause is heartbeats that waited behind the seeding in the tunnel of the VM, which ignores packet marks. A larger match would have broken P5.
+[false-verdicts-in-seeding.md](false-verdicts-in-seeding.md) has the reproduction and the fix.
