@@ -70,9 +70,15 @@ pub fn compute_growth(
 /// Returns the mean growth of the original replicas that run in the last quarter of `samples`, or `None`
 /// if there is none. Each is compared with itself, so the exit of another does not change the result.
 pub fn compute_original_replica_growth(samples: &[ResourceSample]) -> Option<f64> {
-    compute_mean(samples.first()?.original_mib_by_process.keys().filter_map(|process_id| {
-        compute_growth(samples, |sample| sample.original_mib_by_process.get(process_id).copied())
-    }))
+    let compute_mean_growth = |selection: &ResourceSample| {
+        compute_mean(selection.original_mib_by_process.keys().filter_map(|process_id| {
+            compute_growth(samples, |sample| {
+                sample.original_mib_by_process.get(process_id).copied()
+            })
+        }))
+    };
+    // A replica that exits early has less time to leak, so it must not lower the mean of the others.
+    [samples.first()?, samples.last()?].into_iter().filter_map(compute_mean_growth).reduce(f64::max)
 }
 
 /// Writes `samples`, which is not empty, as a table over time.
@@ -148,6 +154,7 @@ mod tests {
     fn exit_of_a_replica_neither_adds_growth_nor_hides_a_leak() {
         assert_eq!(compute_replica_growth(&[(60, -1.0), (100, 0.0)]), Some(0.0));
         assert_eq!(compute_replica_growth(&[(100, 1.0), (60, 9.0)]), Some(50.0));
+        assert_eq!(compute_replica_growth(&[(76, 1.0), (100, 1.0)]), Some(50.0));
     }
 
     #[test]
