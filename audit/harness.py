@@ -202,6 +202,11 @@ class Harness:
         if not wait_until(lambda: not list_unprotected(), 30, 0.2):
             raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
 
+    def record_stored_console(self, name: str, host: str) -> None:
+        """Records the file that `host` serves for `match logs`, even if it cannot answer now."""
+        (path,) = self.cluster.get_host_directory(host).glob("state/matches/*/console*")
+        self.record.outcomes[name].log_prefixes.append(path.read_text())
+
     def expect_matches_ended(self) -> None:
         """Requires the state `ended` of every match that is not lost within END_LIMIT_SECONDS."""
         names = [name for name, o in self.record.outcomes.items() if o.loss_time is None]

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+from etcd_relay import EtcdRelay
 from record import Interval, Members, Record
 
 ETCD_CLIENT_PORTS = (2379, 2381, 2383)
@@ -72,6 +73,7 @@ class Cluster:
         self.options: list[str] = []
         self.etcd_flags = RECOMMENDED_ETCD_FLAGS
         self.etcd_pids: list[int] = []
+        self.etcd_relay: EtcdRelay | None = None
         # Seconds that a time namespace adds to CLOCK_MONOTONIC of each host.
         self.clock_offsets: dict[str, int] = {}
         self.open_outages: dict[int, Interval] = {}
@@ -113,10 +115,13 @@ class Cluster:
             members = Members(entry["epoch"], entry["primary"], entry["backup"])
             self.record.listed_members.setdefault(name, []).append(members)
 
-    def read_metric(self, host: str, series: str) -> float:
+    def connect_api(self, host: str) -> http.client.HTTPSConnection:
         context = ssl.create_default_context(cafile=self.state_directory / "authority/ca.pem")
         ip, port = self.get_address(host, "api")
-        connection = http.client.HTTPSConnection(ip, port, timeout=5, context=context)
+        return http.client.HTTPSConnection(ip, port, timeout=5, context=context)
+
+    def read_metric(self, host: str, series: str) -> float:
+        connection = self.connect_api(host)
         connection.request("GET", "/metrics")
         lines = connection.getresponse().read().decode().splitlines()
         return next(float(line.split()[-1]) for line in lines if line.startswith(f"{series} "))
@@ -135,6 +140,8 @@ class Cluster:
             self.etcd_pids.append(process.pid)
         if not wait_until(self.find_etcd_leader, 20):
             raise RuntimeError("etcd elected no leader within 20 s")
+        if self.etcd_relay is not None:
+            urls = list(map(self.etcd_relay.add_member, ETCD_CLIENT_PORTS))
         self.options += ["--etcd", ",".join(urls)]
 
     def find_etcd_leader(self) -> int | None:
@@ -191,9 +198,11 @@ class Cluster:
     def get_arbiter_pid(self) -> int:
         return int((self.state_directory / "arbiter" / "pid").read_text())
 
+    def read_settings(self, host: str) -> dict[str, Any]:
+        return tomllib.loads((self.get_host_directory(host) / "agent.toml").read_text())
+
     def get_address(self, host: str, purpose: str) -> tuple[str, int]:
-        settings = tomllib.loads((self.get_host_directory(host) / "agent.toml").read_text())
-        ip, port = settings[f"{purpose}_address"].split(":")
+        ip, port = self.read_settings(host)[f"{purpose}_address"].split(":")
         return ip, int(port)
 
     def log_fault(self, description: str) -> None:

@@ -109,7 +109,7 @@ class Outcome:
     is_drift_expected: bool = False
     loss_time: float | None = None  # When the scenario killed both members.
     has_exited_early: bool = False
-    # What `match logs` printed while the match ran.
+    # What `match logs` printed, or a host had stored for it, while the match ran.
     log_prefixes: list[str] = field(default_factory=list)
     tick_logs: dict[str, str] = field(default_factory=dict)
 

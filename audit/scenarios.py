@@ -8,10 +8,19 @@ from functools import partial
 from itertools import pairwise, product
 
 from closing_player import PROVOKED_REASONS, ClosingPlayer
+from etcd_relay import EtcdRelay
 from harness import Harness
+from listing import (
+    COPY_NAMES,
+    check_list_command,
+    copy_match_record,
+    delete_record_copies,
+    expect_all_names,
+    read_page_stream,
+)
 from local_cluster import send_signal, wait_until
 from player_process import PlayerProcess
-from protocol_player import ProtocolPlayer
+from protocol_player import AGENT_DATA, ProtocolPlayer
 from record import Interval
 
 SCENARIOS: dict[str, Callable[[Harness], None]] = {}
@@ -1032,3 +1041,211 @@ def fail_racing_members(harness: Harness) -> None:
         else:
             cluster.resume_hosts(first)
             harness.wait_for_protection()
+
+
+def delay_takeover_claims(
+    harness: Harness, decide_claim: Callable[[EtcdRelay, str, str], None]
+) -> None:
+    """Pauses the primary and delays the claim of the backup, which runs one step meanwhile.
+
+    `decide_claim` receives the relay and the hosts of the primary and of the backup.
+    """
+    relay = harness.cluster.etcd_relay = EtcdRelay()
+    cluster = harness.start_fleet(4, match_count=1, has_etcd=True)
+
+    def is_claim_without(host: str, request: bytes) -> bool:
+        is_record = b"matches/match-0" in request and b'"version"' in request
+        return is_record and host.encode() not in request
+
+    for delay in (0, 0.02, 0.1, 0.4, 1, 2.5):
+        harness.wait_for_protection()
+        epoch, primary, backup = harness.get_members("match-0")
+        relay.hold_requests(partial(is_claim_without, primary))
+        cluster.stop_hosts(primary)
+        with harness.exempt_matches(["match-0"], is_held=True):
+            if not wait_until(lambda: relay.held_frames, 3, 0.002):
+                raise RuntimeError(f"{backup} sent no claim within 3 s")
+            cluster.log_fault(f"delay the claim of {backup}")
+            time.sleep(delay)
+            harness.record_stored_console("match-0", backup)
+            members = harness.get_members("match-0")
+            harness.expect_true("P4.claim", members.epoch == epoch, f"{members} precedes its claim")
+        decide_claim(relay, primary, backup)
+    harness.wait_for_protection()
+
+
+@register_scenario
+def win_delayed_claims(harness: Harness) -> None:
+    def decide_claim(relay: EtcdRelay, primary: str, _: str) -> None:
+        relay.release_requests()
+        harness.wait_for_progress()
+        harness.cluster.resume_hosts(primary)
+
+    delay_takeover_claims(harness, decide_claim)
+
+
+@register_scenario
+def lose_delayed_claims(harness: Harness) -> None:
+    """The old primary returns and wins, so the step of the backup is discarded."""
+
+    def decide_claim(relay: EtcdRelay, primary: str, backup: str) -> None:
+        harness.cluster.resume_hosts(primary)
+        harness.wait_for_progress()
+        members = harness.get_members("match-0")
+        harness.expect_true("P4.claim", members.primary == primary, f"{members} has no claim")
+        relay.release_requests()
+        harness.wait_for_protection()
+        harness.record_stored_console("match-0", backup)
+        # The match continues from the pages and the console file of the host that ran the step.
+        harness.cluster.run_command("match", "migrate", "match-0", "--to", backup)
+
+    delay_takeover_claims(harness, decide_claim)
+
+
+@register_scenario
+def kill_claimants(harness: Harness) -> None:
+    """The claim of a dead backup arrives before, during or after the claim of the old primary."""
+    offsets = iter((0, 1, 0.1, 0, 0.2, 0))
+
+    def decide_claim(relay: EtcdRelay, primary: str, backup: str) -> None:
+        harness.cluster.stop_hosts(backup)
+        harness.cluster.resume_hosts(primary)
+        time.sleep(next(offsets))
+        relay.release_requests()
+        fail_and_restart(harness, backup)
+
+    delay_takeover_claims(harness, decide_claim)
+
+
+@register_scenario
+def return_spares_during_failovers(harness: Harness) -> None:
+    """The spare's host is briefly silent, and a whole snapshot on the only other host takes 12 s."""
+    cluster = harness.start_fleet(4, match_count=0)
+    cluster.run_command(*harness.build_start_command("large", 0)[:-2], "128", "0")
+    harness.connect_matches(["large"])
+    for role, offset, is_paused in product(("primary", "backup"), (0, 0.07), (True, False)):
+        harness.wait_for_protection()
+        match = cluster.list_matches()["large"]
+        spare = match["spare"]
+        (target,) = set(cluster.hosts) - {match["primary"], match["backup"], spare}
+        target_port, spare_port = (cluster.get_address(h, "peer")[1] for h in (target, spare))
+        rate_limit = [f"tcp dport {target_port} limit rate over 10 mbytes/second"]
+        cluster.drop_packets(f"limit transfers to {target}", rate_limit)
+        cluster.stop_hosts(match[role])
+        time.sleep(offset)
+        with harness.exempt_matches(["large"]):
+            if is_paused:
+                cluster.stop_hosts(spare)
+            else:
+                cluster.drop_packets(f"drop datagrams to {spare}", [f"udp dport {spare_port}"])
+            time.sleep(1.3)  # Exceeds the timeout of a host that hears few of its partners.
+            cluster.heal_network()
+        cluster.drop_packets(f"limit transfers to {target}", rate_limit)
+        cluster.resume_hosts(spare)
+        harness.wait_for_progress()
+        cluster.heal_network()
+        fail_and_restart(harness, match[role])
+
+
+@register_scenario
+def fail_hosts_during_paced_drains(harness: Harness) -> None:
+    """The draining host or another fails after the first of about 15 moves, and before the last."""
+    cluster = harness.start_fleet(4, match_count=0)
+    names = [f"match-{index}" for index in range(30)]
+    list(harness.pool.map(partial(harness.start_match, profile_index=1), names))
+    harness.prepare_matches(names)
+    groups = [harness.build_player_group(name, 15) for name in names]
+    harness.player_processes = [PlayerProcess(groups[index::3]) for index in range(3)]
+
+    def count_members(host: str) -> int:
+        return sum(host in (m["primary"], m["backup"]) for m in cluster.list_matches().values())
+
+    def has_fewer_members(host: str, initial_count: int) -> bool:
+        return count_members(host) < initial_count
+
+    interrupted_count = 0
+    for offset, is_source in product((0, 0.1, 0.25), (False, True)):
+        harness.wait_for_protection()
+        host = max(cluster.hosts, key=count_members)
+        others = [other for other in cluster.hosts if other != host]
+        failed_host = host if is_source else harness.random.choice(others)
+        initial_count = count_members(host)
+        cluster.log_fault(f"drain {initial_count} members from {host}")
+        drain = harness.pool.submit(cluster.try_command, "host", "drain", host, "--timeout", "30s")
+        wait_until(partial(has_fewer_members, host, initial_count), 5, 0.01)
+        time.sleep(offset)
+        cluster.stop_hosts(failed_host)
+        interrupted_count += not drain.done()
+        time.sleep(3.5)  # Exceeds the limit of P5, so no match can wait for the host.
+        if not is_source:
+            result = drain.result()
+            harness.expect_true("drain", result.returncode == 0, result.stderr)
+            replicas = cluster.query_json("host", "replicas", host)
+            harness.expect_true("drain.empty", not replicas, f"{host} holds {replicas}")
+        fail_and_restart(harness, failed_host)
+        drain.result()
+        cluster.run_command("host", "uncordon", host)
+    harness.expect_true("scenario", interrupted_count > 0, "every drain ended before its fault")
+    print(f"  {interrupted_count} of 6 faults interrupted a drain")
+
+
+@register_scenario
+def interrupt_listings(harness: Harness) -> None:
+    """The arbiter or the serving agent fails after the first or second page of a listing."""
+    relay = harness.cluster.etcd_relay = EtcdRelay()
+    cluster = harness.start_fleet(4, match_count=1, has_etcd=True)
+    host, *others = cluster.hosts
+    key_prefix = cluster.read_settings(host)["arbiter"]["key_prefix"] + "matches/"
+    copy_match_record(key_prefix, "match-0")
+    other_api_selectors = [
+        f"tcp flags syn tcp dport {cluster.get_address(other, 'api')[1]}" for other in others
+    ]
+
+    def hold_pages_after(name: str) -> None:
+        cluster.log_fault(f"delay the pages after {name}")
+        relay.hold_requests(lambda request: f"matches/{name}\0".encode() in request)
+
+    short_stream_count = 0
+    for last_name in (COPY_NAMES[8191], COPY_NAMES[16383]):
+        hold_pages_after(last_name)
+        stream = read_page_stream(cluster, "")
+        harness.expect_true("list.error", not check_list_command(harness), "no error was reported")
+        relay.release_requests()
+        if stream is not None:
+            short_stream_count += 1
+            names, cursor = stream
+            if cursor and (remainder := read_page_stream(cluster, f"?start_after={cursor}")):
+                names += remainder[0]
+            expect_all_names(harness, "the continued stream", names)
+        for number in (None, signal.SIGSTOP, signal.SIGKILL):
+            hold_pages_after(last_name)
+            cluster.drop_packets(f"direct new API clients to {host}", other_api_selectors)
+            command = harness.pool.submit(check_list_command, harness)
+            if not wait_until(lambda: relay.held_frames, 10):
+                raise RuntimeError(f"no agent requested the page after {last_name} within 10 s")
+            cluster.heal_network()
+            time.sleep(2.5 if number is None else 0.5)  # A page has a timeout of 2 s.
+            if number is not None:
+                cluster.halt_process(-cluster.get_agent_pid(host), number, host)
+            relay.release_requests()
+            command.result()
+            if number is not None:
+                fail_and_restart(harness, host)
+    harness.expect_true("scenario", short_stream_count > 0, "no stream ended after a page")
+    delete_record_copies(key_prefix)
+
+
+@register_scenario
+def fail_hosts_before_join_acceptance(harness: Harness) -> None:
+    """The primary logs new sessions, and fails before their players receive a data packet."""
+    cluster = harness.start_fleet(4, match_count=1)
+    for _ in range(3):
+        host = harness.get_members("match-0").primary
+        # The packet type follows the 64 bits of the UDP header.
+        selector = f"udp sport {cluster.get_address(host, 'player')[1]} @th,64,8 {AGENT_DATA}"
+        cluster.drop_packets(f"drop the data packets of {host}", [selector])
+        harness.join_players("match-0", 20)
+        time.sleep(0.7)
+        cluster.stop_hosts(host)
+        cluster.heal_network()
+        fail_and_restart(harness, host)

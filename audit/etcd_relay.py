@@ -1,0 +1,70 @@
+"""A relay between the agents and etcd, which delays single gRPC requests and passes all others."""
+
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+HTTP2_PREFACE_BYTES, FRAME_HEADER_BYTES, DATA_FRAME_TYPE = 24, 9, 0
+
+
+def start_thread(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
+
+
+def forward_responses(member: socket.socket, agent: socket.socket) -> None:
+    with suppress(OSError):
+        while data := member.recv(1 << 16):
+            agent.sendall(data)
+        agent.shutdown(socket.SHUT_RDWR)
+
+
+class EtcdRelay:
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.is_selected: Callable[[bytes], bool] | None = None
+        # The delayed frames of each connection and HTTP/2 stream. An agent retries a few times a second.
+        self.held_frames: dict[tuple[socket.socket, bytes], bytes] = {}
+
+    def add_member(self, port: int) -> str:
+        """Returns a URL that leads to the etcd member at `port`."""
+        listener = socket.create_server(("127.0.0.1", 0))
+        start_thread(self.accept_agents, listener, port)
+        return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    def accept_agents(self, listener: socket.socket, port: int) -> None:
+        while True:
+            agent, member = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for connection in (agent, member):
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            start_thread(self.forward_requests, agent, member)
+            start_thread(forward_responses, member, agent)
+
+    def forward_requests(self, agent: socket.socket, member: socket.socket) -> None:
+        """Leaves `member` open, so that a delayed request can arrive after the death of its agent."""
+        with suppress(OSError), agent.makefile("rb") as reader:
+            member.sendall(reader.read(HTTP2_PREFACE_BYTES))
+            while len(header := reader.read(FRAME_HEADER_BYTES)) == FRAME_HEADER_BYTES:
+                payload, stream = reader.read(int.from_bytes(header[:3])), (member, header[5:])
+                with self.lock:
+                    if stream in self.held_frames:
+                        self.held_frames[stream] += header + payload
+                    elif (
+                        header[3] == DATA_FRAME_TYPE
+                        and self.is_selected is not None
+                        and self.is_selected(payload)
+                    ):
+                        self.held_frames[stream] = header + payload
+                    else:
+                        member.sendall(header + payload)
+
+    def hold_requests(self, is_selected: Callable[[bytes], bool]) -> None:
+        """Delays each request whose body satisfies `is_selected`, until `release_requests`."""
+        self.is_selected = is_selected
+
+    def release_requests(self) -> None:
+        with self.lock:
+            for (member, _), frames in self.held_frames.items():
+                with suppress(OSError):
+                    member.sendall(frames)
+            self.is_selected, self.held_frames = None, {}
