@@ -284,7 +284,10 @@ class ProtocolPlayer(Player):
         if reader.remainder and self.primary is None:
             self.join_cookie, self.epoch = reader.read_bytes(16), epoch
             self.send_join(source)
-        elif self.primary is not None:
+        elif self.primary is None:  # An earlier primary has logged the join.
+            self.epoch = epoch
+            self.send_data(source)
+        else:
             for address in {source, self.primary, *self.route.hosts[:2]}:
                 self.send_data(address)
 
