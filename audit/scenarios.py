@@ -1055,7 +1055,8 @@ def delay_takeover_claims(
 
     def is_claim_without(host: str, request: bytes) -> bool:
         is_record = b"matches/match-0" in request and b'"version"' in request
-        return is_record and host.encode() not in request
+        # The quotes distinguish a member from the key of a host that the same batch reads.
+        return is_record and f'"{host}"'.encode() not in request
 
     for delay in (0, 0.02, 0.1, 0.4, 1, 2.5):
         harness.wait_for_protection()
