@@ -93,3 +93,66 @@ cannot exclude a delay of single sessions while their recorder was stalled.
 
 With these changes, both console scenarios and `kill_hosts_silently`, which checks the planted violations, passed every
 run, four in total.
+
+## Third audit
+
+A model that wrote none of the product reviewed the changes from `8e3454c` to `ab71c95`, added seven scenarios, and ran all 61
+on the release build of `ab71c95`. The verdicts are model-written.
+
+### Findings
+
+The review found no violation of P1 to P5. The takeover step can leave a new primary active before its first commit. Sessions
+send nothing until that commit, and the acknowledgements that they ignore meanwhile cost only a retransmission.
+
+| Finding | Status |
+|---|---|
+| A client written from the protocol page never joined if the primary changed between the logging of its join and the first data packet. The new primary sends a challenge without a join cookie, and the page said to join again. The product's client was right | The page is fixed in `ad51d15`. `fail_hosts_before_join_acceptance` reproduces the case in every round |
+| `8f93907` weakened the soak's check of the original replicas. One that exited in the last quarter had its full weight but a shorter span. If 9 of 10 exit at sample 76, a uniform leak scored 39.2 times its rate per sample, against 50 before | Fixed in `ab71c95`, which also takes the mean of the replicas that run to the end |
+
+With that fix the check is as strict as the old one for leaked memory. It omits `Pss_File`, and a trial showed that 16 MiB of
+anonymous, memfd or copied file pages still count as 16 MiB. Only the page cache is omitted. The limit, and the checks of the
+oldest agent and of all processes, are unchanged.
+
+Findings 2 and 3 of the first audit are closed as documented limits. Neither contradicts a promise or the docs. Finding 3 remains
+a miss of the target for a rack with etcd's defaults, and one loss took 2.94 s in this audit.
+
+One result of the project's own benchmark is beyond the audit's scale: [125 repairs on one link took 3.5 s](restaging-time.md).
+The guarantees state that limit, but the requirements give P5 no condition on bandwidth.
+
+### Sensitivity of the new scenarios
+
+One build had three planted defects, and each was reported.
+
+| Defect | Report |
+|---|---|
+| A sealed backup commits the step that it has run | `P1.console` in `lose_delayed_claims` and `kill_claimants`; also `logs.content` in the first |
+| A whole snapshot is never cancelled | `P5.resume` of 10 s in `return_spares_during_failovers` |
+| The client stops after the first stream of a listing | `list.complete` and `list.error` in `interrupt_listings` |
+
+### Corrections of the audit
+
+No limit, seed or fault time changed. Nobody else has reviewed these corrections.
+
+| Failure | Evidence | Correction |
+|---|---|---|
+| Two direct players never joined in `fail_hosts_during_paced_drains` | The first finding above. Players of the proxy that started in the same millisecond joined | The client answers that challenge with a data packet |
+| `P4.claim` and `P1.unprotected` in `win_delayed_claims`, with seed 2 | etcd's log has the claim, in one transaction with a read of the old primary's host. The relay saw that host's name and passed the request | The relay looks for the name as a JSON value, so it delays more requests |
+| `interrupt_listings` found no record to copy | A local cluster has a random key prefix | It reads the prefix from the configuration |
+
+### The three failures on four cores
+
+The first whole run had four cores, and passed 58 of 61. Every violation was `P5.resume` or `P5.input`. The first came 1 s after
+`fail_hosts_under_load` began to start its 60 matches, and the cores were then 0 to 3% idle for two minutes.
+
+| Scenario | Longest freeze | Cause |
+|---|---|---|
+| `fail_hosts_under_load` | 6.52 s | The hosts were starved. The agents themselves reported freezes of up to 4.3 s. Alone on the same cores, at 2% idle, it passed with 1.83 s |
+| `mix_random_faults_with_reordering` | 6.41 s | The relay, which carries every datagram, was starved. All four matches stopped together without a fault, and leases took up to 2 s. In a repeat, it ran for 2 s and waited 60 s for a core, and delayed a plain UDP probe by up to 36 s |
+| `fail_hosts_with_tick_groups`, which also timed out | 17.65 s | The recorder was starved, by inference, since the timeout lost the record. All 24 direct players stopped at once, while the proxy's players of the same matches had no violation. In a repeat, the recorder stalled for 25.05 s and reported 23.74 s |
+
+As a control, these three and `fail_hosts_with_clock_offsets` started together on the four cores. All four failed on `ab71c95`, and all four on
+a build from before the reviewed changes, so this is no regression. The older build also had `P2.once` and `P2.retry`, only for the 32 UDP
+players that share one socket of the proxy. The eight that I decoded first lost inputs within the same 30 ms, when inputs took 12 s to have an
+effect. That fits an overflow of that socket, which is outside the promises. Its drop counter was not recorded.
+
+The second whole run had 16 cores, as in the second audit, and the same checks and seed. It passed all 61.
