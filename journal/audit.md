@@ -131,7 +131,15 @@ One build had three planted defects, and each was reported.
 
 ### Corrections of the audit
 
-No limit, seed or fault time changed. Nobody else has reviewed these corrections.
+A model that wrote none of these corrections reviewed the code and the docs, without running a scenario or reading the failed
+runs' records. Its verdict is that all three are as strict, and that the two with a diff change no limit, timing, workload or seed.
+
+- The client (`4a0715d`) followed the protocol page, so its failure was a real defect of that page. It was wrong only against the
+  implemented protocol. It now matches the corrected page and the product's client, and the checker is unchanged.
+- The relay's filter (`6676f31`) was wrong: it passed a claim that the checks assumed to be delayed. The new filter selects every
+  request that the old one selected.
+- The key prefix (`c06e8ea`) is random in a local cluster, so a fixed one was wrong. A missing record still fails the scenario, and
+  a listing must have all 17,000 copies. The old version was never committed, so only the new one was reviewed.
 
 | Failure | Evidence | Correction |
 |---|---|---|
