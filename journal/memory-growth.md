@@ -164,3 +164,10 @@ unchanged, and the figure for all processes still includes the page cache.
 The figures for agents also include a share of the executable: 2.5 MiB each while two benchmarks used the same file, and 4.0 MiB
 for one with its own stripped copy. The `steady` run that missed had no gap above 63 ms, and grew in one step within about 20 s of the end of
 another benchmark. That is the probable cause of its miss. Without stalls, the agents of `8e3454c` did not grow in 100 to 200 s.
+
+## The hour at `ab71c95`
+
+The soak of 500 matches passed all three growth checks. The agent that never fails went from 13.5 to 20.4 MiB, against 16.4 to 26.0 before. It used to level off after
+34 minutes, and now rises by about 0.09 MiB a minute to the end, while its players rose by a third. The ended sessions of its 110 replicas are bounded by 9 MiB and would
+fill at about that rate, but I did not check that they are the cause. In three alternating runs on an idle VM, the worst CPU ratio of a draining game was 2.43 to 2.59 with
+these changes and 2.47 to 2.53 without.

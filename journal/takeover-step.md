@@ -20,8 +20,10 @@ on busy ones. That step also had a memory digest, since the backup had never ord
 
 The last two rows alternated with `43b3e9f` on an otherwise idle 32-core VM, with 300 matches. The 488 ms was the first run of that VM, and its longest gaps were
 in restaging. A fourth round was starved by the hypervisor: 940 ms before, and no result within 60 s for either variant. The gain is about one claim, 15 ms, which is
-within the spread of these runs; the simulator shows it exactly, as 153 against 173 ms for a step of 20 ms. The two rejected variants were a few lines behind
-environment variables, and have no commits.
+within the spread of these runs; the simulator shows it exactly, as 153 against 173 ms for a step of 20 ms. The last variant is commit `cd86a13`, behind
+environment variables. The first was not committed.
+
+At `ab71c95`, three runs of five failures gave a p99 of 297, 288 and 295 ms. They alternated with single failures of `e7cdaa7`, which gave 428 (the first run of the VM), 320 and 312 ms.
 
 ## Why it is safe
 
