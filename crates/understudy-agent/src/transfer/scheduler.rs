@@ -1,6 +1,7 @@
 //! Orders the transfers of one host: urgent seeding, incremental first staging passes, then whole
 //! ones by size. Refreshes run beside the first passes.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +25,14 @@ const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 /// Staging does not yield to seedings that have moved no chunk for this long. One from a dead host
 /// lasts until the idle timeout of its link.
 const MAX_SEEDING_SILENCE: Duration = Duration::from_secs(1);
+
+/// After a yield of its core, staging makes no other for this multiple of the time that the yield took.
+/// Yields thus cost it at most a ninth of its time, also on a saturated host.
+const CORE_YIELD_BACKOFF_FACTOR: u32 = 8;
+
+thread_local! {
+    static NEXT_CORE_YIELD_AT: Cell<Instant> = Cell::new(Instant::now());
+}
 
 #[derive(Default)]
 struct StagingQueue {
@@ -71,7 +80,10 @@ impl TransferScheduler {
     /// Lets more urgent work go first, between two chunks of a transfer.
     pub(super) async fn yield_after_chunk(&self, kind: TransferKind, is_urgent: bool) {
         match kind {
-            TransferKind::Staging => self.yield_to_seeding().await,
+            TransferKind::Staging => {
+                yield_core();
+                self.yield_to_seeding().await
+            }
             TransferKind::Seeding if is_urgent => {
                 *self.seeding_advanced_at.lock() = Some(Instant::now())
             }
@@ -89,6 +101,16 @@ impl TransferScheduler {
     /// Runs a refreshing `pass` once it has a turn, in the order of arrival.
     pub(super) async fn run_refresh<T>(&self, pass: impl Future<Output = T>) -> T {
         run_in_turn(&self.refreshes, 0, pass).await
+    }
+}
+
+/// Lets a match process run that is queued behind this thread. It never preempts one, and would
+/// otherwise wait for the end of a time slice.
+fn yield_core() {
+    let started_at = Instant::now();
+    if started_at >= NEXT_CORE_YIELD_AT.get() {
+        std::thread::yield_now();
+        NEXT_CORE_YIELD_AT.set(Instant::now() + CORE_YIELD_BACKOFF_FACTOR * started_at.elapsed());
     }
 }
 
