@@ -164,3 +164,9 @@ players that share one socket of the proxy. The eight that I decoded first lost 
 effect. That fits an overflow of that socket, which is outside the promises. Its drop counter was not recorded.
 
 The second whole run had 16 cores, as in the second audit, and the same checks and seed. It passed all 61.
+
+## The run at `fc7c93d`
+
+The author of that commit ran the unchanged audit once, on 16 cores at a load average of 10 to 17. `fail_racks_with_default_etcd_timeouts` failed with 3.48 s, and the other 60 passed.
+The logs of etcd show the cause: both survivors became candidates in terms 4 and 5, and only term 6 had a leader. Each round takes 1 to 2 s with the default timeouts, so overload
+is not needed for this miss. No claim can be decided meanwhile. The run was not repeated.

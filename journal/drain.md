@@ -33,3 +33,15 @@ The price of the interval is that a drain of 300 replicas takes 14 s on idle hos
 pacing never takes over 15 s.
 
 I did not try `SCHED_IDLE` for staging. Such a thread would be preempted while it holds an arena of the allocator that a shard needs.
+
+## What fewer handoffs cost
+
+I measured latency only after the soak. `bench latency --runs 1 --duration 3 --matches 10` then showed that staging delayed ticks more than before. My explanation is that a worker now runs
+for a whole time slice, and a match process that is queued behind it never preempts it. Added p99 of tick updates while staging, in ms, from alternating runs on two VMs:
+
+| Before | Fewer handoffs | And `sched_yield` after each chunk (`fc7c93d`) |
+|---|---|---|
+| 1.21, 1.33, 0.87 | 3.44, 2.07, 3.05 | |
+| | 2.81, 3.66, 3.74 | 2.21, 1.77, 1.74 |
+
+The yield recovers about two thirds. On a saturated host it could take several slices for each chunk, so it backs off by eight times its duration.
