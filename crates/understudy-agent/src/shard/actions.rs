@@ -215,6 +215,7 @@ impl Slot {
             host: host.clone(),
             descriptor: self.replica.get_descriptor().clone(),
             epoch: self.replica.get_epoch(),
+ is_takeover: self.replica.get_role() == understudy_core::replica::Role::Backup,
             snapshots: self.get_snapshot_port()?,
             process_id: self.get_process_id()?,
             memory_limit_bytes: self.replica.get_program().memory_limit_bytes,

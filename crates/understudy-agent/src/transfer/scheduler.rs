@@ -36,6 +36,7 @@ struct StagingQueue {
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
     seeding_count: watch::Sender<usize>,
+    pub(super) takeovers: watch::Sender<usize>,
     /// The latest start or chunk of any urgent seeding.
     seeding_advanced_at: Mutex<Option<Instant>>,
     first_passes: Mutex<StagingQueue>,

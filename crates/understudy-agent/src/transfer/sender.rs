@@ -32,6 +32,7 @@ pub(crate) struct Source {
     pub host: Arc<Host>,
     pub descriptor: MatchDescriptor,
     pub epoch: Epoch,
+    pub is_takeover: bool,
     pub snapshots: SnapshotPort,
     pub process_id: u32,
     pub memory_limit_bytes: u64,
@@ -101,7 +102,11 @@ pub(crate) async fn seed_candidate(
     let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
     let step = snapshot.get_step();
     ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
+    let lock = &source.host.scheduler.takeovers;
+    let guard = if std::env::var("XA").is_err() || !is_urgent { None } else if source.is_takeover { lock.send_modify(|c| *c += 1); Some(G(lock)) } else { 
+        let _ = tokio::time::timeout(Duration::from_millis(100), lock.subscribe().wait_for(|c| *c == 0)).await; None };
     transfer.send_snapshot(snapshot, &order, &report_progress).await?;
+    drop(guard);
     transfer.send_item(Item::EndSnapshot, &order.state).await?;
     // The claim may be won before the reply arrives, and its report needs the bytes.
     report_progress(SeedingProgress::SnapshotAdvanced { byte_count: transfer.byte_count }).await;
@@ -276,6 +281,7 @@ impl<'a> Transfer<'a> {
                 report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
             }
             self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
+            if self.is_urgent && !self.source.is_takeover { let _ = tokio::time::timeout(Duration::from_millis(100), self.source.host.scheduler.takeovers.subscribe().wait_for(|c| *c == 0)).await; }
             reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;
         }
         Ok(())
@@ -342,3 +348,4 @@ impl TransferKind {
         }
     }
 }
+struct G<'a>(&'a tokio::sync::watch::Sender<usize>); impl Drop for G<'_> { fn drop(&mut self) { self.0.send_modify(|c| *c -= 1) } }

@@ -144,6 +144,9 @@ impl Replica {
             self.seal_epoch();
         }
         self.claim_next_epoch(turn.now);
+        if self.role == Role::Backup && self.arbiter.claim.is_some() && std::env::var("XT").is_ok() {
+            self.append_overdue_timer(turn);
+        }
     }
 
     /// Ends the paced pass of a migration, if an urgent seeding of the spare needs no more pages. The

@@ -321,6 +321,20 @@ impl Replica {
         self.sequencer.output_deferral = self.plan_output_deferral();
     }
 
+    pub(super) fn append_overdue_timer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let status = &self.execution.facts.status;
+        let Some(timer) = status.next_timer else { return };
+        if !self.execution.is_idle() || status.exit_status.is_some() || status.file_request.is_some() || self.clock.get_due_time(timer) > turn.now { return; }
+        let header = self.clock.sample_header(turn.now, turn.environment.get_wall_time(), Some(timer));
+        let mut record = Vec::new();
+        RecordWriter::new(&mut record, header);
+        if let Some(follower) = self.reconfiguration.get_follower_mut() {
+            follower.push_record(turn.now, &record);
+            follower.request_flush();
+        }
+        self.execution.submit_record(turn.now, &record, turn.environment);
+    }
+
     /// Returns until when the output of the step that has just been appended may stay unread. The
     /// driver reads it before its next call of `advance_state`, and thus saves a wake-up.
     pub fn take_output_deferral(&mut self) -> Option<OutputDeferral> {
