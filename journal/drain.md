@@ -45,3 +45,8 @@ for a whole time slice, and a match process that is queued behind it never preem
 | | 2.81, 3.66, 3.74 | 2.21, 1.77, 1.74 |
 
 The yield recovers about two thirds. On a saturated host it could take several slices for each chunk, so it backs off by eight times its duration.
+
+## A VM on which the drain still misses
+
+Alternating runs on a noisier VM gave a p99 of 134, 155 and 158 ms at `ab71c95`, and 208, 173 and 134 ms at `fc7c93d`. The steal time of 39, 16 and 3 s, and of 28, 9 and 9 s, does not order them.
+That VM also returns free memory to its hypervisor, which makes the fresh pages of restaging dearer. I did not separate the two, and three runs do not exclude that the yield adds to it.
