@@ -13,16 +13,6 @@ const WRITE_DELAY_PER_HOST: Duration = Duration::from_millis(4);
 const ROUND_INTERVAL_PER_HOST: Duration = Duration::from_millis(4);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(3);
 
-const READ_DELAY_PER_HOST: Duration = Duration::from_micros(100);
-/// Longer than the default interval of heartbeats, and shorter than the time from suspicion to decision.
-const MAX_READ_DELAY: Duration = Duration::from_millis(25);
-
-/// Returns the delay of a read by a replica that only suspects its peer. The reads for all hosts of a
-/// failed rack then share one request.
-pub(crate) fn get_suspicion_read_delay(host_count: usize) -> Duration {
-    MAX_READ_DELAY.min(READ_DELAY_PER_HOST * host_count as u32)
-}
-
 /// Returns the time until a status that changes `now` is written. It waits for claims, and then for the
 /// next round of its host, whose writes share their requests. The origin of `now` must differ between hosts.
 pub(crate) fn get_status_write_delay(host_count: usize, now: Duration) -> Duration {
@@ -51,13 +41,6 @@ mod tests {
                 assert!(expected.contains(&delay.as_millis()), "{host_count} hosts: {delay:?}");
             }
         }
-    }
-
-    #[test]
-    fn ends_the_read_delay_before_the_decision() {
-        let decision_delay = understudy_core::detector::DEFAULT_FAILURE_TIMEOUT * 2 / 5;
-        assert!(get_suspicion_read_delay(10) <= Duration::from_millis(1));
-        assert!(get_suspicion_read_delay(10_000) < decision_delay);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! [`Arbiter`] is the client of both backends: etcd for fleets, and the SQLite server of
 //! [`serve_builtin`] for one machine.
 
+mod availability;
 mod backend;
 mod batcher;
 mod builtin;
@@ -14,6 +15,7 @@ mod listing;
 mod local_etcd;
 mod request;
 
+pub use availability::ANSWER_VALIDITY;
 pub use builtin::{ServeError, serve_builtin};
 pub use client::{Arbiter, CALL_TIMEOUT, MAX_NAME_BYTES, MAX_RECORD_BYTES, Versioned};
 pub use config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};

@@ -1,30 +1,21 @@
 //! Carries out the actions of a replica, as tasks that report back through the mailbox.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_arbiter::{ArbiterError, Versioned};
-use understudy_core::replica::{
-    Action, ArbiterReply, Prerequisites, ReplicaEvent, SeedingProgress,
-};
+use understudy_core::replica::{Action, Prerequisites, ReplicaEvent, SeedingProgress};
 use understudy_protocol::ids::{MatchId, ReplicaId};
-use understudy_protocol::records::{
-    HostIdentity, MatchRecord, ReconfigurationCause, ReconfigurationReport,
-};
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
 use understudy_supervisor::HostFiles;
 
 use super::mailbox::Command;
 use super::slot::{SeedingTask, Slot};
-use crate::arbiter_delays::get_suspicion_read_delay;
 use crate::host::Host;
 use crate::metrics::DriftKind;
 use crate::status_publisher::StatusPublisher;
 use crate::transfer::{self, SeedingOrders, SnapshotOrder, Source};
-
-const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The way back to one replica.
 #[derive(Clone)]
@@ -51,20 +42,6 @@ impl ReturnPath {
     }
 }
 
-fn convert_arbiter_result(
-    name: &str,
-    result: Result<Option<Versioned<MatchRecord>>, ArbiterError>,
-) -> ReplicaEvent {
-    ReplicaEvent::ArbiterReply(match result {
-        Ok(Some(stored)) => ArbiterReply::Found(Box::new(stored.value), stored.revision),
-        Ok(None) => ArbiterReply::Missing,
-        Err(error) => {
-            tracing::warn!(name, %error, "arbiter request failed");
-            ArbiterReply::Unavailable
-        }
-    })
-}
-
 impl Slot {
     pub(super) fn perform_action(&mut self, host: &Arc<Host>, action: Action) {
         let descriptor = self.replica.get_descriptor();
@@ -75,32 +52,13 @@ impl Slot {
             ReturnPath { host: host.clone(), match_id, replica: self.replica.get_id() };
         match action {
             Action::ReadRecord => {
-                let max_delay = match self.replica.get_verdict() {
-                    Some(verdict) if !verdict.is_decided => {
-                        get_suspicion_read_delay(host.membership.count_hosts())
-                    }
-                    _ => Duration::ZERO,
-                };
-                return_path.spawn_operation(async move {
-                    let result = host.arbiter.get_record_with_delay(&name, max_delay).await;
-                    convert_arbiter_result(&name, result)
-                });
+                let descriptor = descriptor.clone();
+                return_path
+                    .spawn_operation(async move { host.read_match_record(&descriptor).await });
             }
             Action::SwapRecord { expected, record } => {
                 return_path.spawn_operation(async move {
-                    if record.end.is_some() {
-                        // Whoever reads the end finds all output on this disk, unless the disk is stuck.
-                        let _ = tokio::time::timeout(
-                            FINAL_WRITE_TIMEOUT,
-                            host.store.wait_for_disk(match_id),
-                        )
-                        .await;
-                    }
-
-                    convert_arbiter_result(
-                        &name,
-                        host.arbiter.compare_and_swap(&name, expected, &*record).await,
-                    )
+                    host.swap_match_record(expected, &record).await
                 });
             }
             Action::ResolveFile { program, request } => {

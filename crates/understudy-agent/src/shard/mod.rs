@@ -2,6 +2,7 @@
 //! steers packets by match, so no packet crosses threads.
 
 mod actions;
+mod arbitration;
 mod deferred_packets;
 mod environment;
 mod mailbox;

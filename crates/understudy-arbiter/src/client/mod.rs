@@ -18,11 +18,12 @@ use twox_hash::XxHash3_64;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
+use crate::availability::Availability;
 use crate::backend::Backend;
 use crate::batcher::{Batcher, CallOptions};
 use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
-use crate::request::{Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
+use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
 
 /// The time after which a call, or one page of a listing, fails as unavailable.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,6 +42,11 @@ const MAX_SCANS_IN_FLIGHT: usize = 2;
 
 /// The longest wait of a call that yields to claims.
 const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
+
+/// A probe is sent when the latest answer is valid for this long, so a faster probe leaves no gap.
+const PROBE_LEAD_TIME: Duration = Duration::from_millis(200);
+/// The largest random delay before a probe, which keeps the probes of a fleet apart.
+const MAX_PROBE_JITTER_MILLISECONDS: u64 = 30;
 
 /// A record and the revision at which it was last written.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -67,6 +73,7 @@ struct Shared {
     advisory: Batcher,
     background: Batcher,
     scan_slots: Semaphore,
+    availability: Availability,
     /// The highest revision of the store in any response.
     observed_revision: AtomicU64,
 }
@@ -82,6 +89,7 @@ impl Arbiter {
             background: Batcher::start_batcher(backend.clone()),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
+            availability: Availability::new(),
             observed_revision: AtomicU64::new(0),
         };
         Ok(Self { shared: Arc::new(shared), is_advisory: false })
@@ -101,6 +109,35 @@ impl Arbiter {
     /// Returns the number of requests that this client has sent to etcd, with resends and probes.
     pub fn count_etcd_requests(&self) -> u64 {
         self.shared.backend.count_etcd_requests()
+    }
+
+    /// Returns whether the arbiter has answered with a quorum within [`crate::ANSWER_VALIDITY`].
+    /// It takes no lock. [`Self::run_probes`] keeps it current while there are no other calls.
+    pub fn is_answering(&self) -> bool {
+        !self.shared.availability.get_remaining_validity().is_zero()
+    }
+
+    /// Sends a linearizable read whenever the latest answer is about to expire. It never returns.
+    /// The reads bypass the queues, so that no claim waits for one.
+    pub async fn run_probes(self) {
+        let Shared { availability, backend, urgent, .. } = &*self.shared;
+        let read = Transaction { key: "probe".into(), conditions: Vec::new(), writes: Vec::new() };
+        let batch = Batch { transactions: vec![read], time_to_live: None };
+        loop {
+            let jitter = Duration::from_millis(fastrand::u64(1..=MAX_PROBE_JITTER_MILLISECONDS));
+            let delay = availability.get_remaining_validity().saturating_sub(PROBE_LEAD_TIME);
+            tokio::time::sleep(delay + jitter).await;
+            // The answer to a claim in flight serves as well.
+            urgent.wait_until_idle().await;
+            if availability.get_remaining_validity() > PROBE_LEAD_TIME {
+                continue;
+            }
+            match tokio::time::timeout(CALL_TIMEOUT, backend.execute_batch(batch.clone())).await {
+                Ok(Ok(_)) => availability.record_answer(),
+                Ok(Err(_)) => tokio::time::sleep(CALL_TIMEOUT).await,
+                Err(_) => {}
+            }
+        }
     }
 
     /// Returns the record of `name`. The read is linearizable.
@@ -232,6 +269,7 @@ impl Arbiter {
     ) -> Result<Outcome, ArbiterError> {
         let (outcome, revision) = batcher.execute_transaction(transaction, options).await?;
         self.shared.observed_revision.fetch_max(revision.0, Ordering::AcqRel);
+        self.shared.availability.record_answer();
         Ok(outcome)
     }
 

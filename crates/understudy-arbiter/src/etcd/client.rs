@@ -56,7 +56,8 @@ impl EtcdClient {
                 key_prefix.len()
             )));
         }
-        let cluster = Cluster::start_probes(create_members(endpoints, tls).await?);
+        let check_key = format!("{key_prefix}probe").into_bytes();
+        let cluster = Cluster::start_probes(create_members(endpoints, tls).await?, check_key);
         Ok(Self {
             cluster,
             hedge_delay: HedgeDelay::new(HEDGE_DELAY),

@@ -57,6 +57,8 @@ enum CheckResult {
 struct Shared {
     route: Mutex<Route>,
     congestion: Congestion,
+    /// The key that checks read. It has the key prefix, to which a role may limit the client.
+    check_key: Vec<u8>,
     /// Ends the wait of each member before its next probe.
     probe_request: Notify,
     /// Shortens that wait to `REPROBE_DELAY`.
@@ -86,13 +88,14 @@ pub(super) struct Cluster {
 }
 
 impl Cluster {
-    pub(super) fn start_probes(members: Vec<Member>) -> Self {
+    pub(super) fn start_probes(members: Vec<Member>, check_key: Vec<u8>) -> Self {
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
         let mut preference: Vec<_> = (0..members.len()).collect();
         fastrand::shuffle(&mut preference);
         let shared = Arc::new(Shared {
             route: Mutex::new(Route::new(preference)),
             congestion: Congestion::new(members.len()),
+            check_key,
             probe_request: Notify::new(),
             route_changed: Notify::new(),
             election: Notify::new(),
@@ -157,7 +160,13 @@ impl Cluster {
             }
             let check = async {
                 sleep(send_delay).await;
-                wait_for_loss(&self.members[other_index], term, delay - send_delay).await
+                wait_for_loss(
+                    &self.members[other_index],
+                    &shared.check_key,
+                    term,
+                    delay - send_delay,
+                )
+                .await
             };
             let (responder_index, request_term, sent_at, result) = tokio::select! {
                 biased;
@@ -227,11 +236,11 @@ impl Cluster {
 
 /// Returns the term of `member` once it shows that a request, which was sent to another member in
 /// `term`, is probably lost. `resend_delay` is the time after which the request is resent anyway.
-async fn wait_for_loss(member: &Member, term: u64, resend_delay: Duration) -> u64 {
+async fn wait_for_loss(member: &Member, key: &[u8], term: u64, resend_delay: Duration) -> u64 {
     let started_at = Instant::now();
     sleep(add_jitter(CHECK_DELAY.max(resend_delay / 4))).await;
     let sent_at = Instant::now();
-    match check_member(member).await {
+    match check_member(member, key).await {
         CheckResult::LeaderChanged => term + 1,
         CheckResult::Serving { term: new_term } if new_term > term => new_term,
         CheckResult::Serving { .. } => {
@@ -244,9 +253,8 @@ async fn wait_for_loss(member: &Member, term: u64, resend_delay: Duration) -> u6
     }
 }
 
-async fn check_member(member: &Member) -> CheckResult {
-    // The key is outside every prefix that a record has.
-    let request = RangeRequest { key: vec![0], count_only: true, ..Default::default() };
+async fn check_member(member: &Member, key: &[u8]) -> CheckResult {
+    let request = RangeRequest { key: key.to_vec(), count_only: true, ..Default::default() };
     match member.send_request(request).await {
         Ok(response) => CheckResult::Serving { term: response.header.raft_term },
         Err(status) if is_leader_change(&status) => CheckResult::LeaderChanged,
@@ -292,7 +300,9 @@ async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
     }
     if shared.lock_route().is_unused_home(index) {
         // A member that has a leader may still be catching up.
-        let CheckResult::Serving { .. } = check_member(member).await else { return false };
+        let CheckResult::Serving { .. } = check_member(member, &shared.check_key).await else {
+            return false;
+        };
         shared.lock_route().index = index;
     }
     true

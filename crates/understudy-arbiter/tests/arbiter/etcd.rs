@@ -242,3 +242,22 @@ async fn holds_advisory_calls_for_a_bounded_time_while_other_calls_wait() {
     }
     assert!(started_at.elapsed() >= Duration::from_secs(1));
 }
+
+#[tokio::test]
+async fn reports_whether_a_quorum_answers() {
+    let etcd = start_etcd().await;
+    let arbiter = connect_client(&etcd.get_config()).await;
+    assert!(!arbiter.is_answering());
+    tokio::spawn(arbiter.clone().run_probes());
+    wait_until_async(async || arbiter.is_answering(), TIMEOUT).await;
+
+    let leader_index = etcd.find_leader().await.unwrap();
+    let follower_indexes = [1, 2].map(|offset| (leader_index + offset) % 3);
+    follower_indexes.iter().for_each(|&index| etcd.stop_member(index).unwrap());
+    wait_until_async(async || !arbiter.is_answering(), TIMEOUT).await;
+    arbiter.get_record::<Claim>("m").await.unwrap_err();
+    assert!(!arbiter.is_answering());
+
+    etcd.continue_member(follower_indexes[0]).unwrap();
+    wait_until_async(async || arbiter.is_answering(), TIMEOUT).await;
+}
