@@ -4,9 +4,12 @@
 //! A derived `Deserialize` accepts both an object and an array in declaration order, so both forms have
 //! the same format version.
 //!
-//! The order and the number of these fields are part of the stored format. Earlier releases reject a
-//! longer array but ignore an unknown name, so write a struct that gains a field as an object.
+//! The order and the number of the array elements are part of the stored format. Earlier releases
+//! reject a longer array but ignore an unknown name. A new field is therefore declared last, has
+//! `#[serde(default)]`, and is listed here after `; added:`. Its struct is written as an array while
+//! all added fields have their defaults, and as an object otherwise.
 
+use serde::ser::SerializeStruct;
 use serde::{Serialize, Serializer};
 
 use super::{
@@ -17,13 +20,25 @@ use crate::program::Port;
 /// A value whose structs serialize as tuples.
 pub(super) struct Positional<'a, T>(pub(super) &'a T);
 
+#[allow(dead_code, reason = "only structs with added fields call it")]
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// The pattern is exhaustive, so a struct with an unlisted field does not compile.
 macro_rules! define_field_order {
-    ($name:ident: $($field:ident $(as $wrapper:ident)?),+) => {
+    ($name:ident: $($field:ident $(as $wrapper:ident)?),+ $(; added: $($added:ident),+)?) => {
         impl Serialize for Positional<'_, $name> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                let $name { $($field),+ } = self.0;
-                ($($($wrapper)?($field)),+).serialize(serializer)
+                let $name { $($field),+ $($(, $added)+)? } = self.0;
+                if ![$($(is_default($added)),+)?].contains(&false) {
+                    return ($($($wrapper)?($field)),+).serialize(serializer);
+                }
+                let field_count = [$(stringify!($field)),+ $($(, stringify!($added))+)?].len();
+                let mut object = serializer.serialize_struct(stringify!($name), field_count)?;
+                $(object.serialize_field(stringify!($field), &$($wrapper)?($field))?;)+
+                $($(object.serialize_field(stringify!($added), $added)?;)+)?
+                object.end()
             }
         }
 
@@ -58,51 +73,39 @@ define_field_order!(
 
 #[cfg(test)]
 mod tests {
-    use std::fmt::Debug;
+    use serde::Deserialize;
 
-    use crate::records::{MatchRecord, MatchStatus, RecordError, StoredRecord};
+    use super::*;
 
-    const NAMED_RECORD: &str = r#"{"version":1,"value":{
-        "descriptor":{"id":1,"name":"duel","ports":[{"transport":"udp","number":7000}],
-            "labels":{"mode":"ctf"},"request_hash":"ab","memory_request_bytes":2,"is_recorded":true,
-            "is_pinned":false,"created_at":3},
-        "epoch":4,
-        "primary":{"replica":5,"host":{"agent":6,"name":"a","rack":"r1",
-            "peer_address":"10.0.0.1:1","player_address":"10.0.0.1:2"}},
-        "backup":{"replica":7,"host":{"agent":8,"name":"b","rack":"r2",
-            "peer_address":"[::1]:1","player_address":"[::1]:2"}},
-        "cause":"drift","drift_count":9,"preemption_count":10,"end":null}}"#;
-    const POSITIONAL_RECORD: &str = r#"{"version":1,"value":[
-        [1,"duel",[["udp",7000]],{"mode":"ctf"},"ab",2,true,false,3],4,
-        [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","[::1]:1","[::1]:2"]],
-        "drift",9,10,null]}"#;
-    const NAMED_STATUS: &str = r#"{"version":1,"value":{
-        "id":1,"epoch":2,"spare_host":"c","memory_drift_step":null,"unsupported_features":[],
-        "history":[{"epoch":2,"cause":"drift","primary_host":"a","backup_host":"b","completed_at":3,
-            "detected_microseconds":4,"seeded_microseconds":5,"claimed_microseconds":6,
-            "resumed_microseconds":7,"freeze_microseconds":8,"seeded_bytes":9,"drift_step":10}]}}"#;
-    const POSITIONAL_STATUS: &str =
-        r#"{"version":1,"value":[1,2,"c",null,[],[[2,"drift","a","b",3,4,5,6,7,8,9,10]]]}"#;
-
-    fn assert_equivalent<T: StoredRecord + PartialEq + Debug>(named: &str, positional: &str) {
-        let value = T::decode_record(named.as_bytes()).unwrap();
-        assert_eq!(T::decode_record(positional.as_bytes()).unwrap(), value);
-        let expected: String = positional.split_whitespace().collect();
-        assert_eq!(String::from_utf8(value.encode_record()).unwrap(), expected);
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Released {
+        count: u32,
+        ports: Vec<Port>,
     }
 
-    #[test]
-    fn writes_arrays_and_reads_both_forms() {
-        assert_equivalent::<MatchRecord>(NAMED_RECORD, POSITIONAL_RECORD);
-        assert_equivalent::<MatchStatus>(NAMED_STATUS, POSITIONAL_STATUS);
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Extended {
+        count: u32,
+        ports: Vec<Port>,
+        #[serde(default)]
+        label: Option<String>,
     }
 
+    define_field_order!(Extended: count, ports as Positional; added: label);
+
     #[test]
-    fn reports_another_version_whether_or_not_the_value_parses() {
-        let parsable = POSITIONAL_STATUS.replace(r#""version":1"#, r#""version":2"#);
-        for text in [&parsable, r#"{"version":2,"value":"other"}"#] {
-            let result = MatchStatus::decode_record(text.as_bytes());
-            assert!(matches!(result, Err(RecordError::UnsupportedVersion(2))), "{result:?}");
+    fn both_releases_read_a_struct_with_an_added_field() {
+        for (label, expected_text) in [
+            (None, r#"[1,[["udp",2]]]"#),
+            (Some("a".to_owned()), r#"{"count":1,"ports":[["udp",2]],"label":"a"}"#),
+        ] {
+            let ports = vec![Port { transport: crate::program::Transport::Udp, number: 2 }];
+            let value = Extended { count: 1, ports: ports.clone(), label };
+            let text = serde_json::to_string(&Positional(&value)).unwrap();
+            assert_eq!(text, expected_text);
+            assert_eq!(serde_json::from_str::<Extended>(&text).unwrap(), value);
+            let released: Released = serde_json::from_str(&text).unwrap();
+            assert_eq!(released, Released { count: 1, ports });
         }
     }
 }

@@ -1,0 +1,119 @@
+//! The arbiter records of release 0.1.0. All releases in a fleet share the arbiter, so each must read
+//! the records of the others. These texts never change; a later format gets texts of its own.
+
+use std::fmt::Debug;
+
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use understudy_protocol::program::{ExitStatus, Transport};
+use understudy_protocol::records::{
+    HostLiveness, HostRecord, MatchOutcome, MatchRecord, MatchStatus, ReconfigurationCause,
+    RecordError, StoredRecord,
+};
+
+const NAMED_RECORD: &str = r#"{"version":1,"value":{
+    "descriptor":{"id":1,"name":"duel","ports":[{"transport":"udp","number":7000}],
+        "labels":{"mode":"ctf"},"request_hash":"ab","memory_request_bytes":2,"is_recorded":true,
+        "is_pinned":false,"created_at":3},
+    "epoch":4,
+    "primary":{"replica":5,"host":{"agent":6,"name":"a","rack":"r1",
+        "peer_address":"10.0.0.1:1","player_address":"10.0.0.1:2"}},
+    "backup":{"replica":7,"host":{"agent":8,"name":"b","rack":"r2",
+        "peer_address":"[::1]:1","player_address":"[::1]:2"}},
+    "cause":"drift","drift_count":9,"preemption_count":10,"end":null}}"#;
+const POSITIONAL_RECORD: &str = r#"{"version":1,"value":[
+    [1,"duel",[["udp",7000]],{"mode":"ctf"},"ab",2,true,false,3],4,
+    [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","[::1]:1","[::1]:2"]],
+    "drift",9,10,null]}"#;
+const NAMED_STATUS: &str = r#"{"version":1,"value":{
+    "id":1,"epoch":2,"spare_host":"c","memory_drift_step":null,"unsupported_features":[],
+    "history":[{"epoch":2,"cause":"drift","primary_host":"a","backup_host":"b","completed_at":3,
+        "detected_microseconds":4,"seeded_microseconds":5,"claimed_microseconds":6,
+        "resumed_microseconds":7,"freeze_microseconds":8,"seeded_bytes":9,"drift_step":10}]}}"#;
+const POSITIONAL_STATUS: &str =
+    r#"{"version":1,"value":[1,2,"c",null,[],[[2,"drift","a","b",3,4,5,6,7,8,9,10]]]}"#;
+const HOST_RECORD: &str = r#"{"version":1,"value":{
+    "identity":{"agent":6,"name":"a","rack":"r1","peer_address":"10.0.0.1:1","player_address":"10.0.0.1:2"},
+    "api_address":"10.0.0.1:3","compatibility_class":"peer2-runtime-1-cpu-2","replica_capacity":512,
+    "memory_capacity_bytes":4,"is_cordoned":true}}"#;
+const HOST_LIVENESS: &str = r#"{"version":1,"value":{
+    "agent":6,"load":{"primary_count":1,"backup_count":2,"spare_count":3,"memory_bytes":4}}}"#;
+const MATCH_ENDS: [&str; 4] = [
+    r#"{"outcome":"lost","ended_at":11}"#,
+    r#"{"outcome":{"ended":{"exited":1}},"ended_at":11}"#,
+    r#"{"outcome":{"ended":{"signaled":9}},"ended_at":11}"#,
+    r#"{"outcome":{"ended":{"aborted":"it hung"}},"ended_at":11}"#,
+];
+
+/// Returns whether `actual` equals `released`, except for additional names in its objects.
+fn is_extension(actual: &Value, released: &Value) -> bool {
+    match (actual, released) {
+        (Value::Object(actual), Value::Object(released)) => (released.iter())
+            .all(|(name, value)| actual.get(name).is_some_and(|it| is_extension(it, value))),
+        (Value::Array(actual), Value::Array(released)) => {
+            actual.len() == released.len()
+                && actual.iter().zip(released).all(|(left, right)| is_extension(left, right))
+        }
+        _ => actual == released,
+    }
+}
+
+/// Reads `text`, and asserts that the release can read the record when it is written again.
+fn assert_round_trip<T: StoredRecord>(text: &str) -> T {
+    let record = T::decode_record(text.as_bytes()).expect("a new field needs #[serde(default)]");
+    let written = serde_json::from_slice(&record.encode_record()).unwrap();
+    assert!(
+        is_extension(&written, &serde_json::from_str(text).unwrap()),
+        "release 0.1.0 cannot read {written}; see src/records/positional.rs"
+    );
+    record
+}
+
+fn assert_equivalent<T: StoredRecord + PartialEq + Debug>(named: &str, positional: &str) {
+    assert_eq!(T::decode_record(named.as_bytes()).unwrap(), assert_round_trip::<T>(positional));
+}
+
+#[test]
+fn writes_arrays_and_reads_both_forms() {
+    assert_equivalent::<MatchRecord>(NAMED_RECORD, POSITIONAL_RECORD);
+    assert_equivalent::<MatchStatus>(NAMED_STATUS, POSITIONAL_STATUS);
+    for end in MATCH_ENDS {
+        let [named, positional] =
+            [NAMED_RECORD, POSITIONAL_RECORD].map(|text| text.replace("null", end));
+        assert_equivalent::<MatchRecord>(&named, &positional);
+    }
+}
+
+#[test]
+fn reads_and_writes_the_records_of_hosts() {
+    assert!(assert_round_trip::<HostRecord>(HOST_RECORD).is_cordoned);
+    assert_eq!(assert_round_trip::<HostLiveness>(HOST_LIVENESS).load.spare_count, 3);
+}
+
+#[test]
+fn reports_another_version_whether_or_not_the_value_parses() {
+    let parsable = POSITIONAL_STATUS.replace(r#""version":1"#, r#""version":2"#);
+    for text in [&parsable, r#"{"version":2,"value":"other"}"#] {
+        let result = MatchStatus::decode_record(text.as_bytes());
+        assert!(matches!(result, Err(RecordError::UnsupportedVersion(2))), "{result:?}");
+    }
+}
+
+/// The error for an unknown variant lists all variants in backticks.
+fn assert_variants<T: DeserializeOwned + Debug>(expected: &[&str]) {
+    let error = serde_json::from_str::<T>(r#""unknown""#).unwrap_err().to_string();
+    assert_eq!(
+        error.split('`').skip(3).step_by(2).collect::<Vec<_>>(),
+        expected,
+        "release 0.1.0 cannot read a record with another variant; store the detail in a new field"
+    );
+}
+
+#[test]
+fn stored_enums_have_only_the_released_variants() {
+    assert_variants::<Transport>(&["udp", "tcp"]);
+    assert_variants::<ExitStatus>(&["exited", "signaled", "aborted"]);
+    assert_variants::<MatchOutcome>(&["ended", "lost"]);
+    let causes = ["start", "primary_lost", "backup_lost", "drift", "preemption", "migration"];
+    assert_variants::<ReconfigurationCause>(&causes);
+}
