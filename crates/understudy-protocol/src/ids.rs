@@ -61,6 +61,11 @@ define_identifier! {
     AgentId
 }
 
+define_identifier! {
+    /// The identifier of one request to signal a match. Its retries have the same one.
+    SignalId
+}
+
 define_counter! {
     /// The number of a configuration of a match. Epoch 0 precedes the first arbiter record.
     Epoch(u64)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
 use crate::files::{ContentReference, FileResult};
-use crate::ids::{PlayerIndex, Step};
+use crate::ids::{PlayerIndex, SignalId, Step};
 use crate::player::CloseReason;
 use crate::program::{Port, ProgramSpec};
 use crate::time::{GuestTime, WallTime};
@@ -96,6 +96,8 @@ pub enum Event<'a> {
     /// The program does not listen on all its ports yet. Until it does, a clock read may end this step
     /// with [`crate::output::StepStatus::wants_clock_sample`].
     StartUp,
+    /// Identifies the request of the [`Self::Signal`] in the same record. The match process ignores it.
+    SignalId(SignalId),
 }
 
 /// A borrowed, encoded record with its decoded header.

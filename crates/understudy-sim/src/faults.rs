@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_core::replica::ReplicaEvent;
+use understudy_core::replica::{ReplicaEvent, SignalCommand};
 
 use crate::arbiter::Call;
 use crate::host::Disk;
@@ -168,7 +168,9 @@ impl World {
                 self.queue.push_event(ends_at, Event::Recovery(Recovery::Uncordon(host)));
             }
             (Fault::Terminate, Some(slot)) => {
-                return self.schedule_event(now, slot, ReplicaEvent::Signal(TERMINATION_SIGNAL));
+                let command =
+                    SignalCommand { number: TERMINATION_SIGNAL, ..SignalCommand::TERMINATE };
+                return self.schedule_event(now, slot, ReplicaEvent::Signal(command));
             }
             (Fault::Join, _) => return self.add_player(match_index),
             (Fault::Leave, _) => {

@@ -3,7 +3,8 @@
 //! Only the matches that are measured tick and have a player, and only around the failure. The others
 //! exchange keepalives and refresh their spares, so links and the arbiter carry their full load.
 
-use understudy_core::replica::ReplicaEvent;
+use understudy_core::replica::{ReplicaEvent, SignalCommand};
+use understudy_protocol::ids::SignalId;
 
 use crate::checker::{Property, Violation};
 use crate::network::get_address_index;
@@ -194,7 +195,8 @@ fn toggle_ticks(world: &mut World, match_index: usize) {
     let record = world.arbiter.get_record(match_index).expect("every match has started");
     let [primary, _] = world.find_members(record);
     let time = world.now + world.random.u64(..world.matches[match_index].plan.tick_interval);
-    world.schedule_event(time, primary, ReplicaEvent::Signal(TICK_SIGNAL));
+    let command = SignalCommand { id: SignalId(time), number: TICK_SIGNAL };
+    world.schedule_event(time, primary, ReplicaEvent::Signal(command));
 }
 
 /// Returns whether the match is protected, and its backup knows of a staged spare on a live host.

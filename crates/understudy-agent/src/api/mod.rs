@@ -15,7 +15,9 @@ mod page_encoder;
 mod records;
 mod routes;
 mod server;
+mod signals;
 mod start;
+mod stop;
 mod summary;
 mod tokens;
 

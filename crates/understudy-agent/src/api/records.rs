@@ -1,17 +1,18 @@
 //! Reads of match records, and the writes that no member of a match is left to make.
 
 use understudy_arbiter::Versioned;
-use understudy_operator::api::{ErrorCode, MatchInfo, MatchState};
+use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
 
 use super::ApiState;
 use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
-use super::summary::{derive_state, rank_members, summarize_match};
+use super::summary::{derive_state, describe_loss, rank_members, summarize_match};
 use crate::clock::read_wall_time;
 use crate::retention::delete_status;
 
 /// The records of one match.
+#[derive(Clone)]
 pub(super) struct StoredMatch {
     pub(super) record: Versioned<MatchRecord>,
     pub(super) status: Option<MatchStatus>,
@@ -29,6 +30,7 @@ impl StoredMatch {
 }
 
 /// A match and the hosts that it names.
+#[derive(Clone)]
 pub(super) struct MatchView {
     pub(super) stored: StoredMatch,
     pub(super) hosts: HostTable,
@@ -45,6 +47,11 @@ impl MatchView {
 
     pub(super) fn summarize_match(&self) -> MatchInfo {
         summarize_match(self.get_record(), self.stored.status.as_ref(), &self.hosts)
+    }
+
+    /// Returns the query that keeps a request from reaching a later match with the same name.
+    pub(super) fn create_query(&self) -> MatchQuery {
+        MatchQuery { id: Some(self.get_record().descriptor.id.to_string()) }
     }
 
     /// Fails if the match has ended or is lost.
@@ -72,6 +79,12 @@ impl ApiState {
         self.find_match(name).await?.filter(has_expected_id).ok_or_else(|| {
             RequestError::new(ErrorCode::NotFound, format!("match {name} does not exist"))
         })
+    }
+
+    /// Returns the current state of the match of `view`.
+    pub(super) async fn reread_match(&self, view: &MatchView) -> ApiResult<MatchView> {
+        let name = &view.get_record().descriptor.name;
+        self.read_match(name, view.create_query().id.as_deref()).await
     }
 
     pub(super) async fn find_match(&self, name: &str) -> ApiResult<Option<MatchView>> {
@@ -103,25 +116,39 @@ impl ApiState {
         stored: StoredMatch,
         hosts: &HostTable,
     ) -> ApiResult<Option<StoredMatch>> {
-        let Versioned { value: record, revision } = &stored.record;
+        let record = &stored.record.value;
         if !self.needs_settlement(record, hosts) {
             return Ok(Some(stored));
         }
         if record.end.is_some() {
             return Ok((!self.delete_match(&stored.record).await?).then_some(stored));
         }
-        let end = MatchEnd { outcome: MatchOutcome::Lost, ended_at: read_wall_time() };
-        let lost = MatchRecord { epoch: record.epoch.get_next(), end: Some(end), ..record.clone() };
-        let name = &record.descriptor.name;
-        let current = self.arbiter.compare_and_swap(name, *revision, &lost).await?;
-        if current.as_ref().is_some_and(|current| current.value == lost) {
-            tracing::error!(name, id = %record.descriptor.id, "both members of the match are gone");
-            self.metrics.record_match_end(&MatchOutcome::Lost);
-        }
+        let current = self.record_loss(&stored.record, hosts).await?;
         let status = stored.status.filter(|status| {
             current.as_ref().is_some_and(|current| current.value.descriptor.id == status.id)
         });
         Ok(current.map(|record| StoredMatch { record, status }))
+    }
+
+    /// Records that the match is lost, unless `record` has changed. Returns what is stored afterwards.
+    pub(super) async fn record_loss(
+        &self,
+        Versioned { value: record, revision }: &Versioned<MatchRecord>,
+        hosts: &HostTable,
+    ) -> ApiResult<Option<Versioned<MatchRecord>>> {
+        let reason = describe_loss(record, hosts);
+        let end = MatchEnd {
+            loss_reason: Some(reason.clone()),
+            ..MatchEnd::new(MatchOutcome::Lost, read_wall_time())
+        };
+        let lost = MatchRecord { epoch: record.epoch.get_next(), end: Some(end), ..record.clone() };
+        let name = &record.descriptor.name;
+        let current = self.arbiter.compare_and_swap(name, *revision, &lost).await?;
+        if current.as_ref().is_some_and(|current| current.value == lost) {
+            tracing::error!(name, id = %record.descriptor.id, reason, "both members of the match are gone");
+            self.metrics.record_match_end(&MatchOutcome::Lost);
+        }
+        Ok(current)
     }
 
     /// Deletes `record` and its status, unless it has changed. Returns whether it is absent.

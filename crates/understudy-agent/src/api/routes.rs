@@ -17,7 +17,8 @@ use utoipa::{Modify, OpenApi};
 
 use super::error::RequestError;
 use super::{
-    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, start, tokens,
+    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, signals, start, stop,
+    tokens,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -33,8 +34,8 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         listing::get_match,
         listing::get_overview,
         commands::remove_match,
-        commands::stop_match,
-        commands::signal_match,
+        stop::stop_match,
+        signals::signal_match,
         commands::migrate_match,
         tokens::issue_tokens,
         downloads::read_logs,
@@ -83,8 +84,8 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
     Router::new()
         .route("/v1/matches", get(listing::list_matches).post(start::start_match))
         .route("/v1/matches/{name}", get(listing::get_match).delete(commands::remove_match))
-        .route("/v1/matches/{name}/stop", post(commands::stop_match))
-        .route("/v1/matches/{name}/signal", post(commands::signal_match))
+        .route("/v1/matches/{name}/stop", post(stop::stop_match))
+        .route("/v1/matches/{name}/signal", post(signals::signal_match))
         .route("/v1/matches/{name}/migrate", post(commands::migrate_match))
         .route("/v1/matches/{name}/tokens", post(tokens::issue_tokens))
         .route("/v1/matches/{name}/logs", get(downloads::read_logs))

@@ -26,6 +26,21 @@ pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchStat
     }
 }
 
+/// Says what has become of the host of each member of a match that has no running member.
+pub(super) fn describe_loss(record: &MatchRecord, hosts: &HostTable) -> String {
+    let describe_host = |role, Member { host, .. }: &Member| {
+        let condition = match hosts.get_condition(host) {
+            AgentCondition::Live => "no longer has the replica",
+            AgentCondition::Silent | AgentCondition::Expired => "stopped responding",
+            AgentCondition::Replaced if hosts.0.contains_key(&host.name) => "was restarted",
+            AgentCondition::Replaced => "was removed",
+        };
+        format!("host {} ({role}) {condition}", host.name)
+    };
+    [describe_host("primary", &record.primary), describe_host("backup", &record.backup)]
+        .join(", and ")
+}
+
 /// `status` must belong to the match of `record`, but may be from an earlier epoch.
 pub(super) fn summarize_match(
     record: &MatchRecord,

@@ -94,6 +94,8 @@ pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
                 let name = shared.lock_detector().get_local_record().identity.name.clone();
                 let stored = arbiter.get_record::<HostRecord>(&name).await?;
                 check_local_record(&shared, stored.as_ref().map(|stored| &stored.value));
+                // The same holds for stopping its matches without it.
+                shared.registration_lost.notify_one();
             }
             Ok::<_, ArbiterError>(())
         };

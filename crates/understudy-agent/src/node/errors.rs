@@ -1,6 +1,6 @@
 //! The errors of operator requests on one host.
 
-use understudy_core::replica::{LISTEN_TIMEOUT, StartFailure};
+use understudy_core::replica::{LISTEN_TIMEOUT, MAX_SIGNAL_COUNT, SIGNAL_RETENTION, StartFailure};
 use understudy_protocol::program::{ExitStatus, Port};
 use understudy_protocol::records::MatchRecord;
 
@@ -67,6 +67,14 @@ pub enum CommandError {
     /// The host has no replica of the match in the required role. The match may just have moved.
     #[error("this host has no such replica of the match")]
     NotHosted,
+    /// The signal is queued or logged, but the backup has not verified it yet.
+    #[error("the match is frozen, so the signal is not committed yet")]
+    Uncommitted,
+    /// The signal was refused, and is not delivered.
+    #[error(
+        "the match has received its limit of {MAX_SIGNAL_COUNT} signals in {SIGNAL_RETENTION:?}"
+    )]
+    TooManySignals,
     /// The other member did not replace this one in time. The match continues unchanged.
     #[error("the replica was not replaced in time; check that another host has room")]
     MigrationTimeout,

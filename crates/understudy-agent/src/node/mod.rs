@@ -1,5 +1,6 @@
 //! The data plane of one host, and the operations that the operator API performs on it.
 
+mod commands;
 mod drain_report;
 mod errors;
 mod migration;
@@ -28,6 +29,9 @@ use crate::status_publisher::write_first_status;
 
 /// The time in which a request that found this host removed has finished recording losses.
 const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
+
+/// The time between reads of the records of a host's matches. After an outage of the arbiter, all hosts read at once.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Longer than the repair of a match.
 const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -151,49 +155,24 @@ impl Node {
         Ok((record, status))
     }
 
-    /// Logs `signal` for the match, whose primary is on this host, and returns once that is committed.
-    /// [`CommandError::NotHosted`] may also mean that the primary was replaced meanwhile.
-    pub async fn signal_match(&self, id: MatchId, signal: u8) -> Result<(), CommandError> {
-        let mut signal = Some(signal);
-        loop {
-            let unsent_signal = signal.take();
-            let is_pending = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-                let primaries = slots
-                    .map(|slot| &mut slot.replica)
-                    .filter(|replica| replica.get_role() == Role::Primary);
-                let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
-                if let Some(signal) = unsent_signal {
-                    primary.handle_event(read_host_time(), ReplicaEvent::Signal(signal));
-                }
-                Some(primary.has_uncommitted_signal())
-            });
-            match is_pending.await {
-                Some(true) => tokio::time::sleep(COMMIT_POLL_INTERVAL).await,
-                Some(false) => return Ok(()),
-                // The signal may have ended the match, whose directory then has the marker.
-                None => {
-                    self.host.store.wait_for_writes().await;
-                    let has_ended =
-                        unsent_signal.is_none() && self.host.store.get_end_marker_path(id).exists();
-                    return if has_ended { Ok(()) } else { Err(CommandError::NotHosted) };
-                }
-            }
-        }
-    }
-
-    /// The matches of a removed host may be recorded as lost, and must not play on if it returns.
+    /// The matches of a host that has lost its liveness record or its registration may be stopped,
+    /// removed or recorded as lost, and must not play on when it returns. A primary tells its backup.
     async fn verify_records_after_removal(self) {
         loop {
             self.host.membership.wait_for_lost_registration().await;
             for delay in [Duration::ZERO, LOSS_RECORDING_DELAY] {
                 tokio::time::sleep(delay).await;
-                let identify =
-                    |slot: &Slot| (slot.replica.get_descriptor().id, slot.replica.get_id());
-                for (match_id, replica) in collect_from_replicas(&self.host, identify).await {
+                let identify_primary = |Slot { replica, .. }: &Slot| {
+                    (replica.get_role() == Role::Primary)
+                        .then(|| (replica.get_descriptor().id, replica.get_id()))
+                };
+                let primaries = collect_from_replicas(&self.host, identify_primary).await;
+                for (match_id, replica) in primaries.into_iter().flatten() {
                     self.host
                         .get_mailbox(match_id)
                         .send_command(Command::Event(replica, ReplicaEvent::VerifyRecord))
                         .await;
+                    tokio::time::sleep(VERIFICATION_INTERVAL).await;
                 }
             }
         }

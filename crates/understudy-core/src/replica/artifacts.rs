@@ -83,6 +83,11 @@ impl HeldArtifacts {
         self.0.each_ref().map(|artifact| artifact.committed_length)
     }
 
+    /// Returns the lengths that the artifacts have once all held bytes are released.
+    pub fn get_executed_lengths(&self) -> [u64; 2] {
+        self.0.each_ref().map(|artifact| artifact.committed_length + artifact.bytes.len() as u64)
+    }
+
     pub fn get_held_byte_count(&self) -> usize {
         self.0.iter().map(|artifact| artifact.bytes.len()).sum()
     }

@@ -9,6 +9,7 @@ use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::records::{HostIdentity, MatchRecord, ReconfigurationReport};
 use understudy_protocol::time::WallTime;
 
+use super::signals::SignalCommand;
 use crate::detector::PeerHealth;
 use crate::placement::PlacementRequest;
 use understudy_protocol::sink::PacketSink;
@@ -190,8 +191,8 @@ pub enum ReplicaEvent {
     },
     /// The match process has died or has violated its protocol, for this reason.
     ProcessFailed(String),
-    /// Logs this signal, if this replica is the primary.
-    Signal(u8),
+    /// Calls `Replica::request_signal`.
+    Signal(SignalCommand),
     /// Asks the other member to replace this replica, with a new backup on the named host if any.
     RequestMigration(Option<String>),
     /// Reads the record, which may have been ended from outside while this host was away.

@@ -22,6 +22,7 @@ use super::artifacts::HeldArtifacts;
 use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::log_stream::ByteQueue;
+use super::signals::SignalHistory;
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
 
@@ -67,6 +68,7 @@ pub(super) struct MatchFacts {
     pub unsupported_features: BTreeSet<String>,
     pub artifacts: HeldArtifacts,
     console_quota: ConsoleQuota,
+    pub signals: SignalHistory,
 }
 
 impl MatchFacts {
@@ -87,6 +89,7 @@ impl MatchFacts {
             unsupported_features: BTreeSet::new(),
             artifacts,
             console_quota: ConsoleQuota::default(),
+            signals: SignalHistory::default(),
         }
     }
 
@@ -272,6 +275,7 @@ impl Execution {
             }
             self.memory_digests.push_back((step, memory_digest));
         }
+        facts.signals.apply_record(&record);
         facts.header = record.header;
         facts.status = output.status;
         facts.digest = digest;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::peer::PeerBody;
+use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 
 use super::environment::{Action, Completion, Environment, StartFailure};
@@ -31,7 +32,15 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The silence after which the first backup of a match assumes that its seeder will never claim.
 const ABANDONED_START_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How a match ends that is aborted before its program has.
+const ABORT_REASON: &str = "the match was stopped while it was frozen";
+
 impl Replica {
+    /// Makes this member record the end of the match, although its program may not have ended.
+    pub fn request_abort(&mut self) {
+        self.is_abort_requested = true;
+    }
+
     /// Fails a start that cannot succeed. Once the claim is sent, only its outcome decides.
     pub(super) fn check_start<E>(&mut self, turn: &mut Turn<'_, E>) {
         if self.role != Role::Primary || self.epoch > Epoch(0) || self.arbiter.claim.is_some() {
@@ -72,13 +81,12 @@ impl Replica {
 
     /// Saves the written files after an exit. After its commit, delivers the last updates and records the end.
     pub(super) fn advance_ending<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let Some(status) = self.execution.facts.status.exit_status.clone() else { return };
         if self.epoch == Epoch(0) {
             return;
         }
-        if !std::mem::replace(&mut self.has_exported_files, true) {
-            turn.environment.perform_action(Action::ExportFiles);
-        }
+        self.advance_abort(turn);
+        let Some(status) = self.execution.facts.status.exit_status.clone() else { return };
+        self.export_files_once(turn.environment);
         if self.role != Role::Primary
             || self.execution.facts.committed_step < self.execution.get_executed_step()
         {
@@ -96,12 +104,54 @@ impl Replica {
         }
     }
 
+    fn export_files_once(&mut self, environment: &mut impl Environment) {
+        if !std::mem::replace(&mut self.has_exported_files, true) {
+            environment.perform_action(Action::ExportFiles);
+        }
+    }
+
+    /// Records the end that `request_abort` has asked for. It needs no other member and no step.
+    fn advance_abort<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if !self.is_abort_requested || self.role == Role::Candidate {
+            return;
+        }
+        let exit_status = self.execution.facts.status.exit_status.clone();
+        let status = (exit_status.filter(|_| self.are_executed_steps_final()))
+            .unwrap_or_else(|| ExitStatus::Aborted(ABORT_REASON.into()));
+        self.claim_end(turn, MatchOutcome::Ended(status));
+    }
+
+    /// Returns whether both members have the records of all steps that this one has run.
+    fn are_executed_steps_final(&self) -> bool {
+        self.role != Role::Primary
+            || self.execution.facts.committed_step >= self.execution.get_executed_step()
+    }
+
     fn claim_end<E: Environment>(&mut self, turn: &mut Turn<'_, E>, outcome: MatchOutcome) {
         if self.arbiter.claim.is_some() || !self.arbiter.require_recent_read(turn) {
             return;
         }
         let Some(current) = self.arbiter.get_current_record() else { return };
-        let end = MatchEnd { outcome, ended_at: turn.environment.get_wall_time() };
+        let facts = &self.execution.facts;
+        let is_final = self.are_executed_steps_final();
+        let describe_loss = |failure| {
+            let (host, peer) = (&self.identity.host.name, self.peer.as_ref()?);
+            let peer_host = &peer.member.host.name;
+            Some(format!(
+                "the replica on host {peer_host} is gone, and the process on host {host} failed: {failure}"
+            ))
+        };
+        let end = MatchEnd {
+            loss_reason: (self.process_failure.as_ref())
+                .filter(|_| outcome == MatchOutcome::Lost)
+                .and_then(describe_loss),
+            artifact_lengths: Some(match is_final && outcome != MatchOutcome::Lost {
+                true => facts.artifacts.get_executed_lengths(),
+                false => facts.artifacts.get_committed_lengths(),
+            }),
+            latest_signal: facts.signals.get_latest_id().filter(|_| is_final),
+            ..MatchEnd::new(outcome, turn.environment.get_wall_time())
+        };
         self.arbiter.claim = Some(Box::new(MatchRecord {
             epoch: self.epoch.get_next(),
             end: Some(end),
@@ -114,7 +164,10 @@ impl Replica {
     pub(super) fn finish_match(&mut self, environment: &mut impl Environment) {
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
         if end.is_some_and(|end| end.outcome != MatchOutcome::Lost) {
-            self.execution.facts.artifacts.release_bytes(Step(u64::MAX), environment);
+            if self.are_executed_steps_final() {
+                self.execution.facts.artifacts.release_bytes(Step(u64::MAX), environment);
+            }
+            self.export_files_once(environment);
         }
         self.dismiss_candidate(environment);
         self.spare.drop_all_spares(environment);
@@ -175,5 +228,6 @@ impl Replica {
         if is_peer_gone {
             self.claim_end(turn, MatchOutcome::Lost);
         }
+        self.advance_abort(turn);
     }
 }

@@ -21,6 +21,7 @@ mod reconfiguration;
 mod replay;
 mod seeding;
 mod sequencer;
+mod signals;
 mod spare;
 mod tick_phase;
 mod trimming;
@@ -55,6 +56,7 @@ use self::seeding::Seed;
 pub use self::seeding::{COMPETING_SEEDING_TIMEOUT, SEEDING_IDLE_TIMEOUT};
 use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
+pub use self::signals::{MAX_SIGNAL_COUNT, SIGNAL_RETENTION, SignalCommand, SignalState};
 use self::spare::SpareState;
 pub use self::spare::{FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL};
 pub use self::tick_phase::TickPhase;
@@ -167,6 +169,7 @@ pub struct Replica {
     is_status_stale: bool,
     has_exported_files: bool,
     ending_since: Option<HostTime>,
+    is_abort_requested: bool,
     process_failure: Option<String>,
     completion: Option<Completion>,
 }
@@ -249,6 +252,7 @@ impl Replica {
             is_status_stale: false,
             has_exported_files: false,
             ending_since: None,
+            is_abort_requested: false,
             process_failure: None,
             completion: None,
         }
@@ -327,10 +331,7 @@ impl Replica {
                 self.handle_spare_staged(now, agent, byte_count)
             }
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
-            ReplicaEvent::Signal(signal) if self.role == Role::Primary => {
-                self.sequencer.queue_signal(signal)
-            }
-            ReplicaEvent::Signal(_) => {}
+            ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
             ReplicaEvent::RequestMigration(target_host) => {
                 self.migration = Some(Migration { target_host })
             }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use understudy_protocol::files::FileResult;
-use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
@@ -11,6 +10,7 @@ use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::environment::{Action, Environment};
 use super::execution::StepSummary;
+use super::signals::SignalQueue;
 use super::tick_phase::{TickAligner, TickPhase};
 use super::turn::Turn;
 use super::{Replica, Role};
@@ -114,10 +114,7 @@ pub(super) struct Sequencer {
     file_lookup: FileLookup,
     /// Since when, and why, this host cannot answer the file request.
     pub file_fault: Option<(HostTime, String)>,
-    /// One bit per signal number. Repeats of a pending signal merge, as in Linux.
-    pending_signals: u128,
-    /// The latest step that delivers a signal.
-    signalled_step: Step,
+    pub signals: SignalQueue,
     appended_at: HostTime,
     input_step_at: HostTime,
     memory_digested_at: HostTime,
@@ -145,8 +142,7 @@ impl Sequencer {
             start_seed: None,
             file_lookup: FileLookup::Idle,
             file_fault: None,
-            pending_signals: 0,
-            signalled_step: Step(0),
+            signals: SignalQueue::default(),
             appended_at: now,
             input_step_at: now,
             memory_digested_at: now,
@@ -165,10 +161,6 @@ impl Sequencer {
 
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
-    }
-
-    pub fn queue_signal(&mut self, signal: u8) {
-        self.pending_signals |= 1u128.checked_shl(signal.into()).unwrap_or(0);
     }
 
     pub fn handle_file_result(&mut self, now: HostTime, result: Result<FileResult, String>) {
@@ -291,12 +283,7 @@ impl Replica {
             if !facts.unopened_ports.is_empty() {
                 writer.write_event(&Event::StartUp);
             }
-            while sequencer.pending_signals != 0 {
-                writer
-                    .write_event(&Event::Signal(sequencer.pending_signals.trailing_zeros() as u8));
-                sequencer.pending_signals &= sequencer.pending_signals - 1;
-                sequencer.signalled_step = header.step;
-            }
+            sequencer.signals.write_next_signal(&facts.signals, &mut writer);
             self.sessions.write_pending_events(&mut writer);
             let digest_interval = (sequencer.aligner.phase)
                 .map_or(MEMORY_DIGEST_INTERVAL, |_| LIGHT_MEMORY_DIGEST_INTERVAL);
@@ -361,13 +348,6 @@ impl Replica {
     /// Makes the ticks of a primary converge on `phase` within 50 ticks, or leaves them as they are.
     pub fn set_tick_phase(&mut self, phase: Option<TickPhase>) {
         self.sequencer.aligner.phase = phase;
-    }
-
-    /// Returns whether a `ReplicaEvent::Signal` could still be lost in a failover.
-    pub fn has_uncommitted_signal(&self) -> bool {
-        let facts = &self.execution.facts;
-        (self.sequencer.pending_signals != 0 && facts.status.exit_status.is_none())
-            || self.sequencer.signalled_step > facts.committed_step
     }
 
     /// Returns how long an input for this replica may wait in the socket buffer of its host. A driver
@@ -447,7 +427,7 @@ impl Replica {
             return Some(Trigger::Timer);
         }
         if sequencer.start_seed.is_some()
-            || sequencer.pending_signals != 0
+            || sequencer.signals.has_undelivered_signal(&facts.signals)
             || facts.status.wants_clock_sample
         {
             return Some(Trigger::Other);

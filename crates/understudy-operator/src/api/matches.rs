@@ -181,6 +181,15 @@ pub struct TokenList {
     pub tokens: Vec<String>,
 }
 
+/// Keeps a delayed or repeated request from reaching a later match with the same name.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct MatchQuery {
+    /// If present, the request fails unless the match has this identifier.
+    pub id: Option<String>,
+}
+
 /// A request to end a match.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

@@ -9,7 +9,7 @@ pub use error::{ApiError, ErrorCode};
 pub use hosts::{HostInfo, HostState, Overview, RecentFailover, ReplicaInfo};
 pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
-    MatchPage, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
+    MatchPage, MatchQuery, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
 };
 pub use start::StartMatchRequest;
 
@@ -23,6 +23,8 @@ pub const PAGE_STREAM_MEDIA_TYPE: &str = "application/x-ndjson";
 pub const PAGE_ENCODING: &str = "zstd";
 /// The request header with which an agent tells another to serve a request on its own host.
 pub const FORWARDED_HEADER: &str = "understudy-forwarded";
+/// The request header whose value is the same in all retries of one signal.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The largest length of the name of a match, host, rack or label.
 pub const MAX_NAME_LENGTH: usize = 63;
 

@@ -18,8 +18,8 @@ use self::transport::{ApiRequest, Transport, convert_body_error, decode_body, re
 use crate::AdminConfig;
 use crate::api::{
     ApiError, ErrorCode, HostInfo, IssueTokensRequest, LOG_COMPLETE_HEADER, LogChunk, LogsQuery,
-    MatchDetails, MatchInfo, MigrateRequest, ReplicaInfo, SignalRequest, StartMatchRequest,
-    StopRequest, TokenList, validate_name,
+    MatchDetails, MatchInfo, MatchQuery, MigrateRequest, ReplicaInfo, SignalRequest,
+    StartMatchRequest, StopRequest, TokenList, validate_name,
 };
 
 /// The reason why a call failed.
@@ -120,37 +120,44 @@ impl ApiClient {
         Ok(self.fetch_json::<TokenList>(request).await?.tokens)
     }
 
-    /// Sends SIGTERM, and SIGKILL after `timeout`. Returns once the match is over.
+    /// Sends SIGTERM, and SIGKILL after `timeout`, each at most once in the life of the match. Returns
+    /// once its end is recorded.
     pub async fn stop_match(
         &self,
         name: &str,
         timeout: Duration,
     ) -> Result<MatchInfo, ClientError> {
         let body = StopRequest { timeout_seconds: timeout.as_secs_f64().ceil() as u32 };
-        let path = format_match_path(name, "/stop")?;
-        self.fetch_json(ApiRequest::new(Method::POST, path).set_body(&body)).await
+        let request = self.create_match_request(Method::POST, name, "/stop").await?;
+        self.fetch_json(request.set_body(&body)).await
     }
 
-    /// Sends a signal to the program. If an agent fails meanwhile, it may be delivered twice.
-    pub async fn signal_match(&self, name: &str, signal: u8) -> Result<(), ClientError> {
-        let path = format_match_path(name, "/signal")?;
-        let body = SignalRequest { signal, id: None };
-        self.send_command(ApiRequest::new(Method::POST, path).set_body(&body)).await
+    /// Sends a signal to the program, and returns once both members have it. Calls with the same
+    /// `signal` and `idempotency_key` deliver it once.
+    pub async fn signal_match(
+        &self,
+        name: &str,
+        signal: u8,
+        idempotency_key: &str,
+    ) -> Result<(), ClientError> {
+        let body = SignalRequest { signal, id: Some(self.get_match(name).await?.summary.id) };
+        let request = ApiRequest::new(Method::POST, format_match_path(name, "/signal")?);
+        self.send_command(request.set_body(&body).set_idempotency_key(idempotency_key.into())).await
     }
 
     /// Moves a member of a match off its host, and returns once it has left.
     pub async fn migrate_match(
         &self,
         name: &str,
-        request: &MigrateRequest,
+        body: &MigrateRequest,
     ) -> Result<MatchInfo, ClientError> {
-        let path = format_match_path(name, "/migrate")?;
-        self.fetch_json(ApiRequest::new(Method::POST, path).set_body(request)).await
+        let request = self.create_match_request(Method::POST, name, "/migrate").await?;
+        self.fetch_json(request.set_body(body)).await
     }
 
     /// Removes the record of an ended or lost match, which frees its name.
     pub async fn remove_match(&self, name: &str) -> Result<(), ClientError> {
-        self.send_command(ApiRequest::new(Method::DELETE, format_match_path(name, "")?)).await
+        self.send_removal(self.create_match_request(Method::DELETE, name, "").await?).await
     }
 
     /// Returns the standard output and standard error of a match from `query.offset` on.
@@ -203,7 +210,12 @@ impl ApiClient {
 
     /// Removes the registration of a host that is down.
     pub async fn remove_host(&self, host: &str) -> Result<(), ClientError> {
-        self.send_command(ApiRequest::new(Method::DELETE, format_host_path(host, "")?)).await
+        let request = ApiRequest::new(Method::DELETE, format_host_path(host, "")?);
+        if self.list_hosts().await?.iter().any(|listed| listed.name == host) {
+            self.send_removal(request).await
+        } else {
+            self.send_command(request).await
+        }
     }
 
     /// Returns the metrics of the agent that answers, in the OpenMetrics text format.
@@ -211,6 +223,25 @@ impl ApiClient {
         let request = ApiRequest::new(Method::GET, "/metrics");
         let response = self.endpoints.send_request(&request, read_body).await?;
         Ok(String::from_utf8_lossy(response.body()).into_owned())
+    }
+
+    /// Returns a request that no retry can apply to a later match with the same name.
+    async fn create_match_request(
+        &self,
+        method: Method,
+        name: &str,
+        suffix: &str,
+    ) -> Result<ApiRequest, ClientError> {
+        let query = MatchQuery { id: Some(self.get_match(name).await?.summary.id) };
+        Ok(ApiRequest::new(method, format_match_path(name, suffix)?).set_query(&query))
+    }
+
+    /// Removes something that has just been seen. A retry finds nothing if an earlier attempt has succeeded.
+    async fn send_removal(&self, request: ApiRequest) -> Result<(), ClientError> {
+        match self.send_command(request).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(()),
+            result => result,
+        }
     }
 
     async fn fetch_json<T: DeserializeOwned>(&self, request: ApiRequest) -> Result<T, ClientError> {

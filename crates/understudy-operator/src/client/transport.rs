@@ -20,7 +20,10 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::ClientError;
-use crate::api::{ApiError, ErrorCode, FORWARDED_HEADER, PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE};
+use crate::api::{
+    ApiError, ErrorCode, FORWARDED_HEADER, IDEMPOTENCY_KEY_HEADER, PAGE_ENCODING,
+    PAGE_STREAM_MEDIA_TYPE,
+};
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
 /// The time without a response after which the health of the agent is probed.
@@ -36,6 +39,7 @@ pub struct ApiRequest {
     method: Method,
     path_and_query: String,
     body: Bytes,
+    idempotency_key: Option<String>,
     is_forwarded: bool,
     accepts_page_stream: bool,
 }
@@ -47,6 +51,7 @@ impl ApiRequest {
             method,
             path_and_query: path.into(),
             body: Bytes::new(),
+            idempotency_key: None,
             is_forwarded: false,
             accepts_page_stream: false,
         }
@@ -64,6 +69,12 @@ impl ApiRequest {
     #[must_use]
     pub fn set_body(self, body: &impl Serialize) -> Self {
         Self { body: serde_json::to_vec(body).expect("all maps have string keys").into(), ..self }
+    }
+
+    /// Sets the key by which the cluster recognizes a retry.
+    #[must_use]
+    pub fn set_idempotency_key(self, key: String) -> Self {
+        Self { idempotency_key: Some(key), ..self }
     }
 
     /// Tells the receiving agent to serve the request on its own host.
@@ -130,6 +141,9 @@ impl Transport {
             .uri(format!("https://{address}{}", request.path_and_query))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, "application/json");
+        if let Some(key) = &request.idempotency_key {
+            builder = builder.header(IDEMPOTENCY_KEY_HEADER, key);
+        }
         if request.is_forwarded {
             builder = builder.header(FORWARDED_HEADER, "true");
         }

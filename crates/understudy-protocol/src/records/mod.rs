@@ -9,7 +9,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use self::positional::Positional;
-use crate::ids::{AgentId, Epoch, MatchId, ReplicaId};
+use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
 
@@ -170,7 +170,7 @@ pub struct MatchDescriptor {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MatchOutcome {
-    /// The program ended, and both members verified it.
+    /// The program ended and both members verified it, or an operator stopped a frozen match.
     Ended(ExitStatus),
     /// Both members are gone.
     Lost,
@@ -183,6 +183,33 @@ pub struct MatchEnd {
     pub outcome: MatchOutcome,
     /// The start of the retention time.
     pub ended_at: WallTime,
+    /// What happened to the members of a lost match.
+    #[serde(default)]
+    pub loss_reason: Option<String>,
+    /// The least lengths of a whole copy of the console output and of the recording, if a member
+    /// recorded the end.
+    #[serde(default)]
+    pub artifact_lengths: Option<[u64; 2]>,
+    /// The latest signal that the program received, which a retry of its request looks for.
+    #[serde(default)]
+    pub latest_signal: Option<SignalId>,
+    /// The hosts that have received the results from a draining host.
+    #[serde(default)]
+    pub copy_hosts: Vec<String>,
+}
+
+impl MatchEnd {
+    /// Returns an end of which only the outcome and the time are known.
+    pub fn new(outcome: MatchOutcome, ended_at: WallTime) -> Self {
+        Self {
+            outcome,
+            ended_at,
+            loss_reason: None,
+            artifact_lengths: None,
+            latest_signal: None,
+            copy_hosts: Vec::new(),
+        }
+    }
 }
 
 /// Why the members of a match changed.
@@ -203,7 +230,8 @@ pub enum ReconfigurationCause {
     Migration,
 }
 
-/// The configuration of a match. Every write is a compare-and-swap that increments `epoch`.
+/// The configuration of a match. Every write is a compare-and-swap, and increments `epoch` unless the
+/// match is over already.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MatchRecord {
     /// The facts that never change.

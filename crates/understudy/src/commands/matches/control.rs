@@ -1,8 +1,9 @@
 //! `understudy match token`, `migrate`, `signal`, `stop` and `remove`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use understudy_operator::ApiClient;
 use understudy_operator::api::{IssueTokensRequest, MigrateRequest};
+use understudy_protocol::token::generate_random_bytes;
 
 use super::inspect::describe_match;
 use crate::output::{print_json, print_line};
@@ -49,6 +50,9 @@ pub struct SignalArguments {
     name: String,
     /// The signal number
     signal: u8,
+    /// Commands with the same key and signal deliver it once [default: random]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -99,7 +103,14 @@ pub async fn migrate_match(client: &ApiClient, arguments: MigrateArguments) -> R
 }
 
 pub async fn signal_match(client: &ApiClient, arguments: SignalArguments) -> Result<()> {
-    Ok(client.signal_match(&arguments.name, arguments.signal).await?)
+    let generate_key = || format!("{:016x}", u64::from_le_bytes(generate_random_bytes()));
+    let key = arguments.idempotency_key.unwrap_or_else(generate_key);
+    match client.signal_match(&arguments.name, arguments.signal, &key).await {
+        Err(error) if error.is_transient() => {
+            bail!("{error}; retry with `--idempotency-key {key}` to deliver the signal only once")
+        }
+        result => Ok(result?),
+    }
 }
 
 pub async fn stop_match(client: &ApiClient, arguments: StopArguments) -> Result<()> {

@@ -1,0 +1,135 @@
+//! The handler that signals a match, and the delivery of a signal through failovers.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, Method, StatusCode};
+use tokio::time::{sleep, timeout};
+use understudy_core::replica::SignalCommand;
+use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, SignalRequest};
+use understudy_operator::client::format_match_path;
+use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::ids::SignalId;
+
+use super::error::{ApiResult, RequestError};
+use super::extract::{IsForwarded, JsonBody, PathName};
+use super::forward::SHORT_PROBE_TIMEOUT;
+use super::host_table::AgentCondition;
+use super::records::MatchView;
+use super::{ApiState, POLL_INTERVAL, SharedState};
+use crate::node::CommandError;
+
+const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
+/// How long a signal waits for a match that is recovering.
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Send a signal to the program, through the log.
+#[utoipa::path(
+    post, path = "/v1/matches/{name}/signal",
+    params(
+        ("name" = String, Path),
+        ("idempotency-key" = Option<String>, Header,
+            description = "Requests with the same key and signal deliver it once"),
+    ),
+    request_body = SignalRequest,
+    responses((status = NO_CONTENT, description = "Both members have the signal")),
+)]
+pub(super) async fn signal_match(
+    State(state): SharedState,
+    PathName(name): PathName,
+    IsForwarded(is_forwarded): IsForwarded,
+    headers: HeaderMap,
+    JsonBody(request): JsonBody<SignalRequest>,
+) -> ApiResult<StatusCode> {
+    let number = request.signal;
+    if !SIGNAL_RANGE.contains(&number) {
+        return Err(RequestError::reject_request(format!("signal is {number}; expected 1 to 64")));
+    }
+    let key = headers.get(IDEMPOTENCY_KEY_HEADER);
+    let view = state.read_match(&name, request.id.as_deref()).await?;
+    // The key of a forwarded request is the identifier that the first agent has derived.
+    let forwarded_id = key.filter(|_| is_forwarded).and_then(|key| key.to_str().ok()?.parse().ok());
+    let derive_id = || derive_signal_id(key.map(|key| key.as_bytes()), number);
+    let command = SignalCommand { id: forwarded_id.map_or_else(derive_id, SignalId), number };
+    if is_forwarded {
+        signal_locally(&state, &view, command).await?;
+    } else {
+        deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Returns an identifier that differs from those of a stop. Without a `key` it is random.
+fn derive_signal_id(key: Option<&[u8]>, number: u8) -> SignalId {
+    let hash_key = |key| {
+        let mut bytes = [0; 8];
+        blake3::Hasher::new().update(&[number]).update(key).finalize_xof().fill(&mut bytes);
+        u64::from_le_bytes(bytes)
+    };
+    SignalId(key.map_or_else(|| fastrand::u64(..), hash_key) | 1 << 63)
+}
+
+async fn signal_locally(
+    state: &ApiState,
+    view: &MatchView,
+    command: SignalCommand,
+) -> ApiResult<()> {
+    let result = state.node.signal_match(view.get_record().descriptor.id, command).await;
+    result.map_err(|error| match error {
+        CommandError::TooManySignals => RequestError::new(ErrorCode::Conflict, error),
+        _ => RequestError::new(ErrorCode::HostUnavailable, error),
+    })
+}
+
+async fn signal_primary(
+    state: &ApiState,
+    view: &MatchView,
+    command: SignalCommand,
+) -> ApiResult<()> {
+    let (descriptor, primary) = (&view.get_record().descriptor, &view.get_record().primary.host);
+    if primary.name == state.host_name {
+        return signal_locally(state, view, command).await;
+    }
+    let request = ApiRequest::new(Method::POST, format_match_path(&descriptor.name, "/signal")?)
+        .set_body(&SignalRequest { signal: command.number, id: Some(descriptor.id.to_string()) })
+        .set_idempotency_key(command.id.0.to_string());
+    let host = &view.hosts.0[&primary.name].record.value;
+    state.forward_request(host, request, SHORT_PROBE_TIMEOUT).await.map(drop)
+}
+
+/// Repeats `command` to the primary and to its successors until it is committed. It fails with
+/// `Conflict` if the match is over or lost, and with `Timeout` if it is frozen for `frozen_timeout`.
+pub(super) async fn deliver_signal(
+    state: &ApiState,
+    mut view: MatchView,
+    command: SignalCommand,
+    frozen_timeout: Duration,
+) -> ApiResult<()> {
+    let name = view.get_record().descriptor.name.clone();
+    let deliver = async {
+        loop {
+            let record = view.get_record();
+            // The signal may have ended the match before its commit was reported.
+            if record.end.as_ref().is_some_and(|end| end.latest_signal == Some(command.id)) {
+                return Ok(());
+            }
+            view.require_running()?;
+            if view.hosts.get_condition(&record.primary.host) == AgentCondition::Live {
+                match signal_primary(state, &view, command).await {
+                    Err(error) if error.has_code(ErrorCode::HostUnavailable) => {}
+                    result => return result,
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+            view = state.reread_match(&view).await?;
+        }
+    };
+    timeout(frozen_timeout, deliver).await.unwrap_or_else(|_| {
+        let message = format!(
+            "match {name} had no protected primary for {frozen_timeout:?}; it may receive the signal \
+             when it resumes"
+        );
+        Err(RequestError::new(ErrorCode::Timeout, message))
+    })
+}

@@ -1,0 +1,172 @@
+//! The handler that stops a match: by signals if it plays, and by recording its end if it is frozen.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::Method;
+use tokio::time::sleep;
+use understudy_core::replica::SignalCommand;
+use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, StopRequest};
+use understudy_operator::client::format_match_path;
+use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::records::Member;
+
+use super::error::{ApiResult, RequestError};
+use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
+use super::forward::SHORT_PROBE_TIMEOUT;
+use super::host_table::AgentCondition;
+use super::records::MatchView;
+use super::signals::deliver_signal;
+use super::{ApiState, POLL_INTERVAL, SharedState};
+
+const MAX_STOP_TIMEOUT_SECONDS: u32 = 3600;
+/// The least time for which a match must be frozen before it is aborted. It outlasts a routine pause
+/// and a failover. A killed program has the same time to deliver its last updates.
+const FROZEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than the lifetime of the liveness record of a host.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(30);
+const ABORT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Stop a match.
+///
+/// Sends SIGTERM, and SIGKILL after the timeout. The program receives each once, however often the
+/// request is repeated. A frozen match is ended without a signal. Returns once the end is recorded.
+#[utoipa::path(
+    post, path = "/v1/matches/{name}/stop", params(("name" = String, Path), MatchQuery),
+    request_body = StopRequest,
+    responses((status = OK, description = "The match is over", body = MatchInfo)),
+)]
+pub(super) async fn stop_match(
+    State(state): SharedState,
+    PathName(name): PathName,
+    IsForwarded(is_forwarded): IsForwarded,
+    UrlQuery(query): UrlQuery<MatchQuery>,
+    JsonBody(StopRequest { timeout_seconds }): JsonBody<StopRequest>,
+) -> ApiResult<Json<MatchInfo>> {
+    if timeout_seconds > MAX_STOP_TIMEOUT_SECONDS {
+        return Err(RequestError::reject_request(format!(
+            "timeout_seconds is {timeout_seconds}; the maximum is {MAX_STOP_TIMEOUT_SECONDS}"
+        )));
+    }
+    let mut view = state.read_match(&name, query.id.as_deref()).await?;
+    if is_forwarded {
+        abort_locally(&state, &view).await?;
+    } else {
+        let grace_period = Duration::from_secs(timeout_seconds.into());
+        // The task ends the match even if the client disconnects.
+        view = tokio::spawn(end_match(state, view, grace_period)).await??;
+    }
+    Ok(Json(view.summarize_match()))
+}
+
+async fn end_match(
+    state: Arc<ApiState>,
+    mut view: MatchView,
+    grace_period: Duration,
+) -> ApiResult<MatchView> {
+    let phases = [(SignalCommand::TERMINATE, grace_period), (SignalCommand::KILL, FROZEN_TIMEOUT)];
+    for (command, exit_timeout) in phases.into_iter().filter(|(_, timeout)| !timeout.is_zero()) {
+        let frozen_timeout = exit_timeout.max(FROZEN_TIMEOUT);
+        match deliver_signal(&state, view.clone(), command, frozen_timeout).await {
+            Ok(()) => view = wait_for_end(&state, view, exit_timeout).await?,
+            Err(error) if matches!(error.0.code, ErrorCode::Conflict | ErrorCode::Timeout) => {
+                view = state.reread_match(&view).await?;
+                break;
+            }
+            Err(error) => return Err(error),
+        }
+        if view.require_running().is_err() {
+            break;
+        }
+    }
+    abort_match(&state, view).await
+}
+
+/// Returns the match once it has ended or is lost, or as it is after `timeout`.
+async fn wait_for_end(
+    state: &ApiState,
+    mut view: MatchView,
+    timeout: Duration,
+) -> ApiResult<MatchView> {
+    let started_at = Instant::now();
+    while view.require_running().is_ok() && started_at.elapsed() < timeout {
+        sleep((started_at.elapsed() / 2).clamp(POLL_INTERVAL / 2, POLL_INTERVAL * 10)).await;
+        view = state.reread_match(&view).await?;
+    }
+    Ok(view)
+}
+
+/// Returns the match once its end is recorded.
+///
+/// A match does not read its record while it plays, so a member must record the end if one may be
+/// playing. This agent records it only if each member is gone or on a host whose liveness record has
+/// expired. Such a host reads the records of its matches when it returns.
+async fn abort_match(state: &ApiState, mut view: MatchView) -> ApiResult<MatchView> {
+    let deadline = Instant::now() + ABORT_TIMEOUT;
+    while view.get_record().end.is_none() {
+        match abort_members(state, &view).await {
+            Ok(true) if Instant::now() < deadline => {}
+            Ok(false) => {
+                state.record_loss(&view.stored.record, &view.hosts).await?;
+                view = state.reread_match(&view).await?;
+                // A host may have returned, and read the record, just before it changed.
+                let _ = abort_members(state, &view).await;
+                continue;
+            }
+            Err(_) if Instant::now() < deadline => {}
+            result => {
+                let cause = result.map_or_else(
+                    |error| error.0.message,
+                    |_| "its members have not reached the arbiter".into(),
+                );
+                let name = &view.get_record().descriptor.name;
+                let message = format!("match {name} is not stopped, and may play on: {cause}");
+                return Err(RequestError::new(ErrorCode::Timeout, message));
+            }
+        }
+        view = wait_for_end(state, view, ABORT_RETRY_INTERVAL).await?;
+    }
+    Ok(view)
+}
+
+/// Asks the members to record the end. Returns whether one has accepted, and fails if none has but
+/// one may be running.
+async fn abort_members(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
+    let record = view.get_record();
+    let results = tokio::join!(
+        abort_member(state, view, &record.primary),
+        abort_member(state, view, &record.backup)
+    );
+    match results {
+        (Ok(true), _) | (_, Ok(true)) => Ok(true),
+        (primary, backup) => primary.and(backup),
+    }
+}
+
+/// Returns whether `member` exists and has accepted the request.
+async fn abort_member(state: &ApiState, view: &MatchView, member: &Member) -> ApiResult<bool> {
+    if view.hosts.get_condition(&member.host) >= AgentCondition::Expired {
+        return Ok(false);
+    }
+    let result = if member.host.name == state.host_name {
+        abort_locally(state, view).await
+    } else {
+        let name = &view.get_record().descriptor.name;
+        let request = ApiRequest::new(Method::POST, format_match_path(name, "/stop")?)
+            .set_query(&view.create_query())
+            .set_body(&StopRequest { timeout_seconds: 0 });
+        let host = &view.hosts.0[&member.host.name].record.value;
+        state.forward_request(host, request, SHORT_PROBE_TIMEOUT).await.map(drop)
+    };
+    match result {
+        Err(error) if error.has_code(ErrorCode::Conflict) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+async fn abort_locally(state: &ApiState, view: &MatchView) -> ApiResult<()> {
+    let result = state.node.abort_match(view.get_record().descriptor.id).await;
+    result.map_err(|error| RequestError::new(ErrorCode::Conflict, error))
+}

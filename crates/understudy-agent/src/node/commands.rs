@@ -1,0 +1,46 @@
+//! The commands that an operator gives to one replica on this host.
+
+use std::time::Duration;
+
+use understudy_core::replica::{Role, SignalCommand, SignalState};
+use understudy_protocol::ids::MatchId;
+
+use super::{COMMIT_POLL_INTERVAL, CommandError, Node};
+use crate::clock::read_host_time;
+
+/// How long one call waits for a commit. The caller then reads the record again, and retries.
+const SIGNAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// Logs `command` for the match, whose primary is on this host, and returns once that is committed.
+    /// After [`CommandError::NotHosted`] or [`CommandError::Uncommitted`] it may still be delivered.
+    pub async fn signal_match(
+        &self,
+        id: MatchId,
+        command: SignalCommand,
+    ) -> Result<(), CommandError> {
+        let deadline = read_host_time() + SIGNAL_COMMIT_TIMEOUT;
+        while read_host_time() < deadline {
+            let state = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                let replicas = slots.map(|slot| &mut slot.replica);
+                let primaries = replicas.filter(|replica| replica.get_role() == Role::Primary);
+                let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
+                primary.request_signal(read_host_time(), command)
+            });
+            match state.await.ok_or(CommandError::NotHosted)? {
+                SignalState::Pending => tokio::time::sleep(COMMIT_POLL_INTERVAL).await,
+                SignalState::Committed => return Ok(()),
+                SignalState::Refused => return Err(CommandError::TooManySignals),
+            }
+        }
+        Err(CommandError::Uncommitted)
+    }
+
+    /// Makes the member of the match on this host record its end, without running the program.
+    pub async fn abort_match(&self, id: MatchId) -> Result<(), CommandError> {
+        let replica_count = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+            slots.map(|slot| slot.replica.request_abort()).count()
+        });
+        if replica_count.await == 0 { Err(CommandError::NotHosted) } else { Ok(()) }
+    }
+}
