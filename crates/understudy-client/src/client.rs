@@ -33,6 +33,21 @@ pub fn get_wildcard_address(token: &ConnectToken) -> SocketAddr {
     }
 }
 
+/// Returns whether `error` of a receive call concerns one packet and leaves the socket usable: an
+/// ICMP error for an earlier packet, which Windows reports on unconnected sockets, or a packet that is
+/// longer than the buffer. Both are routine, since a client keeps sending to hosts that have died.
+fn is_packet_loss(error: &io::Error) -> bool {
+    use io::ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable};
+
+    // These have no `ErrorKind`. `WSAENETRESET` reports an expired time to live.
+    const WSAEMSGSIZE: i32 = 10_040;
+    const WSAENETRESET: i32 = 10_052;
+    matches!(
+        error.kind(),
+        ConnectionRefused | ConnectionReset | HostUnreachable | NetworkUnreachable
+    ) || matches!(error.raw_os_error(), Some(WSAEMSGSIZE | WSAENETRESET))
+}
+
 /// A session with a match, for a game loop. No method blocks, and it starts no thread.
 ///
 /// Call [`Self::poll_socket`] and then drain [`Self::poll_event`] on every frame. A program without
@@ -58,7 +73,8 @@ impl Client {
         Ok(client)
     }
 
-    /// Handles the packets that have arrived, runs the timers, and sends what is due.
+    /// Handles the packets that have arrived, runs the timers, and sends what is due. ICMP errors
+    /// count as packet loss; any other error of the socket is returned.
     pub fn poll_socket(&mut self) -> io::Result<()> {
         let mut buffer = [0; MAX_PACKET_BYTES];
         for _ in 0..MAX_PACKETS_PER_POLL {
@@ -71,6 +87,7 @@ impl Client {
                     );
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if is_packet_loss(&error) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -121,6 +138,19 @@ impl Client {
         while let Some((destination, length)) = self.connection.poll_transmit(now, &mut buffer) {
             // A full buffer or a missing route is packet loss, from which the protocol recovers.
             let _ = self.socket.send_to(&buffer[..length], destination);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn classifies_the_receive_errors_of_windows() {
+        assert!(is_packet_loss(&io::ErrorKind::ConnectionReset.into()));
+        for (code, expected) in [(10_040, true), (10_052, true), (10_038, false)] {
+            assert_eq!(is_packet_loss(&io::Error::from_raw_os_error(code)), expected, "{code}");
         }
     }
 }
