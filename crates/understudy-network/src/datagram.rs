@@ -17,6 +17,7 @@ use std::collections::HashMap;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::player::MATCH_ID_OFFSET;
+use understudy_protocol::sink::BASE_PACKET_BYTES;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 
 pub(crate) const HEARTBEAT_KIND: u8 = 0x10;
@@ -29,8 +30,8 @@ const SEQUENCE_OFFSET: usize = STREAM_ID_OFFSET + 16;
 const HEADER_BYTES: usize = SEQUENCE_OFFSET + 4;
 const TAG_BYTES: usize = 16;
 
-/// The largest payload whose datagram fits 1,400 bytes.
-pub const MAX_DATAGRAM_PAYLOAD_BYTES: usize = 1400 - HEADER_BYTES - TAG_BYTES;
+/// The largest payload whose datagram fits every supported path.
+pub const MAX_DATAGRAM_PAYLOAD_BYTES: usize = BASE_PACKET_BYTES - HEADER_BYTES - TAG_BYTES;
 
 /// A sealer starts a new stream after this many datagrams, which keeps a key below 2^34 AES blocks.
 const DATAGRAMS_PER_STREAM: u32 = 1 << 27;
@@ -231,7 +232,7 @@ mod tests {
         let (_, mut sealer, mut opener) = create_pair();
         let payload = [5; MAX_DATAGRAM_PAYLOAD_BYTES];
         let mut datagram = seal_payload(&mut sealer, &payload);
-        assert_eq!(datagram.len(), 1400);
+        assert_eq!(datagram.len(), 1232);
         let expected = Some((AGENT, Some(MatchId(9)), &payload[..]));
         assert_eq!(opener.open_datagram(&mut datagram.clone()), expected);
         assert_eq!(opener.open_datagram(&mut datagram), None);

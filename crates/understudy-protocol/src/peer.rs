@@ -16,7 +16,7 @@ use crate::time::HostTime;
 pub const PEER_PROTOCOL_VERSION: u32 = 2;
 
 /// The largest `fragment` of an [`Append`].
-pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_240;
+pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_072;
 
 /// The number of steps that [`Acknowledgement::recent_checks`] covers.
 pub const RECENT_CHECK_COUNT: usize = 32;

@@ -118,10 +118,13 @@ impl<S: PacketSink> PeerOutbox<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use understudy_network::datagram::DatagramOpener;
-    use understudy_protocol::codec::SequenceDecoder;
-    use understudy_protocol::ids::{Epoch, ReplicaId};
-    use understudy_protocol::peer::PeerBody;
+    use understudy_protocol::codec::{SequenceDecoder, encode_value};
+    use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+    use understudy_protocol::peer::{Append, LeaseTerm, MAX_LOG_FRAGMENT_BYTES, PeerBody};
+    use understudy_protocol::time::HostTime;
     use understudy_protocol::token::ClusterKey;
 
     use super::*;
@@ -130,7 +133,7 @@ mod tests {
 
     impl PacketSink for RecordingSink {
         fn send_packet(&mut self, _: SocketAddr, packet: &[u8]) {
-            assert!(packet.len() <= 1_400, "datagram of {} bytes", packet.len());
+            assert!(packet.len() <= 1_232, "datagram of {} bytes", packet.len());
             self.0.push(packet.to_vec());
         }
     }
@@ -177,9 +180,25 @@ mod tests {
     }
 
     #[test]
+    fn largest_log_fragment_fits_one_datagram() {
+        let append = Append {
+            offset: u64::MAX,
+            fragment: &[0; MAX_LOG_FRAGMENT_BYTES],
+            is_probe: true,
+            committed_step: Step(u64::MAX),
+            lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
+        };
+        let (replica, body) = (ReplicaId(u64::MAX), PeerBody::Append(append));
+        let message =
+            PeerMessage { sender: replica, receiver: replica, epoch: Epoch(u64::MAX), body };
+        let payload_bytes = encode_value(&(HostTag::ANSWER, message)).len();
+        assert!(payload_bytes <= MAX_DATAGRAM_PAYLOAD_BYTES, "payload of {payload_bytes} bytes");
+    }
+
+    #[test]
     fn keeps_the_order_and_the_size_limit_beyond_the_queue_bound() {
         let messages: Vec<_> = (0..100).map(|index| (1, 2 * index)).collect();
-        let datagrams = pack_messages(&messages, 600);
+        let datagrams = pack_messages(&messages, 500);
         assert_eq!(datagrams.len(), 51);
         assert!(datagrams.concat().into_iter().eq((0..100).map(|index| 2 * index)));
     }

@@ -6,6 +6,7 @@ use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::locate::encode_locate_request;
 use understudy_protocol::player::message::{ClientStatus, DataFlags, JoinRequest};
 use understudy_protocol::player::packet::{PacketBuffer, PacketBuilder, PacketHeader, PacketType};
+use understudy_protocol::sink::BASE_PACKET_BYTES;
 use understudy_protocol::time::HostTime;
 
 use super::discovery::Request;
@@ -123,7 +124,7 @@ impl Connection {
             self.now,
             self.last_packet_number,
             self.get_sendable_length(),
-            builder.get_stream_capacity(),
+            builder.get_stream_capacity(BASE_PACKET_BYTES, self.inputs.get_next_offset()),
         );
         let mut flags = DataFlags { is_ping: false, is_leaving };
         match transmission {

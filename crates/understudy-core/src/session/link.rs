@@ -11,6 +11,7 @@ use understudy_protocol::player::stream::{
 use understudy_protocol::program::Transport;
 use understudy_protocol::time::HostTime;
 
+use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
 use super::replicated::{PlayerState, Progress, UpdatePrefix};
 
@@ -97,6 +98,7 @@ pub(super) struct Link {
     pub(super) transport: Transport,
     /// The latest address at whose IP the player has proved that it receives.
     pub(super) address: Option<SocketAddr>,
+    pub(super) packet_size: PacketSizeLimit,
     pub(super) next_challenge_at: HostTime,
     pub(super) replay_window: ReplayWindow,
     /// The time up to which the player has used its rate.
@@ -137,6 +139,7 @@ impl Link {
             key,
             transport,
             address: None,
+            packet_size: PacketSizeLimit::new(now),
             next_challenge_at: now,
             replay_window: ReplayWindow::default(),
             rate_used_until: now,

@@ -9,6 +9,7 @@ mod admission;
 mod ended;
 mod events;
 mod link;
+mod packet_size;
 mod reachability;
 mod receive;
 mod replicated;

@@ -15,6 +15,7 @@ use understudy_protocol::time::{HostTime, WallTime};
 
 use super::PlayerSessions;
 use super::admission::{Reply, ReplyBody};
+use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
 
 /// The shortest time between two challenges for a new address of one session.
@@ -147,6 +148,7 @@ impl PlayerSessions {
                 || content.is_some_and(|(status, _)| status.address_cookie == address_cookie)
             {
                 link.address = Some(source);
+                link.packet_size = PacketSizeLimit::new(now);
                 link.inputs.schedule_acknowledgement(now);
             } else if self.primary.is_some() && link.next_challenge_at <= now {
                 link.next_challenge_at = now + CHALLENGE_INTERVAL;
@@ -191,6 +193,7 @@ impl PlayerSessions {
                     // Whatever an earlier primary has sent is committed at the activation.
                     let stream_length = link.committed.update_length;
                     link.updates.handle_acknowledgement(now, &acknowledgement, stream_length);
+                    link.packet_size.handle_acknowledgement(now, acknowledgement.packet_number);
                 }
             }
         }

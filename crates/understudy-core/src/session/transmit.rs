@@ -1,5 +1,7 @@
 //! Timers, and the only path by which a packet leaves for a player.
 
+use std::ops::Range;
+
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::MAX_PACKET_BYTES;
 use understudy_protocol::player::message::{Announcement, DataFlags};
@@ -58,8 +60,8 @@ impl Transmitter<'_> {
         &self.buffer[..length]
     }
 
-    /// Builds the next data packet of `link`. It reads only the committed prefix of `updates`.
-    fn build_data_packet(&mut self, link: &mut Link, updates: &StreamBuffer) -> &[u8] {
+    /// Writes a data packet up to its flags, and returns it with its number.
+    fn start_data_packet(&mut self, link: &mut Link) -> (PacketBuilder<'_>, u64) {
         let now = self.now;
         let announcement = link.announcement.map(|_| self.announcement);
         if let Some(pending) = &mut link.announcement
@@ -71,7 +73,20 @@ impl Transmitter<'_> {
         let (mut builder, packet_number) = self.start_packet(PacketType::ServerData, &link.key);
         builder.write_announcement(announcement.as_ref());
         link.inputs.write_acknowledgement(&mut builder, link.replay_window.highest_number);
-        let capacity = builder.get_stream_capacity();
+        (builder, packet_number)
+    }
+
+    /// Builds the next data packet of `link`. It reads only the committed prefix of `updates`.
+    fn build_data_packet(&mut self, link: &mut Link, updates: &StreamBuffer) -> &[u8] {
+        let now = self.now;
+        if link.updates.has_lost_bytes() {
+            link.packet_size.handle_loss(now);
+        }
+        let (mut builder, packet_number) = self.start_data_packet(link);
+        let capacity = builder.get_stream_capacity(
+            link.packet_size.get_max_packet_bytes(),
+            link.updates.get_next_offset(),
+        );
         let mut flags = DataFlags { is_ping: link.needs_answer(), is_leaving: false };
         match link.updates.take_transmission(
             now,
@@ -90,6 +105,23 @@ impl Transmitter<'_> {
             None => builder.write_stream_data(flags, 0, &[]),
         }
         let length = builder.seal_packet(&link.key);
+        &self.buffer[..length]
+    }
+
+    /// Builds one packet with as much as possible of `sent_range`, which took several packets.
+    fn build_size_probe(
+        &mut self,
+        link: &mut Link,
+        updates: &StreamBuffer,
+        sent_range: Range<u64>,
+    ) -> &[u8] {
+        let (mut builder, packet_number) = self.start_data_packet(link);
+        let Range { start, end } = sent_range;
+        let end = end.min(start + builder.get_stream_capacity(MAX_PACKET_BYTES, start) as u64);
+        let flags = DataFlags { is_ping: true, is_leaving: false };
+        builder.write_stream_data(flags, start, updates.get_bytes(start..end));
+        let length = builder.seal_packet(&link.key);
+        link.packet_size.record_probe(self.now, packet_number, length);
         &self.buffer[..length]
     }
 }
@@ -126,8 +158,17 @@ impl PlayerSessions {
             link.queues.is_ready = false;
             match link.get_destination().zip(self.replicated.get_player(player)) {
                 Some((destination, state)) => {
+                    let start_offset = link.updates.get_next_offset();
+                    let has_loss = link.updates.has_lost_bytes();
+                    let mut packet_count = 0;
                     while link.has_packet(now) {
                         let packet = transmitter.build_data_packet(link, &state.updates);
+                        sink.send_packet(destination, packet);
+                        packet_count += 1;
+                    }
+                    if packet_count > 1 && !has_loss && link.packet_size.is_probe_due(now) {
+                        let sent_range = start_offset..link.updates.get_next_offset();
+                        let packet = transmitter.build_size_probe(link, &state.updates, sent_range);
                         sink.send_packet(destination, packet);
                     }
                 }

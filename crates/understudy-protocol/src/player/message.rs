@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::packet::{PacketBuilder, TAG_BYTES};
-use super::wire::{Reader, Writer};
-use super::{CloseReason, MAX_PACKET_BYTES, Route};
+use super::wire::{Reader, Writer, get_varint_length};
+use super::{CloseReason, Route};
 use crate::program::{Port, Transport};
 
 /// The length of a join packet. The padding makes it longer than every reply to it.
@@ -15,9 +15,6 @@ pub const JOIN_PACKET_BYTES: usize = 256;
 
 /// The largest number of ranges in an acknowledgement.
 pub const MAX_ACKNOWLEDGED_RANGES: usize = 32;
-
-/// The longest encoding of the flags and the offset that precede stream data.
-const MAX_TRAILER_PREFIX_BYTES: usize = 9;
 
 const PING_FLAG: u8 = 1;
 const LEAVE_FLAG: u8 = 2;
@@ -256,9 +253,11 @@ impl PacketBuilder<'_> {
         }
     }
 
-    /// Returns the number of stream bytes that [`Self::write_stream_data`] can take.
-    pub fn get_stream_capacity(&self) -> usize {
-        MAX_PACKET_BYTES - TAG_BYTES - MAX_TRAILER_PREFIX_BYTES - self.writer.get_length()
+    /// Returns the number of stream bytes that [`Self::write_stream_data`] can take at an offset of
+    /// at most `max_offset`, in a packet of `max_packet_bytes`.
+    pub fn get_stream_capacity(&self, max_packet_bytes: usize, max_offset: u64) -> usize {
+        let flags_and_offset_bytes = 1 + get_varint_length(max_offset);
+        max_packet_bytes - TAG_BYTES - flags_and_offset_bytes - self.writer.get_length()
     }
 
     /// Ends the body of a data packet with `flags` and with `bytes`, which may be empty.

@@ -21,7 +21,8 @@ use self::wire::Reader;
 use crate::ids::{Epoch, MatchId};
 use crate::program::ExitStatus;
 
-/// The largest UDP payload that either side sends.
+/// The largest UDP payload that either side accepts. A sender stays within
+/// [`crate::sink::BASE_PACKET_BYTES`] unless it knows that the path carries more.
 pub const MAX_PACKET_BYTES: usize = 1400;
 
 /// The largest input or update. It is the largest payload of a UDP datagram over IPv4.

@@ -118,6 +118,11 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// Returns the number of bytes that [`Writer::write_varint`] writes for `value`.
+pub(super) fn get_varint_length(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
 /// A cursor over a buffer. Writing past its end panics; all fields but stream data have bounded
 /// lengths whose sum fits a packet.
 pub(super) struct Writer<'a> {

@@ -6,5 +6,6 @@ mod failover;
 mod game;
 mod lifecycle;
 mod network;
+mod path_mtu;
 mod security;
 mod world;

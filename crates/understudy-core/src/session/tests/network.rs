@@ -42,6 +42,8 @@ pub struct Packet {
 #[derive(Debug)]
 pub struct Network {
     pub conditions: Conditions,
+    /// Longer packets are dropped without an error.
+    pub max_packet_bytes: usize,
     /// Every packet that was sent, with its time, including lost ones.
     pub capture: Vec<(HostTime, Packet)>,
     random: fastrand::Rng,
@@ -54,6 +56,7 @@ impl Network {
         let random = fastrand::Rng::with_seed(seed);
         Self {
             conditions,
+            max_packet_bytes: MAX_PACKET_BYTES,
             capture: Vec::new(),
             random,
             in_flight: BTreeMap::new(),
@@ -65,7 +68,9 @@ impl Network {
         assert!(packet.bytes.len() <= MAX_PACKET_BYTES);
         let copy_count = 1 + u32::from(self.random.f64() < self.conditions.duplication_probability);
         for _ in 0..copy_count {
-            if self.random.f64() >= self.conditions.loss_probability {
+            if self.random.f64() >= self.conditions.loss_probability
+                && packet.bytes.len() <= self.max_packet_bytes
+            {
                 let jitter = self.random.u64(..=self.conditions.jitter_milliseconds);
                 let arrival = now + self.conditions.one_way_delay + Duration::from_millis(jitter);
                 self.sequence_number += 1;

@@ -125,6 +125,16 @@ impl StreamSender {
         self.consumed_offset
     }
 
+    /// Returns the offset of the first byte that has not been sent.
+    pub fn get_next_offset(&self) -> u64 {
+        self.next_offset
+    }
+
+    /// Returns whether the next transmission is a retransmission.
+    pub fn has_lost_bytes(&self) -> bool {
+        self.lost_segment_count > 0
+    }
+
     /// Starts to load the memory that the next acknowledgement reads.
     pub fn prefetch_segments(&self) {
         self.segments.iter().take(2).for_each(prefetch_value);
@@ -262,7 +272,7 @@ impl StreamSender {
     /// Returns whether a part of the first `sendable_length` bytes can be sent now.
     pub fn can_transmit(&self, sendable_length: u64) -> bool {
         let has_window = self.bytes_in_flight < self.congestion_window;
-        if self.lost_segment_count > 0 {
+        if self.has_lost_bytes() {
             return has_window || self.timer_started_at.is_none();
         }
         has_window
@@ -282,7 +292,7 @@ impl StreamSender {
         if !self.can_transmit(sendable_length) {
             return None;
         }
-        let is_retransmission = self.lost_segment_count > 0;
+        let is_retransmission = self.has_lost_bytes();
         let (index, range) = if is_retransmission {
             self.take_lost_range(capacity as u64)
         } else {
