@@ -1,16 +1,18 @@
 //! Answers players who ask where their match runs, from the arbiter.
 
 use std::collections::HashMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use understudy_arbiter::Arbiter;
+use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchRecord;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 
 /// The bound on waiting requests. Further ones are dropped, and the client repeats them.
 pub(crate) const MAX_QUEUED_REQUEST_COUNT: usize = 8_192;
@@ -24,13 +26,14 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_FACTOR: u32 = 8;
 
 /// An authenticated request and its source.
-pub(crate) type QueuedRequest = (LocateRequest, SocketAddr);
+pub(crate) type QueuedRequest = (LocateRequest, UdpPath);
 
 pub(crate) async fn run_locator(
     arbiter: Arbiter,
     socket: UdpSocket,
     mut requests: mpsc::Receiver<QueuedRequest>,
 ) {
+    let mut replies = SendBatch::from(socket);
     let mut round = Vec::new();
     while requests.recv_many(&mut round, MAX_QUEUED_REQUEST_COUNT).await > 0 {
         let mut requests_by_name: HashMap<String, Vec<QueuedRequest>> = HashMap::new();
@@ -49,9 +52,9 @@ pub(crate) async fn run_locator(
                 let answer = result.as_ref().map_or(LocateAnswer::ArbiterUnavailable, |record| {
                     create_answer(request.match_id, record.as_ref().map(|record| &record.value))
                 });
-                // A reply that the socket refuses is like one that the network loses.
-                let _ = socket.send_to(&encode_locate_reply(&request, &answer), source);
+                replies.send_on_path(source, &encode_locate_reply(&request, &answer));
             }
+            replies.flush_packets();
         }
         tokio::time::sleep((started_at.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)).await;
     }
@@ -105,7 +108,7 @@ mod tests {
         let (sender, requests) = mpsc::channel(1);
         tokio::spawn(run_locator(arbiter, UdpSocket::bind("127.0.0.1:0").unwrap(), requests));
         let player = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let request = (create_request(), player.local_addr().unwrap());
+        let request = (create_request(), player.local_addr().unwrap().into());
 
         etcd.stop_member(0).unwrap();
         // The channel has room for the second request once the first round has begun.

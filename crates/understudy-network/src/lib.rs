@@ -3,5 +3,6 @@
 
 pub mod datagram;
 pub mod link;
+mod socket_option;
 mod traffic_class;
 pub mod udp;

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use understudy_network::datagram::DatagramSealer;
@@ -24,7 +25,9 @@ fn receive_packets(socket: &UdpSocket, expected_count: usize) -> Vec<(SocketAddr
     let deadline = Instant::now() + Duration::from_secs(10);
     let (mut batch, mut packets) = (ReceiveBatch::new(), Vec::new());
     while batch.receive_packets(socket).unwrap() > 0 || packets.len() < expected_count {
-        packets.extend(batch.get_packets().map(|(source, packet)| (source, packet.to_vec())));
+        packets.extend(
+            batch.get_packets().map(|(path, packet)| (path.remote_address, packet.to_vec())),
+        );
         assert!(Instant::now() < deadline, "received {} of {expected_count}", packets.len());
     }
     packets
@@ -117,7 +120,7 @@ fn drops_only_the_packets_that_cannot_be_sent() {
     batch.send_packet(destination, b"first");
     batch.send_packet(ipv6_destination, b"refused segment");
     batch.send_packet(ipv6_destination, b"refused segment");
-    batch.send_packet(destination, &[0; MAX_PACKET_BYTES + 1]);
+    batch.send_packet(destination, &[0; 65_508]);
     batch.send_packet(destination, b"");
     batch.send_packet(destination, b"last");
     batch.flush_packets();
@@ -147,4 +150,33 @@ fn ipv6_socket_exchanges_packets_with_an_ipv4_peer() {
     assert_eq!(source.port(), mapped_address.port());
     ipv4_socket.send_to(b"reply", source).unwrap();
     assert_eq!(receive_packets(&ipv6_socket, 1), [(ipv4_address, b"reply".to_vec())]);
+}
+
+#[test]
+fn wildcard_socket_replies_from_the_address_that_was_used() {
+    if !understudy_testing::enter_network_namespace() {
+        return;
+    }
+    // At this MTU the kernel refuses the segmented message, and its packets are sent singly.
+    for arguments in ["link set lo mtu 1280", "address add fd00::2 dev lo nodad"] {
+        understudy_testing::expect_success(Command::new("ip").args(arguments.split(' ')));
+    }
+    for (wildcard_address, client_address, used_ip) in [
+        ("0.0.0.0:0", "127.0.0.1:0", "127.0.0.2"),
+        ("[::]:0", "127.0.0.1:0", "127.0.0.2"),
+        ("[::]:0", "[::1]:0", "fd00::2"),
+    ] {
+        let ((server, server_address), (client, _)) =
+            (bind_socket(wildcard_address), bind_socket(client_address));
+        let used_address = SocketAddr::new(used_ip.parse().unwrap(), server_address.port());
+        client.send_to(b"request", used_address).unwrap();
+        let mut requests = ReceiveBatch::new();
+        while requests.receive_packets(&server).unwrap() == 0 {}
+        let (path, _) = requests.get_packets().next().unwrap();
+        let mut batch = SendBatch::new(&server).unwrap();
+        let replies = [1, 100, 100, 1400, 1400].map(|length| (used_address, vec![1; length]));
+        replies.iter().for_each(|(_, packet)| batch.send_on_path(path, packet));
+        batch.flush_packets();
+        assert_eq!(receive_packets(&client, replies.len()), replies);
+    }
 }

@@ -7,27 +7,13 @@ use std::os::fd::{AsRawFd, RawFd};
 
 use socket2::{Domain, Socket, Type};
 use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
-use understudy_network::udp::{MAX_PACKET_BYTES, SendBatch};
+use understudy_network::udp::{SendBatch, bind_socket};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MAX_SESSION_COUNT;
-use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::HostTime;
 use understudy_protocol::token::generate_random_bytes;
 
 use crate::Forwarding;
-
-/// The requested size of the buffers of each UDP socket, which the kernel caps. It holds one tick
-/// of the updates of 100 matches.
-const SOCKET_BUFFER_BYTES: usize = 8 << 20;
-
-/// Binds a non-blocking UDP socket with large buffers.
-pub(crate) fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.bind(&address.into())?;
-    Ok(socket.into())
-}
 
 fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -42,23 +28,11 @@ fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// The socket of a UDP forwarding and its clients.
 pub(crate) struct UdpListener {
     pub(crate) socket: UdpSocket,
+    /// It drops a datagram if the socket buffer is full, as a network would.
     pub(crate) batch: SendBatch,
     /// The key of the session of each source. The session limit of the token bounds it.
     pub(crate) sessions: HashMap<SocketAddr, usize>,
     pub(crate) next_eviction_at: HostTime,
-}
-
-impl UdpListener {
-    /// Queues `payload`. It is dropped if the socket buffer is full, as it would be on a network.
-    pub(crate) fn send_datagram(&mut self, destination: SocketAddr, payload: &[u8]) {
-        if payload.len() <= MAX_PACKET_BYTES {
-            return self.batch.send_packet(destination, payload);
-        }
-        self.batch.flush_packets();
-        if let Err(error) = self.socket.send_to(payload, destination) {
-            tracing::debug!(%destination, %error, "dropped a datagram for a local client");
-        }
-    }
 }
 
 pub(crate) enum ListenerSocket {
@@ -79,7 +53,7 @@ impl Listener {
     pub(crate) fn bind_socket(forwarding: Forwarding) -> io::Result<(Self, SocketAddr)> {
         let (local_address, socket) = match forwarding.port.transport {
             Transport::Udp => {
-                let socket = bind_udp_socket(forwarding.listen_address)?;
+                let socket = bind_socket(forwarding.listen_address)?;
                 let listener = UdpListener {
                     batch: SendBatch::new(&socket)?,
                     socket,

@@ -1,9 +1,10 @@
 //! One local client and its session with a match.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
+use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
 use crate::listener::UdpListener;
@@ -16,6 +17,8 @@ const REJOIN_DELAY: Duration = Duration::from_secs(1);
 /// The state of a local UDP client.
 pub(crate) struct UdpPeer {
     pub(crate) last_input_at: HostTime,
+    /// The address of this host to which the client sent its latest datagram.
+    pub(crate) local_ip: Option<IpAddr>,
     last_update_at: HostTime,
     /// When the entry of an ended session is removed.
     removal_deadline: Option<HostTime>,
@@ -23,7 +26,7 @@ pub(crate) struct UdpPeer {
 
 impl UdpPeer {
     pub(crate) fn new(now: HostTime) -> Self {
-        Self { last_input_at: now, last_update_at: now, removal_deadline: None }
+        Self { last_input_at: now, local_ip: None, last_update_at: now, removal_deadline: None }
     }
 }
 
@@ -63,7 +66,8 @@ impl Session {
                 while let Some(event) = connection.poll_event() {
                     if let Event::Update(payload) = event {
                         peer.last_update_at = now;
-                        listener.send_datagram(self.source, payload);
+                        let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
+                        listener.batch.send_on_path(path, payload);
                     }
                 }
                 // The keep-alive timer of the connection makes this run at least once a second.

@@ -13,12 +13,12 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use understudy_client::{
     Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
 };
-use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
+use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch, bind_socket};
 use understudy_protocol::player::get_recipient_session;
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::HostTime;
 
-use crate::listener::{Listener, ListenerSocket, bind_udp_socket};
+use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session};
 use crate::table::SessionTable;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
@@ -115,7 +115,7 @@ impl Worker {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), Source::Stop.to_token())?;
         let agent_socket =
-            bind_udp_socket(get_wildcard_address(&listeners[0].forwarding.token.get_token()))?;
+            bind_socket(get_wildcard_address(&listeners[0].forwarding.token.get_token()))?;
         let listener_sources = (listeners.iter().enumerate())
             .map(|(index, listener)| (listener.get_descriptor(), Source::Listener(index)));
         for (descriptor, source) in
@@ -259,12 +259,12 @@ impl Worker {
 
     fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<usize> {
         let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
-        for (source, packet) in self.agent_packets.get_packets() {
+        for (path, packet) in self.agent_packets.get_packets() {
             if let Some(&key) =
                 get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
                 && let Some(session) = self.table.queue_session(key)
             {
-                session.connection.handle_packet(now, source, packet);
+                session.connection.handle_packet(now, path.remote_address, packet);
             }
         }
         Ok(packet_count)
@@ -274,11 +274,13 @@ impl Worker {
         let listener = &mut self.listeners[index];
         let Some(udp_listener) = listener.get_udp_listener() else { return Ok(0) };
         let datagram_count = self.local_datagrams.receive_packets(&udp_listener.socket)?;
-        for (source, payload) in self.local_datagrams.get_packets() {
+        for (path, payload) in self.local_datagrams.get_packets() {
+            let source = path.remote_address;
             if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
                 && let Peer::Udp(peer) = &mut session.peer
             {
                 peer.last_input_at = now;
+                peer.local_ip = path.local_ip;
                 // A full send buffer drops the datagram, as a full socket buffer would.
                 if let Err(error) = session.connection.send_input(payload) {
                     tracing::debug!(client = %source, %error, "dropped a datagram of a local client");

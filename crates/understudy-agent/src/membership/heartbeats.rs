@@ -2,17 +2,18 @@
 //! tokio runtime does not delay heartbeats.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use foldhash::HashMap;
 use understudy_core::detector::{POLL_INTERVAL, PeerHealth};
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
 use understudy_protocol::codec::{decode_value, encode_into};
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::sink::PacketSink;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::token::ClusterKey;
 
 use super::Shared;
@@ -25,6 +26,9 @@ const HEARTBEAT_CHANNEL: u16 = u16::MAX;
 /// only keeps a flood from suppressing this host's own heartbeats.
 const MAX_BATCH_COUNT: usize = 512;
 
+/// The bound on `local_ips`. On overflow all are forgotten and learned again.
+const MAX_AGENT_COUNT: usize = 4_096;
+
 struct HeartbeatThread {
     shared: Arc<Shared>,
     socket: UdpSocket,
@@ -32,6 +36,8 @@ struct HeartbeatThread {
     send_batch: SendBatch,
     opener: DatagramOpener,
     sealer: DatagramSealer,
+    /// The address of this host that each agent uses. Heartbeats for it leave from there.
+    local_ips: HashMap<AgentId, Option<IpAddr>>,
     outgoing: Vec<(SocketAddr, Heartbeat)>,
     payload: Vec<u8>,
     datagram: Vec<u8>,
@@ -51,6 +57,7 @@ pub(super) fn spawn_thread(
         socket,
         opener: DatagramOpener::new(cluster_key),
         sealer: DatagramSealer::new(cluster_key, local_agent, HEARTBEAT_CHANNEL),
+        local_ips: HashMap::default(),
         outgoing: Vec::new(),
         payload: Vec::new(),
         datagram: Vec::new(),
@@ -90,10 +97,14 @@ impl HeartbeatThread {
                     tracing::warn!(%error, "receiving heartbeats failed");
                     0
                 });
-            for (_, packet) in self.receive_batch.get_packets() {
+            for (path, packet) in self.receive_batch.get_packets() {
                 if let Some((sender, None, payload)) = self.opener.open_datagram(packet)
                     && let Ok(heartbeat) = decode_value(payload)
                 {
+                    if self.local_ips.len() == MAX_AGENT_COUNT {
+                        self.local_ips.clear();
+                    }
+                    self.local_ips.insert(sender, path.local_ip);
                     self.shared.lock_detector().handle_heartbeat(
                         read_host_time(),
                         sender,
@@ -108,11 +119,12 @@ impl HeartbeatThread {
     }
 
     fn send_heartbeats(&mut self) {
-        for (destination, heartbeat) in self.outgoing.drain(..) {
+        for (remote_address, heartbeat) in self.outgoing.drain(..) {
             self.payload.clear();
             encode_into(&heartbeat, &mut self.payload);
             self.sealer.seal_datagram(None, &self.payload, &mut self.datagram);
-            self.send_batch.send_packet(destination, &self.datagram);
+            let local_ip = self.local_ips.get(&heartbeat.receiver).copied().flatten();
+            self.send_batch.send_on_path(UdpPath { remote_address, local_ip }, &self.datagram);
         }
         self.send_batch.flush_packets();
     }

@@ -1,10 +1,9 @@
 //! Player packets that wait for the tick of their match. Handling them all then loads the sessions
 //! into the cache once, and needs no advance of the replica for each read of the socket.
 
-use std::net::SocketAddr;
-
 use understudy_protocol::player::packet::{PacketHeader, PacketType};
 use understudy_protocol::prefetch::prefetch_value;
+use understudy_protocol::sink::UdpPath;
 
 /// The bounds on the packets of one match, above a tick of 2,000 inputs/s. A packet that would exceed
 /// one is handled at once, after those that wait.
@@ -16,13 +15,13 @@ pub(super) struct DeferredPackets {
     /// Whether the replica advances soon, and needs no packet before then.
     pub is_enabled: bool,
     /// The source and length of each packet in `bytes`.
-    packets: Vec<(SocketAddr, usize)>,
+    packets: Vec<(UdpPath, usize)>,
     bytes: Vec<u8>,
 }
 
 impl DeferredPackets {
     /// Queues `packet` and returns true, unless it must be handled at once.
-    pub fn try_push(&mut self, source: SocketAddr, packet: &[u8]) -> bool {
+    pub fn try_push(&mut self, source: UdpPath, packet: &[u8]) -> bool {
         let can_wait = self.is_enabled
             && self.packets.len() < MAX_PACKET_COUNT
             && self.bytes.len() + packet.len() <= MAX_BYTES
@@ -45,7 +44,7 @@ impl DeferredPackets {
     }
 
     /// Returns the source and content of each packet, in the order of arrival.
-    pub fn iterate_packets(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+    pub fn iterate_packets(&mut self) -> impl Iterator<Item = (UdpPath, &mut [u8])> {
         let mut remainder = &mut self.bytes[..];
         self.packets
             .iter()
@@ -76,7 +75,8 @@ mod tests {
 
     #[test]
     fn keeps_only_data_packets_in_order_and_within_its_bounds() {
-        let create_source = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let create_source =
+            |port| UdpPath::from(std::net::SocketAddr::from(([127, 0, 0, 1], port)));
         for (length, expected_count) in [(100, MAX_PACKET_COUNT), (1_024, 16)] {
             let (mut queue, packet) =
                 (DeferredPackets::default(), create_packet(PacketType::ClientData, length));

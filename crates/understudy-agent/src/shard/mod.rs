@@ -355,7 +355,7 @@ impl Shard {
                 else {
                     continue;
                 };
-                self.outbox.peers.record_channel(agent, channel);
+                self.outbox.peers.record_datagram(agent, channel, source.local_ip);
                 self.appended_indexes.clear();
                 let messages = SequenceDecoder::<(HostTag, PeerMessage<'_>)>::new(payload);
                 // Scheduling starts to load the replicas, so that their cache misses overlap.
@@ -380,8 +380,12 @@ impl Shard {
                     };
                     if let Some(reply) = reply {
                         let host_tag = HostTag::ANSWER;
-                        let destination =
-                            Destination { agent, address: source, host_tag, match_id };
+                        let destination = Destination {
+                            agent,
+                            address: source.remote_address,
+                            host_tag,
+                            match_id,
+                        };
                         self.outbox.peers.queue_message(destination, &reply);
                     }
                 }

@@ -1,6 +1,6 @@
 //! Packs the messages for one shard of another agent into shared datagrams.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use foldhash::HashMap;
 use understudy_network::datagram::{DatagramSealer, MAX_DATAGRAM_PAYLOAD_BYTES};
@@ -8,9 +8,9 @@ use understudy_network::udp::get_shard_index;
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
-use understudy_protocol::sink::PacketSink;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 
-/// The bound on agents whose shard count is known. On overflow all are forgotten and learned again.
+/// The bound on agents that have been heard. On overflow all are forgotten and learned again.
 const MAX_AGENT_COUNT: usize = 4_096;
 
 /// The bound on unsent datagrams. On overflow all are sent.
@@ -37,6 +37,13 @@ pub(super) struct Destination {
     pub match_id: MatchId,
 }
 
+/// What the latest datagram of another agent has shown.
+struct KnownAgent {
+    shard_count: usize,
+    /// The address of this host that the agent uses. Datagrams for it leave from there.
+    local_ip: Option<IpAddr>,
+}
+
 struct OpenDatagram {
     /// Absent until the agent has been heard; the datagram then holds one message.
     shard: Option<RemoteShard>,
@@ -48,7 +55,7 @@ struct OpenDatagram {
 pub(super) struct PeerOutbox<S> {
     pub sink: S,
     sealer: DatagramSealer,
-    shard_counts: HashMap<AgentId, usize>,
+    known_agents: HashMap<AgentId, KnownAgent>,
     /// In the order of their first messages. Only the last one for a shard takes further messages.
     open_datagrams: Vec<OpenDatagram>,
     free_payloads: Vec<Vec<u8>>,
@@ -60,24 +67,25 @@ impl<S: PacketSink> PeerOutbox<S> {
         Self {
             sink,
             sealer,
-            shard_counts: HashMap::default(),
+            known_agents: HashMap::default(),
             open_datagrams: Vec::new(),
             free_payloads: Vec::new(),
             sealed_datagram: Vec::new(),
         }
     }
 
-    /// Records the `channel` of an authentic datagram of `agent`.
-    pub fn record_channel(&mut self, agent: AgentId, channel: u16) {
-        if self.shard_counts.len() == MAX_AGENT_COUNT {
-            self.shard_counts.clear();
+    /// Records the `channel` and the `local_ip` of an authentic datagram of `agent`.
+    pub fn record_datagram(&mut self, agent: AgentId, channel: u16, local_ip: Option<IpAddr>) {
+        if self.known_agents.len() == MAX_AGENT_COUNT {
+            self.known_agents.clear();
         }
-        self.shard_counts.insert(agent, usize::from(channel >> 8) + 1);
+        let shard_count = usize::from(channel >> 8) + 1;
+        self.known_agents.insert(agent, KnownAgent { shard_count, local_ip });
     }
 
     /// Returns the shard of `agent` that serves `match_id`, if that agent has been heard.
     pub fn find_shard(&self, agent: AgentId, match_id: MatchId) -> Option<RemoteShard> {
-        let shard_count = *self.shard_counts.get(&agent)?;
+        let shard_count = self.known_agents.get(&agent)?.shard_count;
         Some(RemoteShard { agent, index: get_shard_index(match_id, shard_count) })
     }
 
@@ -110,7 +118,10 @@ impl<S: PacketSink> PeerOutbox<S> {
                 &payload,
                 &mut self.sealed_datagram,
             );
-            self.sink.send_packet(destination.address, &self.sealed_datagram);
+            let local_ip =
+                self.known_agents.get(&destination.agent).and_then(|agent| agent.local_ip);
+            let path = UdpPath { remote_address: destination.address, local_ip };
+            self.sink.send_on_path(path, &self.sealed_datagram);
             self.free_payloads.push(payload);
         }
     }
@@ -144,7 +155,7 @@ mod tests {
         let key = ClusterKey::generate_key();
         let sealer = DatagramSealer::new(&key, AgentId(0), 0);
         let mut outbox = PeerOutbox::new(RecordingSink(Vec::new()), sealer);
-        outbox.record_channel(AgentId(1), encode_channel(1, 2));
+        outbox.record_datagram(AgentId(1), encode_channel(1, 2), None);
         let padding = "x".repeat(padding_bytes);
         for &(agent, match_id) in messages {
             let destination = Destination {

@@ -27,7 +27,6 @@ mod tick_phase;
 mod trimming;
 mod turn;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::codec::{DecodeError, decode_value};
@@ -36,6 +35,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{
     HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
+use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::ClusterKey;
 
@@ -281,7 +281,7 @@ impl Replica {
         &mut self,
         now: HostTime,
         wall_time: WallTime,
-        source: SocketAddr,
+        source: impl Into<UdpPath>,
         packet: &mut [u8],
     ) {
         self.sessions.handle_packet(now, wall_time, source, packet);

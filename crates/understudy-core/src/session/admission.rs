@@ -7,7 +7,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
@@ -16,6 +16,7 @@ use understudy_protocol::player::{CloseReason, MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::program::Port;
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{MatchKeys, TokenClaims};
 
@@ -35,7 +36,7 @@ pub(super) enum ReplyBody {
 /// request that caused it.
 #[derive(Debug)]
 pub(super) struct Reply {
-    pub(super) destination: SocketAddr,
+    pub(super) destination: UdpPath,
     pub(super) identity: SessionIdentity,
     pub(super) body: ReplyBody,
 }
@@ -155,7 +156,7 @@ impl Admission {
     /// dropped.
     pub(super) fn queue_close(
         &mut self,
-        destination: SocketAddr,
+        destination: UdpPath,
         identity: SessionIdentity,
         close: Close,
     ) {

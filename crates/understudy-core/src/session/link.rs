@@ -1,6 +1,5 @@
 //! The volatile state of one session.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::player::CloseReason;
@@ -9,6 +8,7 @@ use understudy_protocol::player::stream::{
     ACKNOWLEDGEMENT_DELAY, STREAM_WINDOW_BYTES, StreamReceiver, StreamSender,
 };
 use understudy_protocol::program::Transport;
+use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
 use super::packet_size::PacketSizeLimit;
@@ -96,8 +96,9 @@ pub(super) struct Link {
     pub(super) identity: SessionIdentity,
     pub(super) key: SessionKey,
     pub(super) transport: Transport,
-    /// The latest address at whose IP the player has proved that it receives.
-    pub(super) address: Option<SocketAddr>,
+    /// The latest address at whose IP the player has proved that it receives, with the address of
+    /// this host that it uses.
+    pub(super) address: Option<UdpPath>,
     pub(super) packet_size: PacketSizeLimit,
     pub(super) next_challenge_at: HostTime,
     pub(super) replay_window: ReplayWindow,
@@ -244,7 +245,7 @@ impl Link {
     }
 
     /// Returns the address to which data packets may be sent.
-    pub(super) fn get_destination(&self) -> Option<SocketAddr> {
+    pub(super) fn get_destination(&self) -> Option<UdpPath> {
         self.address.filter(|_| self.is_accepted)
     }
 

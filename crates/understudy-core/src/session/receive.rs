@@ -1,6 +1,5 @@
 //! The handling of packets from players. Invalid, replayed and excess packets are dropped.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use understudy_protocol::ids::PlayerIndex;
@@ -11,6 +10,7 @@ use understudy_protocol::player::message::{
 use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
 use understudy_protocol::player::stream::StreamSender;
 use understudy_protocol::prefetch::prefetch_value;
+use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::{HostTime, WallTime};
 
 use super::PlayerSessions;
@@ -39,9 +39,10 @@ impl PlayerSessions {
         &mut self,
         now: HostTime,
         wall_time: WallTime,
-        source: SocketAddr,
+        source: impl Into<UdpPath>,
         packet: &mut [u8],
     ) {
+        let source = source.into();
         self.now = now;
         let Some((header, header_length)) = PacketHeader::decode_bytes(packet) else { return };
         let is_stale = self.primary.as_ref().is_some_and(|primary| primary.epoch < header.epoch);
@@ -68,7 +69,7 @@ impl PlayerSessions {
     fn handle_join(
         &mut self,
         wall_time: WallTime,
-        source: SocketAddr,
+        source: UdpPath,
         header: &PacketHeader,
         identity: SessionIdentity,
         request: JoinRequest,
@@ -98,7 +99,7 @@ impl PlayerSessions {
         }
         if let Some(challenge) = self.admission.check_join_cookie(
             header.session_id,
-            source.ip(),
+            source.remote_address.ip(),
             primary.epoch,
             cookie,
             ended_sessions,
@@ -119,7 +120,7 @@ impl PlayerSessions {
     fn handle_session_packet(
         &mut self,
         player: PlayerIndex,
-        source: SocketAddr,
+        source: UdpPath,
         header: &PacketHeader,
         header_length: usize,
         packet: &mut [u8],
@@ -142,9 +143,12 @@ impl PlayerSessions {
 
         // A new port needs no proof: a NAT may change it, and traffic still reaches the same host.
         if is_newest && link.address != Some(source) {
-            let address_cookie =
-                self.admission.compute_address_cookie(header.session_id, source.ip());
-            if link.address.is_some_and(|address| address.ip() == source.ip())
+            let address_cookie = self
+                .admission
+                .compute_address_cookie(header.session_id, source.remote_address.ip());
+            if link
+                .address
+                .is_some_and(|path| path.remote_address.ip() == source.remote_address.ip())
                 || content.is_some_and(|(status, _)| status.address_cookie == address_cookie)
             {
                 link.address = Some(source);

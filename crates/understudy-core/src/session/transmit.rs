@@ -163,13 +163,13 @@ impl PlayerSessions {
                     let mut packet_count = 0;
                     while link.has_packet(now) {
                         let packet = transmitter.build_data_packet(link, &state.updates);
-                        sink.send_packet(destination, packet);
+                        sink.send_on_path(destination, packet);
                         packet_count += 1;
                     }
                     if packet_count > 1 && !has_loss && link.packet_size.is_probe_due(now) {
                         let sent_range = start_offset..link.updates.get_next_offset();
                         let packet = transmitter.build_size_probe(link, &state.updates, sent_range);
-                        sink.send_packet(destination, packet);
+                        sink.send_on_path(destination, packet);
                     }
                 }
                 None => link.inputs.cancel_acknowledgement(),
@@ -181,7 +181,7 @@ impl PlayerSessions {
         }
         while let Some(reply) = self.admission.pop_reply() {
             let key = self.admission.derive_key(&reply.identity);
-            sink.send_packet(reply.destination, transmitter.build_reply(&key, &reply.body));
+            sink.send_on_path(reply.destination, transmitter.build_reply(&key, &reply.body));
         }
     }
 

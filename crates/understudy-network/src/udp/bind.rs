@@ -2,13 +2,14 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::os::fd::AsRawFd;
 
 use socket2::{Domain, SockRef, Socket, Type};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MATCH_ID_OFFSET;
 
+use super::control::request_local_ips;
 use crate::datagram;
+use crate::socket_option::set_socket_option;
 use crate::traffic_class::TrafficClass;
 
 /// The requested size of each socket buffer. The kernel caps it at `net.core.rmem_max` or
@@ -51,6 +52,13 @@ pub fn get_shard_index(match_id: MatchId, shard_count: usize) -> usize {
 pub fn bind_steered_sockets(address: SocketAddr, shard_count: usize) -> io::Result<Vec<UdpSocket>> {
     let program = build_shard_program(shard_count)?;
     bind_socket_group(address, shard_count, &program)
+}
+
+/// Binds one non-blocking socket with large buffers.
+pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = create_socket(address)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
 }
 
 /// Binds the peer port for UDP and TCP, under the rules of [`bind_steered_sockets`].
@@ -145,6 +153,9 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    if address.ip().is_unspecified() {
+        request_local_ips(&socket, address.is_ipv6())?;
+    }
     Ok(socket)
 }
 
@@ -153,14 +164,7 @@ fn attach_steering_program(socket: &Socket, program: &[libc::sock_filter]) -> io
         libc::sock_fprog { len: program.len() as u16, filter: program.as_ptr().cast_mut() };
     // SAFETY: `descriptor` and the `len` instructions that it points to outlive the call, and the
     // kernel only reads them.
-    let result = unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_SOCKET,
-            libc::SO_ATTACH_REUSEPORT_CBPF,
-            (&raw const descriptor).cast(),
-            size_of_val(&descriptor) as libc::socklen_t,
-        )
-    };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    unsafe {
+        set_socket_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &descriptor)
+    }
 }

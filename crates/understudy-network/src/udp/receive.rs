@@ -4,15 +4,19 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::{AsFd, AsRawFd};
 use std::{array, io, ptr};
 
-use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
+use understudy_protocol::sink::UdpPath;
+
+use super::control::{CONTROL_BUFFER_BYTES, decode_local_ip};
+use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header, read_array};
 
 /// Reusable buffers for `recvmmsg`.
 pub struct ReceiveBatch {
     /// One buffer of `max_packet_bytes` for each packet.
     buffers: Box<[u8]>,
     max_packet_bytes: usize,
-    /// The source and length of the packet in each used buffer; `None` if it was too long.
-    packets: Vec<Option<(SocketAddr, usize)>>,
+    controls: Box<[[u8; CONTROL_BUFFER_BYTES]; BATCH_PACKET_COUNT]>,
+    /// The path and length of the packet in each used buffer; `None` if it was too long.
+    packets: Vec<Option<(UdpPath, usize)>>,
 }
 
 impl Default for ReceiveBatch {
@@ -32,6 +36,7 @@ impl ReceiveBatch {
         Self {
             buffers: vec![0; max_packet_bytes * BATCH_PACKET_COUNT].into(),
             max_packet_bytes,
+            controls: Box::new([[0; _]; _]),
             packets: Vec::with_capacity(BATCH_PACKET_COUNT),
         }
     }
@@ -49,14 +54,19 @@ impl ReceiveBatch {
             })
         };
         let mut headers = [create_message_header(); BATCH_PACKET_COUNT];
-        for ((header, vector), source) in headers.iter_mut().zip(&mut vectors).zip(&mut sources) {
+        let metadata = sources.iter_mut().zip(self.controls.iter_mut());
+        for ((header, vector), (source, control)) in
+            headers.iter_mut().zip(&mut vectors).zip(metadata)
+        {
             header.msg_hdr.msg_name = source.as_mut_ptr().cast();
             header.msg_hdr.msg_namelen = source.len() as libc::socklen_t;
             header.msg_hdr.msg_iov = vector;
             header.msg_hdr.msg_iovlen = 1;
+            header.msg_hdr.msg_control = control.as_mut_ptr().cast();
+            header.msg_hdr.msg_controllen = control.len();
         }
-        // SAFETY: each of the `BATCH_PACKET_COUNT` headers points to its own source array, vector
-        // and buffer, with their true lengths, and all of them outlive the call.
+        // SAFETY: each of the `BATCH_PACKET_COUNT` headers points to its own source array, vector,
+        // control array and buffer, with their true lengths, and all of them outlive the call.
         let result = unsafe {
             libc::recvmmsg(
                 socket.as_fd().as_raw_fd(),
@@ -70,18 +80,21 @@ impl ReceiveBatch {
             let error = io::Error::last_os_error();
             return if error.kind() == io::ErrorKind::WouldBlock { Ok(0) } else { Err(error) };
         };
-        self.packets.extend(headers[..packet_count].iter().zip(&sources).map(
-            |(header, source)| {
+        let metadata = sources.iter().zip(self.controls.iter());
+        self.packets.extend(headers[..packet_count].iter().zip(metadata).map(
+            |(header, (source, control))| {
+                let local_ip = decode_local_ip(&control[..header.msg_hdr.msg_controllen]);
+                let path = UdpPath { remote_address: decode_address(source), local_ip };
                 let is_complete = header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0;
-                is_complete.then(|| (decode_address(source), header.msg_len as usize))
+                is_complete.then_some((path, header.msg_len as usize))
             },
         ));
         Ok(packet_count)
     }
 
-    /// Returns the source and payload of each received packet, in order, except those longer than
+    /// Returns the path and payload of each received packet, in order, except those longer than
     /// the buffers. An IPv4 source is an IPv4 address on an IPv6 socket too.
-    pub fn get_packets(&mut self) -> impl Iterator<Item = (SocketAddr, &mut [u8])> {
+    pub fn get_packets(&mut self) -> impl Iterator<Item = (UdpPath, &mut [u8])> {
         self.packets.iter().zip(self.buffers.chunks_exact_mut(self.max_packet_bytes)).filter_map(
             |(packet, buffer)| packet.map(|(source, length)| (source, &mut buffer[..length])),
         )
@@ -90,9 +103,6 @@ impl ReceiveBatch {
 
 /// Parses a `sockaddr_in` or a `sockaddr_in6`, with the layouts of ip(7) and ipv6(7).
 fn decode_address(bytes: &[u8; size_of::<libc::sockaddr_in6>()]) -> SocketAddr {
-    fn read_array<const LENGTH: usize>(bytes: &[u8], offset: usize) -> [u8; LENGTH] {
-        array::from_fn(|index| bytes[offset + index])
-    }
     let port = u16::from_be_bytes(read_array(bytes, 2));
     if i32::from(u16::from_ne_bytes(read_array(bytes, 0))) == libc::AF_INET {
         return (Ipv4Addr::from(read_array::<4>(bytes, 4)), port).into();

@@ -1,14 +1,15 @@
 //! Transmission of many packets per system call, with UDP segmentation offload (GSO).
 
-use std::io;
-use std::net::SocketAddr;
+use std::io::{self, IoSlice};
+use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 
-use socket2::{SockAddr, Socket};
+use socket2::{MsgHdr, SockAddr, Socket};
 use understudy_protocol::player::MATCH_ID_OFFSET;
-use understudy_protocol::sink::PacketSink;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 
+use super::control::ControlMessages;
 use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
 
 /// The payload limit of one GSO message, which must fit the 16-bit length of an IP packet.
@@ -29,25 +30,22 @@ pub struct SendCounters {
     pub dropped_packet_count: u64,
 }
 
-/// The `UDP_SEGMENT` control message of udp(7).
-#[repr(C)]
-struct SegmentControl {
-    header: libc::cmsghdr,
-    segment_bytes: u16,
-}
+/// The capacity of the queue. It exceeds the largest UDP payload.
+const MAX_QUEUED_BYTES: usize = BATCH_PACKET_COUNT * MAX_PACKET_BYTES;
 
-/// Consecutive packets to one destination. All but the last have `segment_bytes` bytes.
+/// Consecutive packets on one path. All but the last have `segment_bytes` bytes.
 struct Message {
-    destination: SocketAddr,
+    path: UdpPath,
     encoded_destination: SockAddr,
     payload_range: Range<usize>,
     packet_count: usize,
-    control: SegmentControl,
+    segment_bytes: usize,
+    control: ControlMessages,
 }
 
 /// A queue of outgoing packets for one socket. It never blocks and never allocates.
 ///
-/// It holds [`BATCH_PACKET_COUNT`] packets and flushes itself when full. A packet that the kernel
+/// It holds [`BATCH_PACKET_COUNT`] packets or 128 KiB, and flushes itself when full. A packet that the kernel
 /// refuses is dropped and counted, and the others are still sent.
 pub struct SendBatch {
     socket: Socket,
@@ -57,16 +55,22 @@ pub struct SendBatch {
     counters: SendCounters,
 }
 
-impl SendBatch {
-    /// Creates a batch that sends through a duplicate of the descriptor of `socket`.
-    pub fn new(socket: &impl AsFd) -> io::Result<Self> {
-        Ok(Self {
-            socket: socket.as_fd().try_clone_to_owned()?.into(),
-            payloads: Vec::with_capacity(BATCH_PACKET_COUNT * MAX_PACKET_BYTES),
+impl From<UdpSocket> for SendBatch {
+    fn from(socket: UdpSocket) -> Self {
+        Self {
+            socket: socket.into(),
+            payloads: Vec::with_capacity(MAX_QUEUED_BYTES),
             messages: Vec::with_capacity(BATCH_PACKET_COUNT),
             packet_count: 0,
             counters: SendCounters::default(),
-        })
+        }
+    }
+}
+
+impl SendBatch {
+    /// Creates a batch that sends through a duplicate of the descriptor of `socket`.
+    pub fn new(socket: &impl AsFd) -> io::Result<Self> {
+        Ok(UdpSocket::from(socket.as_fd().try_clone_to_owned()?).into())
     }
 
     /// Returns the totals since the previous call.
@@ -91,10 +95,9 @@ impl SendBatch {
             header.msg_hdr.msg_namelen = message.encoded_destination.len();
             header.msg_hdr.msg_iov = vector;
             header.msg_hdr.msg_iovlen = 1;
-            if message.packet_count > 1 {
-                header.msg_hdr.msg_control = (&raw const message.control).cast_mut().cast();
-                header.msg_hdr.msg_controllen = size_of::<SegmentControl>();
-            }
+            let control = message.control.get_bytes();
+            header.msg_hdr.msg_control = control.as_ptr().cast_mut().cast();
+            header.msg_hdr.msg_controllen = control.len();
         }
         let mut next_index = 0;
         while next_index < self.messages.len() {
@@ -136,9 +139,14 @@ impl SendBatch {
             return;
         }
         let payload = &self.payloads[message.payload_range.clone()];
-        for packet in payload.chunks(message.control.segment_bytes.into()) {
-            let destination = &message.encoded_destination;
-            if self.socket.send_to_with_flags(packet, destination, libc::MSG_DONTWAIT).is_ok() {
+        let control = ControlMessages::new(message.path.local_ip);
+        for packet in payload.chunks(message.segment_bytes) {
+            let buffers = [IoSlice::new(packet)];
+            let header = MsgHdr::new()
+                .with_addr(&message.encoded_destination)
+                .with_buffers(&buffers)
+                .with_control(control.get_bytes());
+            if self.socket.sendmsg(&header, libc::MSG_DONTWAIT).is_ok() {
                 self.counters.sent_packet_count += 1;
                 self.counters.sent_bytes += packet.len() as u64;
             } else {
@@ -149,26 +157,23 @@ impl SendBatch {
 }
 
 impl Message {
-    fn new(destination: SocketAddr, payload_range: Range<usize>) -> Self {
-        let header = libc::cmsghdr {
-            cmsg_len: size_of::<libc::cmsghdr>() + size_of::<u16>(),
-            cmsg_level: libc::SOL_UDP,
-            cmsg_type: libc::UDP_SEGMENT,
-        };
+    fn new(path: UdpPath, payload_range: Range<usize>) -> Self {
         Self {
-            destination,
-            encoded_destination: destination.into(),
-            control: SegmentControl { header, segment_bytes: payload_range.len() as u16 },
+            path,
+            encoded_destination: path.remote_address.into(),
+            segment_bytes: payload_range.len(),
+            control: ControlMessages::new(path.local_ip),
             payload_range,
             packet_count: 1,
         }
     }
 
     /// Returns whether `packet` can be the next GSO segment of this message.
-    fn accepts_segment(&self, payloads: &[u8], destination: SocketAddr, packet: &[u8]) -> bool {
-        let segment_bytes = usize::from(self.control.segment_bytes);
+    fn accepts_segment(&self, payloads: &[u8], path: UdpPath, packet: &[u8]) -> bool {
+        let segment_bytes = self.segment_bytes;
         let payload = &payloads[self.payload_range.clone()];
-        destination == self.destination
+        path == self.path
+            && segment_bytes <= MAX_PACKET_BYTES
             && (STEERING_PREFIX_BYTES..=segment_bytes).contains(&packet.len())
             && payload.len() == self.packet_count * segment_bytes
             && payload.len() + packet.len() <= MAX_MESSAGE_BYTES
@@ -178,17 +183,27 @@ impl Message {
 
 impl PacketSink for SendBatch {
     fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
-        if packet.len() > MAX_PACKET_BYTES {
+        self.send_on_path(destination.into(), packet);
+    }
+
+    fn send_on_path(&mut self, path: UdpPath, packet: &[u8]) {
+        if packet.len() > MAX_QUEUED_BYTES {
             self.counters.dropped_packet_count += 1;
             return;
         }
+        if self.payloads.len() + packet.len() > MAX_QUEUED_BYTES {
+            self.flush_packets();
+        }
         let payload_range = self.payloads.len()..self.payloads.len() + packet.len();
         match self.messages.last_mut() {
-            Some(message) if message.accepts_segment(&self.payloads, destination, packet) => {
+            Some(message) if message.accepts_segment(&self.payloads, path, packet) => {
+                if message.packet_count == 1 {
+                    message.control.push_segment_size(message.segment_bytes as u16);
+                }
                 message.payload_range.end = payload_range.end;
                 message.packet_count += 1;
             }
-            _ => self.messages.push(Message::new(destination, payload_range)),
+            _ => self.messages.push(Message::new(path, payload_range)),
         }
         self.payloads.extend_from_slice(packet);
         self.packet_count += 1;

@@ -1,0 +1,106 @@
+//! The control messages of cmsg(3) that carry the local address and the GSO segment size of a packet.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use socket2::Socket;
+
+use super::read_array;
+use crate::socket_option::set_socket_option;
+
+/// A `cmsghdr`: the length with the header as a `usize`, then the level and the type as `int`s.
+const HEADER_BYTES: usize = size_of::<libc::cmsghdr>();
+const LEVEL_OFFSET: usize = size_of::<usize>();
+const TYPE_OFFSET: usize = LEVEL_OFFSET + size_of::<libc::c_int>();
+const ALIGNMENT_BYTES: usize = size_of::<usize>();
+
+/// The offset of `ipi_spec_dst` in `in_pktinfo`. Unlike `ipi_addr`, it is never a broadcast address.
+const IPV4_LOCAL_IP_OFFSET: usize = std::mem::offset_of!(libc::in_pktinfo, ipi_spec_dst);
+
+/// Room for the most that one packet has: an `in6_pktinfo` and an `in_pktinfo`, with their headers.
+pub(super) const CONTROL_BUFFER_BYTES: usize = 72;
+
+/// Makes the kernel report the local address of each received packet.
+pub(super) fn request_local_ips(socket: &Socket, is_ipv6: bool) -> io::Result<()> {
+    let is_enabled: libc::c_int = 1;
+    // SAFETY: the value of both options is an integer.
+    unsafe {
+        if is_ipv6 {
+            set_socket_option(socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, &is_enabled)?;
+        }
+        // An IPv6 socket also receives IPv4 packets.
+        set_socket_option(socket, libc::SOL_IP, libc::IP_PKTINFO, &is_enabled)
+    }
+}
+
+/// Returns the address from which to answer a packet that was received with the messages `control`.
+pub(super) fn decode_local_ip(mut control: &[u8]) -> Option<IpAddr> {
+    loop {
+        let length = usize::from_ne_bytes(*control.first_chunk()?);
+        let data = control.get(HEADER_BYTES..length)?;
+        let read_integer = |offset| libc::c_int::from_ne_bytes(read_array(control, offset));
+        match (read_integer(LEVEL_OFFSET), read_integer(TYPE_OFFSET)) {
+            (libc::SOL_IP, libc::IP_PKTINFO) => {
+                return Some(
+                    Ipv4Addr::from(*data.get(IPV4_LOCAL_IP_OFFSET..)?.first_chunk()?).into(),
+                );
+            }
+            (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
+                let ip = Ipv6Addr::from(*data.first_chunk::<16>()?);
+                if ip.to_ipv4_mapped().is_none() {
+                    return (!ip.is_multicast()).then_some(ip.into());
+                }
+            }
+            _ => {}
+        }
+        control = control.get(length.next_multiple_of(ALIGNMENT_BYTES)..)?;
+    }
+}
+
+/// The control messages of an outgoing packet.
+pub(super) struct ControlMessages {
+    bytes: [u8; CONTROL_BUFFER_BYTES],
+    length: usize,
+}
+
+impl ControlMessages {
+    /// Starts with the message that selects `local_ip` as the source, if there is one.
+    pub(super) fn new(local_ip: Option<IpAddr>) -> Self {
+        let mut messages = Self { bytes: [0; _], length: 0 };
+        match local_ip {
+            Some(IpAddr::V4(ip)) => {
+                let data =
+                    messages.push_message::<libc::in_pktinfo>(libc::SOL_IP, libc::IP_PKTINFO);
+                data[IPV4_LOCAL_IP_OFFSET..][..4].copy_from_slice(&ip.octets());
+            }
+            Some(IpAddr::V6(ip)) => {
+                let data =
+                    messages.push_message::<libc::in6_pktinfo>(libc::SOL_IPV6, libc::IPV6_PKTINFO);
+                data[..16].copy_from_slice(&ip.octets());
+            }
+            None => {}
+        }
+        messages
+    }
+
+    /// Adds the `UDP_SEGMENT` message of udp(7).
+    pub(super) fn push_segment_size(&mut self, segment_bytes: u16) {
+        let data = self.push_message::<u16>(libc::SOL_UDP, libc::UDP_SEGMENT);
+        data.copy_from_slice(&segment_bytes.to_ne_bytes());
+    }
+
+    /// Appends a message whose data is a `T` of zeros, and returns the data.
+    fn push_message<T>(&mut self, level: libc::c_int, message_type: libc::c_int) -> &mut [u8] {
+        let length = HEADER_BYTES + size_of::<T>();
+        let message = &mut self.bytes[self.length..][..length];
+        self.length += length.next_multiple_of(ALIGNMENT_BYTES);
+        message[..LEVEL_OFFSET].copy_from_slice(&length.to_ne_bytes());
+        message[LEVEL_OFFSET..TYPE_OFFSET].copy_from_slice(&level.to_ne_bytes());
+        message[TYPE_OFFSET..HEADER_BYTES].copy_from_slice(&message_type.to_ne_bytes());
+        &mut message[HEADER_BYTES..]
+    }
+
+    pub(super) fn get_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
