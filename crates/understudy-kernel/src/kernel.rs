@@ -41,7 +41,7 @@ pub struct Kernel {
     pub(crate) locks: Vec<Lock>,
     pub(crate) network: Network,
     pub(crate) waits: Waits,
-    /// The armed timer descriptors whose expiry has not been announced.
+    /// The armed timer descriptors whose expiry has not been announced, and the connecting sockets.
     pub(crate) timers: BTreeSet<(GuestTime, FileId)>,
     pub(crate) signal_files: Vec<FileId>,
     pub(crate) inotify_files: Vec<FileId>,
@@ -50,6 +50,9 @@ pub struct Kernel {
     pub(crate) memory_bytes: u64,
     #[serde(skip)]
     pub(crate) scratch: Vec<u8>,
+    /// The reusable encoding of a frame for the gateway, whose payload may be in `scratch`.
+    #[serde(skip)]
+    pub(crate) frame_buffer: Vec<u8>,
 }
 
 impl Kernel {
@@ -69,6 +72,7 @@ impl Kernel {
             reported_features: BTreeSet::new(),
             memory_bytes: program.memory_limit_bytes,
             scratch: Vec::new(),
+            frame_buffer: Vec::new(),
         };
         for (descriptor, device) in (0..).zip([Device::Stdin, Device::Stdout, Device::Stderr]) {
             let file = kernel.open_standard_stream(device, wall_time);
@@ -121,11 +125,20 @@ impl Kernel {
         }
     }
 
-    /// Applies a player event or a file result, and ignores other events.
+    /// Applies a player event, the destinations or a file result, and ignores other events.
     pub fn apply_event(&mut self, guest: &mut dyn Guest, event: &Event<'_>) {
         let mut context = Context::new(self, guest);
         match *event {
             Event::Join { player, port, .. } => context.apply_join(player, port),
+            Event::Destinations(ref destinations) => self.allow_destinations(destinations),
+            Event::Input { player, payload } if context.kernel.is_gateway(player) => {
+                context.apply_gateway_frame(player, payload)
+            }
+            Event::UpdatesAcknowledged { player, byte_count, .. }
+                if context.kernel.is_gateway(player) =>
+            {
+                context.apply_gateway_acknowledgement(player, byte_count)
+            }
             Event::Input { player, payload } => self.apply_input(player, payload),
             Event::InputEnd { player } => self.apply_input_end(player),
             Event::Leave { player } => context.apply_leave(player),

@@ -48,17 +48,20 @@ impl Timer {
 }
 
 impl Kernel {
-    /// Expires the timer descriptors that are due at `now`.
+    /// Expires the timer descriptors and the connection attempts that are due at `now`.
     pub fn advance_time(&mut self, now: GuestTime) {
         while let Some(&(expiry, id)) = self.timers.first()
             && expiry <= now
         {
             self.timers.pop_first();
-            self.notify_watchers(id, READABLE);
+            match self.files[id].object {
+                Object::Socket(_) => self.expire_connection_attempt(id),
+                _ => self.notify_watchers(id, READABLE),
+            }
         }
     }
 
-    /// Returns the earliest expiry of a timer descriptor.
+    /// Returns the earliest expiry of a timer descriptor or a connection attempt.
     pub fn get_next_timer(&self) -> Option<GuestTime> {
         self.timers.first().map(|&(expiry, _)| expiry)
     }

@@ -4,7 +4,9 @@
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
 pub mod codec;
+pub mod destination;
 pub mod files;
+pub mod gateway;
 pub mod heartbeat;
 pub mod ids;
 pub mod log;

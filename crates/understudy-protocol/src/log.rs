@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
+use crate::destination::Destination;
 use crate::files::{ContentReference, FileResult};
 use crate::ids::{PlayerIndex, SignalId, Step};
 use crate::player::CloseReason;
@@ -32,7 +33,7 @@ pub struct RecordHeader {
 /// variants go last.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event<'a> {
-    /// Loads and starts the program. It is the only event of step 1.
+    /// Loads and starts the program. It is the first event of step 1.
     Start {
         /// The program.
         program: Box<ProgramSpec>,
@@ -98,6 +99,9 @@ pub enum Event<'a> {
     StartUp,
     /// Identifies the request of the [`Self::Signal`] in the same record. The match process ignores it.
     SignalId(SignalId),
+    /// The destinations to which the program may connect. It follows [`Self::Start`] in step 1, except in
+    /// recordings of release 0.1.0.
+    Destinations(Vec<Destination>),
 }
 
 /// A borrowed, encoded record with its decoded header.

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix};
+use crate::destination::FailureCause;
 use crate::files::FileRequest;
 use crate::ids::{PlayerIndex, Step};
 use crate::program::{ExitStatus, Port};
@@ -90,6 +91,15 @@ pub enum Output<'a> {
     Listening(Port),
     /// The program used this unsupported syscall or feature for the first time.
     Unsupported(&'a str),
+    /// The program has made its first outbound connection or name lookup, which waits for a gateway.
+    GatewayNeeded,
+    /// Traffic to this destination has failed for this cause for the first time.
+    ConnectionFailed {
+        /// `tcp/HOST:PORT`, `udp/HOST:PORT` or `dns/NAME`.
+        destination: &'a str,
+        /// The cause.
+        cause: FailureCause,
+    },
 }
 
 /// A borrowed, encoded step output with its decoded status.

@@ -36,8 +36,7 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
             "passwd: files\ngroup: files\nhosts: files dns\nnetworks: files\nprotocols: files\nservices: files\n",
         ),
     ),
-    // Nothing listens there, so looking up an outside name is refused at once.
-    ("/etc/resolv.conf", Text("nameserver 127.0.0.1\noptions timeout:1 attempts:1\n")),
+    ("/etc/resolv.conf", Computed(format_resolver_configuration)),
     ("/proc/cpuinfo", Computed(|_| format_processors())),
     ("/proc/filesystems", Text("nodev\ttmpfs\nnodev\tproc\nnodev\tsysfs\n")),
     ("/proc/loadavg", Computed(|_| format!("0.00 0.00 0.00 1/1 {PROCESS_ID}\n"))),
@@ -96,6 +95,16 @@ fn format_hosts() -> String {
     format!(
         "127.0.0.1 localhost\n::1 localhost ip6-localhost ip6-loopback\n{INTERFACE_IPV4} {HOST_NAME}\n"
     )
+}
+
+/// Without destinations nothing listens at the address, so a lookup is refused at once. With them, a
+/// lookup outlasts the replacement of a gateway.
+fn format_resolver_configuration(context: &mut Context<'_>) -> String {
+    let options = match context.kernel.has_destinations() {
+        true => "timeout:5 attempts:3",
+        false => "timeout:1 attempts:1",
+    };
+    format!("nameserver 127.0.0.1\noptions {options}\n")
 }
 
 fn format_processors() -> String {

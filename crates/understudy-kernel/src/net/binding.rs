@@ -181,6 +181,7 @@ impl Kernel {
             };
             if !self.network.bindings.contains_key(&port)
                 && !self.network.declared_ports.contains_key(&port)
+                && !self.network.outbound.has_destination_port(port.number)
             {
                 return Ok(port.number);
             }

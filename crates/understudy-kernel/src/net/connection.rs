@@ -172,9 +172,12 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Connects at once. A non-blocking socket still gets `EINPROGRESS` first, as on Linux.
+    /// Connects at once within the match. A non-blocking socket still gets `EINPROGRESS` first, as on Linux.
     fn connect_tcp_socket(&mut self, id: FileId, raw: &RawAddress) -> SyscallResult<()> {
         let socket = self.kernel.get_socket_mut(id);
+        if let Peer::Connecting(_) = socket.peer {
+            return Err(self.wait_for_connection(id, Failure::Errno(libc::EALREADY)));
+        }
         if socket.is_connecting {
             return self.finish_tcp_connect(id);
         }
@@ -184,10 +187,14 @@ impl Context<'_> {
             EINVAL,
         )?;
         let destination = socket.decode_destination(raw)?;
-        if !self.kernel.is_local_destination(Transport::Tcp, destination) {
-            return self.reject_feature("outbound TCP connection", ENETUNREACH);
+        let target = self.kernel.find_target(Transport::Tcp, destination);
+        if target.is_none() && !self.kernel.is_local_destination(Transport::Tcp, destination) {
+            return self.reject_address(Transport::Tcp, destination);
         }
         self.kernel.bind_implicitly(id)?;
+        if let Some(target) = target {
+            return self.connect_outbound(id, target);
+        }
         let source = self.kernel.get_socket(id).select_source(destination.ip());
         let listener = self.kernel.find_ip_receiver(Transport::Tcp, source, destination);
         if let Some(listener) =
@@ -198,6 +205,9 @@ impl Context<'_> {
             self.kernel.link_sockets(id, accepted);
             self.kernel.notify_watchers(id, STATE_CHANGE);
         } else {
+            if listener.is_none() {
+                self.report_unknown_address(Transport::Tcp, destination);
+            }
             self.kernel.reset_connection(id);
             self.kernel.get_socket_mut(id).error = Some(libc::ECONNREFUSED);
         }
@@ -232,6 +242,11 @@ impl Context<'_> {
             }
             return Ok(0);
         }
+        if let Peer::Connecting(request) = socket.peer {
+            self.close_stream(request, true);
+            self.kernel.reset_connection(id);
+            return Ok(0);
+        }
         let is_connected =
             socket.domain == Domain::Unix || socket.remote.is_some() && !socket.is_finished();
         let ends_stream = shuts_write && !socket.is_write_shut;
@@ -242,6 +257,7 @@ impl Context<'_> {
             Peer::Player(player) if ends_stream => {
                 self.guest.emit_output(&Output::UpdateEnd { player })
             }
+            Peer::Backend(request) if ends_stream => self.send_stream_end(request),
             Peer::Local(peer) if socket.is_tcp() && ends_stream => self.kernel.receive_end(peer),
             Peer::Local(peer) if !socket.is_tcp() && socket.kind != Kind::Datagram => {
                 let peer_socket = self.kernel.get_socket_mut(peer);
@@ -261,6 +277,9 @@ impl Context<'_> {
         let is_abortive = !socket.inbox.is_empty() || socket.options.has_abortive_close();
         match socket.peer {
             Peer::Player(player) => self.close_player(player),
+            Peer::Connecting(request) | Peer::Backend(request) => {
+                self.close_stream(request, is_abortive)
+            }
             Peer::Local(peer) if socket.is_tcp() && is_abortive => {
                 self.kernel.reset_connection(peer)
             }

@@ -73,26 +73,45 @@ impl Kernel {
         }
     }
 
-    fn send_local_datagram(&mut self, id: FileId, destination: SocketAddr, payload: &[u8]) {
-        let source = self.get_socket(id).select_source(destination.ip());
-        match self.find_ip_receiver(Transport::Udp, source, destination) {
-            Some(receiver) if self.get_socket(receiver).has_datagram_capacity() => {
-                let route = Route {
-                    source: Some(Address::Ip(source)),
-                    destination: Some(destination.ip()),
-                };
-                self.deliver_local_datagram(receiver, route, payload);
-            }
-            None if self.get_socket(id).get_remote_ip_address() == Some(destination) => {
-                self.get_socket_mut(id).error = Some(libc::ECONNREFUSED);
-                self.notify_watchers(id, ERROR);
-            }
-            _ => {}
+    /// Gives socket `id` a datagram from `source`, to which it has sent, if it has room and is not
+    /// connected elsewhere.
+    pub(super) fn deliver_remote_datagram(
+        &mut self,
+        id: FileId,
+        source: SocketAddr,
+        payload: &[u8],
+    ) {
+        let socket = self.get_socket(id);
+        if socket.has_datagram_capacity()
+            && socket.get_remote_ip_address().is_none_or(|remote| remote == source)
+        {
+            let destination = Some(socket.select_source(source.ip()).ip());
+            let route = Route { source: Some(Address::Ip(source)), destination };
+            self.deliver_local_datagram(id, route, payload);
         }
     }
 }
 
 impl Context<'_> {
+    fn send_local_datagram(&mut self, id: FileId, destination: SocketAddr, payload: &[u8]) {
+        let source = self.kernel.get_socket(id).select_source(destination.ip());
+        let Some(receiver) = self.kernel.find_ip_receiver(Transport::Udp, source, destination)
+        else {
+            if !self.offer_to_name_server(id, destination, payload)
+                && self.kernel.get_socket(id).get_remote_ip_address() == Some(destination)
+            {
+                self.kernel.get_socket_mut(id).error = Some(libc::ECONNREFUSED);
+                self.kernel.notify_watchers(id, ERROR);
+            }
+            return;
+        };
+        if self.kernel.get_socket(receiver).has_datagram_capacity() {
+            let route =
+                Route { source: Some(Address::Ip(source)), destination: Some(destination.ip()) };
+            self.kernel.deliver_local_datagram(receiver, route, payload);
+        }
+    }
+
     /// Any IP destination is accepted, since programs connect to one to learn their own address.
     pub(super) fn connect_datagram_socket(
         &mut self,
@@ -190,16 +209,18 @@ impl Context<'_> {
         socket.take_error()?;
         check_condition(!socket.is_write_shut, EPIPE)?;
         self.send_whole_source(source, |context, payload| {
-            if let Some(player) = find_player(destination) {
-                if context.kernel.network.accepts_datagrams(player) {
-                    context.guest.emit_output(&Output::Update { player, payload });
-                }
-            } else if is_broadcast || destination.ip().is_multicast() {
-                // The local network has no other host to hear it.
+            let player = find_player(destination);
+            if let Some(player) = player.filter(|&it| context.kernel.network.accepts_datagrams(it))
+            {
+                context.guest.emit_output(&Output::Update { player, payload });
+            } else if let Some(target) = context.kernel.find_target(Transport::Udp, destination) {
+                return context.send_outbound_datagram(id, target, payload);
+            } else if player.is_some() || is_broadcast || destination.ip().is_multicast() {
+                // The player has left, and the local network has no other host.
             } else if context.kernel.is_local_destination(Transport::Udp, destination) {
-                context.kernel.send_local_datagram(id, destination, payload);
+                context.send_local_datagram(id, destination, payload);
             } else {
-                return context.reject_feature("outbound UDP datagram", ENETUNREACH);
+                return context.reject_address(Transport::Udp, destination);
             }
             Ok(())
         })

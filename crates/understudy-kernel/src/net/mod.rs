@@ -1,4 +1,4 @@
-//! Sockets. The network of a match has its own loopback traffic and its players, and nothing else.
+//! Sockets. The network of a match has its own loopback traffic, its players and its destinations.
 
 mod address;
 mod binding;
@@ -9,6 +9,7 @@ pub(crate) mod interfaces;
 mod message;
 mod netlink;
 mod options;
+mod outbound;
 pub(crate) mod player_address;
 mod players;
 pub(crate) mod socket;
@@ -41,6 +42,7 @@ pub(crate) struct Network {
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.
     undelivered_datagrams: inbox::Inbox,
+    outbound: outbound::Outbound,
 }
 
 impl Network {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, IPPROTO_TCP, IPPROTO_UDP, SOL_NETLINK, SOL_SOCKET};
 use serde::{Deserialize, Serialize};
+use understudy_protocol::gateway::CONNECTION_WINDOW_BYTES;
 use zerocopy::IntoBytes;
 
 use super::socket::{Domain, Kind, Peer, Socket};
@@ -38,6 +39,7 @@ const MAX_RECEIVE_CAPACITY: usize = 8 << 20;
 const TCP_INFO_BYTES: usize = 232;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CLOSE: u8 = 7;
+const TCP_SYN_SENT: u8 = 2;
 const TCP_LISTEN: u8 = 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -187,7 +189,11 @@ impl Socket {
         {
             return LOOPBACK_SEND_CAPACITY;
         }
-        self.options.get_buffer_size(SEND_BUFFER).clamp(MIN_SEND_CAPACITY, MAX_WRITE_BYTES)
+        let max_capacity = match self.peer {
+            Peer::Backend(_) => CONNECTION_WINDOW_BYTES,
+            _ => MAX_WRITE_BYTES,
+        };
+        self.options.get_buffer_size(SEND_BUFFER).clamp(MIN_SEND_CAPACITY, max_capacity)
     }
 
     fn has_option_level(&self, level: i32) -> bool {
@@ -256,6 +262,7 @@ impl Socket {
                 let mut information = vec![0; TCP_INFO_BYTES];
                 information[0] = match self.peer {
                     Peer::None if self.accept_queue.is_some() => TCP_LISTEN,
+                    Peer::Connecting(_) => TCP_SYN_SENT,
                     _ if self.peer == Peer::None || self.is_finished() => TCP_CLOSE,
                     _ => TCP_ESTABLISHED,
                 };

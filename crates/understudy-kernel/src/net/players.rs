@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::gateway::GATEWAY_PORT;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::{Port, Transport};
@@ -80,6 +81,13 @@ impl Network {
         }
     }
 
+    /// Records that `player` has received the first `byte_count` bytes of its updates.
+    pub(super) fn acknowledge_bytes(&mut self, player: PlayerIndex, byte_count: u64) {
+        if let Some(state) = self.players.get_mut(player) {
+            state.acknowledged_byte_count = byte_count.min(state.sent_byte_count);
+        }
+    }
+
     pub(super) fn count_unacknowledged_bytes(&self, player: PlayerIndex) -> usize {
         self.players.get(player).map_or(0, |state| {
             state.sent_byte_count.saturating_sub(state.acknowledged_byte_count) as usize
@@ -88,6 +96,19 @@ impl Network {
 }
 
 impl Player {
+    fn new(port: Port, connection: Option<FileId>) -> Self {
+        Self {
+            port,
+            connection,
+            next_input_index: 0,
+            consumed_input_count: 0,
+            early_input_indexes: BTreeSet::new(),
+            is_unreported: false,
+            sent_byte_count: 0,
+            acknowledged_byte_count: 0,
+        }
+    }
+
     fn report_consumption(&mut self, guest: &mut dyn Guest, player: PlayerIndex) {
         if std::mem::take(&mut self.is_unreported) {
             guest.emit_output(&Output::InputsConsumed {
@@ -99,8 +120,9 @@ impl Player {
 }
 
 impl Kernel {
-    /// Emits the `InputsConsumed` outputs of the step. Call it last in every step.
+    /// Emits the outputs that report the progress of the step. Call it last in every step.
     pub fn finish_step(&mut self, guest: &mut dyn Guest) {
+        Context::new(self, guest).finish_outbound_step();
         for player in self.network.unreported_players.drain(..) {
             if let Some(state) = self.network.players.get_mut(player) {
                 state.report_consumption(guest, player);
@@ -176,9 +198,7 @@ impl Kernel {
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
         if let Some(id) = self.get_connection(player) {
             self.release_send_space(id, |kernel| {
-                if let Some(state) = kernel.network.players.get_mut(player) {
-                    state.acknowledged_byte_count = byte_count.min(state.sent_byte_count);
-                }
+                kernel.network.acknowledge_bytes(player, byte_count)
             });
         }
     }
@@ -188,6 +208,10 @@ impl Context<'_> {
     pub fn apply_join(&mut self, player: PlayerIndex, port: Port) {
         if self.kernel.network.players.get(player).is_some() {
             return;
+        }
+        if port == GATEWAY_PORT {
+            self.kernel.network.players.get_or_insert_with(player, || Player::new(port, None));
+            return self.apply_gateway_join(player);
         }
         let Some(id) = self.kernel.find_player_socket(player, port) else {
             return self.guest.emit_output(&Output::Closed { player });
@@ -199,23 +223,16 @@ impl Context<'_> {
             (socket.remote, socket.peer) = (Some(Address::Ip(remote)), Peer::Player(player));
             connection
         });
-        let state = Player {
-            port,
-            connection,
-            next_input_index: 0,
-            consumed_input_count: 0,
-            early_input_indexes: BTreeSet::new(),
-            is_unreported: false,
-            sent_byte_count: 0,
-            acknowledged_byte_count: 0,
-        };
-        self.kernel.network.players.get_or_insert_with(player, || state);
+        self.kernel.network.players.get_or_insert_with(player, || Player::new(port, connection));
     }
 
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue
     /// overflow: nothing else bounds what departed players leave there.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
         let Some(state) = self.kernel.network.players.remove(player) else { return };
+        if self.kernel.is_gateway(player) {
+            return self.apply_gateway_leave();
+        }
         let receivers = self.kernel.get_bound_sockets(state.port).to_vec();
         let Some(id) = state.connection else {
             self.kernel.network.undelivered_datagrams.remove_player_messages(player);

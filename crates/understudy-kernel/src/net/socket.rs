@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use understudy_protocol::gateway::RequestId;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::Transport;
@@ -42,6 +43,10 @@ pub(super) enum Peer {
     None,
     Local(FileId),
     Player(PlayerIndex),
+    /// The gateway has not established this outbound connection yet.
+    Connecting(RequestId),
+    /// An outbound connection.
+    Backend(RequestId),
     /// The player has left. The connection is reset once the inbox is empty.
     Departed,
     /// The local peer has been closed.
@@ -285,7 +290,10 @@ impl Context<'_> {
         self.unbind_socket(id);
         self.stop_listening(id);
         match self.kernel.get_socket(id).kind {
-            Kind::Datagram => self.kernel.close_datagram_socket(id),
+            Kind::Datagram => {
+                self.close_flows(id);
+                self.kernel.close_datagram_socket(id);
+            }
             _ => self.close_connection(id),
         }
     }

@@ -16,7 +16,17 @@ impl Kernel {
         match socket.peer {
             Peer::Local(peer) => self.get_socket(peer).inbox.get_charged_length(),
             Peer::Player(player) => self.network.count_unacknowledged_bytes(player),
+            Peer::Backend(request) => self.network.outbound.count_unsent_bytes(request),
             _ => 0,
+        }
+    }
+
+    /// Returns whether an outbound connection waits for the gateway, whatever room its own buffer has.
+    fn is_waiting_for_gateway(&self, socket: &Socket) -> bool {
+        match socket.peer {
+            Peer::Connecting(_) => true,
+            Peer::Backend(_) => !self.has_gateway_capacity(),
+            _ => false,
         }
     }
 
@@ -26,6 +36,7 @@ impl Kernel {
         match (socket.kind, socket.peer) {
             (Kind::Stream, _) => {
                 self.count_unsent_bytes(socket) <= socket.get_send_capacity() / 3 * 2
+                    && !self.is_waiting_for_gateway(socket)
             }
             (_, Peer::Local(peer)) => self.get_socket(peer).has_datagram_capacity(),
             _ => true,
@@ -71,6 +82,7 @@ impl Kernel {
             Peer::Player(player) if input_count > 0 => {
                 self.network.count_consumed_inputs(player, input_count)
             }
+            Peer::Backend(request) => self.network.outbound.count_read_bytes(request, count),
             Peer::Departed if socket.inbox.is_empty() => self.reset_connection(id),
             _ => {}
         }
@@ -151,8 +163,12 @@ impl Context<'_> {
         self.check_sendable(id, flags)?;
         source.skip_bytes(self.guest, sent_count)?;
         let socket = self.kernel.get_socket(id);
-        let free_length =
-            socket.get_send_capacity().saturating_sub(self.kernel.count_unsent_bytes(socket));
+        let free_length = match self.kernel.is_waiting_for_gateway(socket) {
+            true => 0,
+            false => {
+                socket.get_send_capacity().saturating_sub(self.kernel.count_unsent_bytes(socket))
+            }
+        };
         let (peer, count) = (socket.peer, source.get_length().min(free_length));
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
@@ -164,6 +180,7 @@ impl Context<'_> {
                     context.kernel.network.count_sent_bytes(player, payload.len());
                     context.guest.emit_output(&Output::Update { player, payload });
                 }
+                Peer::Backend(request) => context.send_segments(request, payload),
                 Peer::Closed => context.kernel.reset_connection(id),
                 _ => {}
             }
@@ -172,7 +189,7 @@ impl Context<'_> {
         sent_count += copied_count;
         if sent_count == total_length
             || copied_count < count
-            || !matches!(peer, Peer::Local(_) | Peer::Player(_))
+            || matches!(peer, Peer::None | Peer::Departed | Peer::Closed | Peer::Reset)
         {
             return Ok(sent_count);
         }

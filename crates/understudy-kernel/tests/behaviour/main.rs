@@ -7,6 +7,7 @@ mod support;
 mod arbitrary;
 mod blocking;
 mod files;
+mod outbound;
 mod players;
 mod resources;
 

@@ -39,7 +39,7 @@ pub const MATCH_ID_OFFSET: usize = 1;
 pub struct SessionId(pub u64);
 
 /// The player addresses of the hosts that hold a match.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     /// The configuration that these addresses belong to.
     pub epoch: Epoch,

@@ -2,6 +2,7 @@
 
 use understudy_core::digest::extend_digest;
 use understudy_protocol::codec::DecodeError;
+use understudy_protocol::destination::FailureCause;
 use understudy_protocol::ids::{OutputDigest, PlayerIndex};
 use understudy_protocol::output::{ConsoleStream, Output, StepOutput, StepStatus};
 use understudy_protocol::program::Port;
@@ -36,6 +37,8 @@ pub struct Transcript {
     pub listening_ports: Vec<Port>,
     /// The unsupported syscalls and features that the program has used.
     pub unsupported_features: Vec<String>,
+    /// The destinations to which traffic has failed, each with the cause.
+    pub connection_failures: Vec<(String, FailureCause)>,
     /// The running digest of all outputs.
     pub digest: OutputDigest,
     /// The memory digests, in step order.
@@ -74,6 +77,10 @@ impl Transcript {
                 }
                 Output::Listening(port) => self.listening_ports.push(port),
                 Output::Unsupported(name) => self.unsupported_features.push(name.to_owned()),
+                Output::GatewayNeeded => {}
+                Output::ConnectionFailed { destination, cause } => {
+                    self.connection_failures.push((destination.to_owned(), cause));
+                }
             }
         }
         self.digest = extend_digest(self.digest, &output);

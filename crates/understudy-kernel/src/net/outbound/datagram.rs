@@ -1,0 +1,83 @@
+//! Outbound UDP flows. As on a real network, a datagram that finds a full queue is dropped.
+
+use serde_bytes::ByteBuf;
+use understudy_protocol::gateway::{
+    CONNECTION_WINDOW_BYTES, MAX_PAYLOAD_BYTES, MatchFrame, RequestId, Target, get_charged_length,
+};
+use understudy_protocol::program::Transport;
+
+use super::Phase;
+use crate::context::Context;
+use crate::failure::*;
+use crate::kernel::Kernel;
+use crate::open_file::FileId;
+
+/// The datagrams that a flow keeps while no gateway knows it.
+const MAX_QUEUED_DATAGRAM_BYTES: usize = 64 << 10;
+
+/// The closed flows whose datagrams wait for a gateway. Those of further ones are dropped.
+const MAX_CLOSED_FLOW_COUNT: usize = 64;
+
+impl Kernel {
+    pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
+        let connection = &self.network.outbound.connections[&request];
+        self.deliver_remote_datagram(connection.socket, connection.target.address, payload);
+    }
+}
+
+impl Context<'_> {
+    pub(in crate::net) fn send_outbound_datagram(
+        &mut self,
+        id: FileId,
+        target: Target,
+        payload: &[u8],
+    ) -> SyscallResult<()> {
+        check_condition(payload.len() <= MAX_PAYLOAD_BYTES, EMSGSIZE)?;
+        let mut connections = self.kernel.network.outbound.connections.iter();
+        let request = match connections.find(|(_, it)| it.socket == id && it.target == target) {
+            Some((&request, _)) => request,
+            None => self.add_connection(id, target, None)?,
+        };
+        let has_gateway_capacity = self.kernel.has_gateway_capacity();
+        let connection = (self.kernel.network.outbound.connections.get_mut(&request))
+            .expect("the connection was found or added above");
+        let charged_bytes =
+            connection.uncredited_send_bytes + get_charged_length(Transport::Udp, payload);
+        if connection.phase == Phase::Queued {
+            if charged_bytes <= MAX_QUEUED_DATAGRAM_BYTES {
+                connection.uncredited_send_bytes = charged_bytes;
+                connection.queued_datagrams.push(ByteBuf::from(payload));
+            }
+        } else if has_gateway_capacity && charged_bytes <= CONNECTION_WINDOW_BYTES {
+            connection.uncredited_send_bytes = charged_bytes;
+            self.send_frame(&MatchFrame::Data(request, payload));
+        }
+        Ok(())
+    }
+
+    /// Ends the flows and the lookups of datagram socket `id`, which is being destroyed.
+    pub(in crate::net) fn close_flows(&mut self, id: FileId) {
+        let outbound = &mut self.kernel.network.outbound;
+        outbound.resolver.detach_socket(id);
+        let connections = outbound.connections.iter().filter(|(_, it)| it.socket == id);
+        for request in connections.map(|(&request, _)| request).collect::<Vec<_>>() {
+            let connection = self.kernel.remove_connection(request).expect("it was just listed");
+            let closed_flows = &mut self.kernel.network.outbound.closed_flows;
+            if connection.phase != Phase::Queued {
+                self.send_frame(&MatchFrame::Close(request));
+            } else if closed_flows.len() < MAX_CLOSED_FLOW_COUNT {
+                closed_flows.push_back((request, connection));
+            }
+        }
+    }
+
+    /// Sends the datagrams of sockets that were closed while no gateway could take them.
+    pub(super) fn send_closed_flows(&mut self) {
+        while self.kernel.has_gateway_capacity()
+            && let Some((request, flow)) = self.kernel.network.outbound.closed_flows.pop_front()
+        {
+            self.send_request(request, flow.target, &flow.queued_datagrams);
+            self.send_frame(&MatchFrame::Close(request));
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The session with the gateway: its arrival and loss, its frames, and the window that they share.
+
+use serde_bytes::ByteBuf;
+use understudy_protocol::codec::{decode_value, encode_into};
+use understudy_protocol::destination::FailureCause;
+use understudy_protocol::gateway::{GatewayFrame, MatchFrame, RequestId, Target};
+use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::output::Output;
+use understudy_protocol::program::Transport;
+
+use super::{Phase, get_errno};
+use crate::context::Context;
+use crate::kernel::Kernel;
+use crate::readiness::{ERROR, WRITABLE};
+
+/// No data or request is sent while the gateway has not acknowledged this many bytes of frames. The
+/// windows of all connections together exceed the backlog at which an agent ends a session.
+const SESSION_WINDOW_BYTES: usize = 1 << 20;
+
+impl Kernel {
+    pub(crate) fn is_gateway(&self, player: PlayerIndex) -> bool {
+        self.network.outbound.gateway == Some(player)
+    }
+
+    /// Returns whether a gateway is present and can take more data.
+    pub(in crate::net) fn has_gateway_capacity(&self) -> bool {
+        let gateway = self.network.outbound.gateway;
+        gateway.is_some_and(|gateway| {
+            self.network.count_unacknowledged_bytes(gateway) < SESSION_WINDOW_BYTES
+        })
+    }
+
+    fn list_requests(&self) -> Vec<RequestId> {
+        self.network.outbound.connections.keys().copied().collect()
+    }
+}
+
+impl Context<'_> {
+    pub(super) fn send_frame(&mut self, frame: &MatchFrame<'_>) {
+        let Some(player) = self.kernel.network.outbound.gateway else { return };
+        let payload = &mut self.kernel.frame_buffer;
+        payload.clear();
+        encode_into(frame, payload);
+        self.guest.emit_output(&Output::Update { player, payload });
+        self.kernel.network.count_sent_bytes(player, payload.len());
+    }
+
+    /// Sends the request for a queued connection, and its datagrams, if the gateway can take them.
+    pub(super) fn request_connection(&mut self, request: RequestId) {
+        if self.kernel.has_gateway_capacity()
+            && let Some(connection) = self.kernel.network.outbound.connections.get_mut(&request)
+            && connection.phase == Phase::Queued
+        {
+            let target = connection.target;
+            let datagrams = std::mem::take(&mut connection.queued_datagrams);
+            connection.phase = match target.transport {
+                Transport::Tcp => Phase::Requested,
+                Transport::Udp => Phase::Established,
+            };
+            self.send_request(request, target, &datagrams);
+        }
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        request: RequestId,
+        target: Target,
+        datagrams: &[ByteBuf],
+    ) {
+        self.send_frame(&MatchFrame::Connect(request, target));
+        for payload in datagrams {
+            self.send_frame(&MatchFrame::Data(request, payload));
+        }
+    }
+
+    /// Continues all that has waited for a gateway or for its window.
+    fn resume_sending(&mut self) {
+        self.request_lookups();
+        self.send_closed_flows();
+        for request in self.kernel.list_requests() {
+            self.request_connection(request);
+            let socket = self.kernel.network.outbound.connections[&request].socket;
+            let socket_state = self.kernel.get_socket(socket);
+            if socket_state.is_tcp() && self.kernel.is_socket_writable(socket_state) {
+                self.kernel.notify_watchers(socket, WRITABLE);
+            }
+        }
+    }
+
+    pub(in crate::net) fn apply_gateway_join(&mut self, player: PlayerIndex) {
+        self.kernel.network.outbound.gateway = Some(player);
+        self.resume_sending();
+    }
+
+    /// Resets the TCP connections that the gateway held. All else continues with the next gateway.
+    pub(in crate::net) fn apply_gateway_leave(&mut self) {
+        self.kernel.network.outbound.gateway = None;
+        self.kernel.network.outbound.resolver.requeue_lookups();
+        let mut lost_requests = Vec::new();
+        for (&request, connection) in &mut self.kernel.network.outbound.connections {
+            match (connection.phase, connection.target.transport) {
+                (Phase::Queued, _) => {}
+                (Phase::Established, Transport::Tcp) => lost_requests.push(request),
+                _ => (connection.phase, connection.uncredited_send_bytes) = (Phase::Queued, 0),
+            }
+        }
+        for request in lost_requests {
+            self.fail_connection(request, FailureCause::GatewayLost);
+        }
+    }
+
+    pub(crate) fn apply_gateway_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
+        let had_capacity = self.kernel.has_gateway_capacity();
+        self.kernel.network.acknowledge_bytes(player, byte_count);
+        if !had_capacity {
+            self.resume_sending();
+        }
+    }
+
+    /// Applies an input of the gateway. One that is malformed, or names an ended request, is ignored.
+    pub(crate) fn apply_gateway_frame(&mut self, player: PlayerIndex, payload: &[u8]) {
+        self.kernel.network.count_consumed_inputs(player, 1);
+        match decode_value(payload) {
+            Ok(GatewayFrame::Connected(request)) => self.kernel.establish_stream(request),
+            Ok(GatewayFrame::Data(request, payload)) => {
+                let connection = self.kernel.network.outbound.connections.get(&request);
+                match connection.map(|connection| connection.target.transport) {
+                    Some(Transport::Tcp) => self.receive_segment(request, payload),
+                    Some(Transport::Udp) => self.kernel.receive_flow_datagram(request, payload),
+                    None => {}
+                }
+            }
+            Ok(GatewayFrame::End(request)) => self.kernel.receive_stream_end(request),
+            Ok(GatewayFrame::Credit(request, byte_count)) => {
+                self.kernel.apply_credit(request, byte_count as usize);
+            }
+            Ok(GatewayFrame::Failed(request, cause)) => {
+                self.fail_connection(request, cause);
+                self.answer_lookup(request, Err(cause));
+            }
+            Ok(GatewayFrame::Resolved(request, addresses)) => {
+                self.answer_lookup(request, Ok(&addresses));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Removes a connection that the gateway no longer has, and gives its socket the error.
+    pub(super) fn fail_connection(&mut self, request: RequestId, cause: FailureCause) {
+        let Some(connection) = self.kernel.remove_connection(request) else { return };
+        let (id, target) = (connection.socket, connection.target);
+        let socket = self.kernel.get_socket_mut(id);
+        match target.transport {
+            Transport::Tcp if socket.is_finished() => return self.kernel.reset_connection(id),
+            Transport::Tcp => self.kernel.fail_stream(id, get_errno(cause)),
+            // As on Linux, only a connected socket learns of an ICMP error.
+            Transport::Udp if socket.get_remote_ip_address() == Some(target.address) => {
+                socket.error = Some(get_errno(cause));
+                self.kernel.notify_watchers(id, ERROR);
+            }
+            Transport::Udp => {}
+        }
+        self.report_target_failure(target, cause);
+    }
+
+    /// Sends the credits of the step, and withdraws the attempts that have timed out in it.
+    pub(in crate::net) fn finish_outbound_step(&mut self) {
+        while let Some(request) = self.kernel.network.outbound.creditable_connections.pop() {
+            if let Some(connection) = self.kernel.network.outbound.connections.get_mut(&request) {
+                let byte_count = std::mem::take(&mut connection.uncredited_read_bytes);
+                self.send_frame(&MatchFrame::Credit(request, byte_count as u32));
+            }
+        }
+        while let Some((request, connection)) =
+            self.kernel.network.outbound.expired_connections.pop()
+        {
+            let cause = if connection.phase == Phase::Queued {
+                FailureCause::NoGateway
+            } else {
+                self.send_frame(&MatchFrame::Abort(request));
+                FailureCause::Errno(libc::ETIMEDOUT)
+            };
+            self.report_target_failure(connection.target, cause);
+        }
+    }
+}
+
+impl Kernel {
+    fn apply_credit(&mut self, request: RequestId, byte_count: usize) {
+        let Some(connection) = self.network.outbound.connections.get(&request) else { return };
+        self.release_send_space(connection.socket, |kernel| {
+            if let Some(connection) = kernel.network.outbound.connections.get_mut(&request) {
+                connection.uncredited_send_bytes =
+                    connection.uncredited_send_bytes.saturating_sub(byte_count);
+            }
+        });
+    }
+}
