@@ -3,6 +3,7 @@
 mod api;
 mod arbiter_delays;
 mod clock;
+pub mod disk;
 pub mod heap;
 mod host;
 mod load;

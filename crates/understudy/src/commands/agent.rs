@@ -21,6 +21,6 @@ pub struct AgentArguments {
 pub fn run_command(arguments: &AgentArguments) -> Result<()> {
     reexecute_with_tunables().context("cannot execute /proc/self/exe with GLIBC_TUNABLES")?;
     let config = AgentConfig::load_file(&arguments.config)?;
-    initialize_logging(arguments.log_format);
+    let _log_guard = initialize_logging(arguments.log_format);
     understudy_agent::service::run_agent(&config)
 }

@@ -17,7 +17,7 @@ pub struct ArbiterArguments {
 }
 
 pub async fn run_command(arguments: ArbiterArguments) -> Result<()> {
-    initialize_logging(LogFormat::Text);
+    let _log_guard = initialize_logging(LogFormat::Text);
     understudy_arbiter::serve_builtin(&arguments.socket, &arguments.database).await?;
     Ok(())
 }

@@ -113,7 +113,7 @@ impl Target {
 
 /// Runs the proxy until SIGINT or SIGTERM.
 pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
-    initialize_logging(arguments.log_format);
+    let _log_guard = initialize_logging(arguments.log_format);
     raise_descriptor_limit().context("cannot raise the limit on open files")?;
     let mut tokens = BTreeMap::new();
     let api_client = if arguments.token.is_empty() && arguments.token_file.is_none() {

@@ -1,0 +1,178 @@
+//! Access to disks that may hang: operations with a progress deadline, and the health of the state
+//! directory.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Semaphore, watch};
+use understudy_supervisor::Progress;
+
+/// The progress timeout of a file operation for which players wait.
+pub const URGENT_FILE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The progress timeout of all other file operations.
+pub const FILE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A timeout counts these intervals, so a pause of the agent uses up only one of them.
+pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// The bound on unfinished operations, each of which holds a thread. Further ones fail at once.
+const MAX_OPERATION_COUNT: usize = 1024;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_FILE_NAME: &str = "probe";
+const PROBE_BYTES: usize = 4096;
+
+/// Only its blocking pool is used. A hung disk would exhaust that of the agent, which snapshots need.
+static FILE_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(MAX_OPERATION_COUNT)
+        .thread_name("agent-file")
+        .build()
+        .expect("a runtime without drivers acquires no resource")
+});
+
+static OPERATION_PERMITS: Semaphore = Semaphore::const_new(MAX_OPERATION_COUNT);
+
+/// The error of an operation that has not advanced for this long. The operation continues.
+#[derive(Debug, thiserror::Error)]
+#[error("the disk made no progress for {0:?}")]
+pub struct DiskTimeout(Duration);
+
+/// Starts `operation` on a thread that may block forever. Dropping the future does not cancel it.
+pub fn start_file_operation<T: Send + 'static, E: Into<anyhow::Error>>(
+    progress: Arc<Progress>,
+    operation: impl FnOnce(&Progress) -> Result<T, E> + Send + 'static,
+) -> impl Future<Output = anyhow::Result<T>> + Send + 'static {
+    let task = OPERATION_PERMITS.try_acquire().map(|permit| {
+        FILE_THREADS.spawn_blocking(move || {
+            let _permit = permit;
+            operation(&progress).map_err(Into::into)
+        })
+    });
+    async move {
+        task.map_err(|_| anyhow!("{MAX_OPERATION_COUNT} file operations wait for a disk"))?.await?
+    }
+}
+
+/// Waits for `result` until `progress` has not advanced for `timeout`.
+pub async fn wait_with_progress<T>(
+    result: impl Future<Output = T>,
+    progress: &Progress,
+    timeout: Duration,
+) -> Result<T, DiskTimeout> {
+    let mut result = pin!(result);
+    let (mut sequence_number, mut idle_time) = (progress.get_sequence_number(), Duration::ZERO);
+    while idle_time < timeout {
+        if let Ok(value) = tokio::time::timeout(PROGRESS_POLL_INTERVAL, &mut result).await {
+            return Ok(value);
+        }
+        let previous = std::mem::replace(&mut sequence_number, progress.get_sequence_number());
+        idle_time += PROGRESS_POLL_INTERVAL;
+        if previous != sequence_number {
+            idle_time = Duration::ZERO;
+        }
+    }
+    Err(DiskTimeout(timeout))
+}
+
+/// Runs `operation` on a thread that may block forever, and fails once it has not advanced for
+/// `timeout`. An operation that can take longer calls [`Progress::record_advance`].
+pub async fn run_file_operation<T: Send + 'static, E: Into<anyhow::Error> + 'static>(
+    timeout: Duration,
+    operation: impl FnOnce(&Progress) -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T> {
+    let progress = Arc::<Progress>::default();
+    wait_with_progress(start_file_operation(progress.clone(), operation), &progress, timeout)
+        .await?
+}
+
+/// Probes `directory` until the receiver is dropped. It holds the reason why the directory cannot
+/// store files, if there is one: its disk is hung, full or read-only.
+pub fn monitor_directory(directory: PathBuf) -> watch::Receiver<Option<String>> {
+    let (fault, receiver) = watch::channel(None);
+    tokio::spawn(async move {
+        let publish_result = |result: anyhow::Result<()>| {
+            let result = result.with_context(|| format!("cannot write to {}", directory.display()));
+            let reason = result.err().map(|error| format!("{error:#}"));
+            if reason != *fault.borrow() {
+                match &reason {
+                    Some(reason) => tracing::error!(reason, "the state disk has failed"),
+                    None => tracing::info!("the state disk has recovered"),
+                }
+                fault.send_replace(reason);
+            }
+        };
+        while !fault.is_closed() {
+            let (path, progress) = (directory.join(PROBE_FILE_NAME), Arc::<Progress>::default());
+            let mut probe =
+                pin!(start_file_operation(progress.clone(), move |_| write_probe(&path)));
+            match wait_with_progress(&mut probe, &progress, PROBE_TIMEOUT).await {
+                Ok(result) => publish_result(result),
+                Err(timeout) => {
+                    publish_result(Err(timeout.into()));
+                    // Only the next probe shows whether the disk is fast again.
+                    let _ = probe.await;
+                }
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    });
+    receiver
+}
+
+/// Does what the agent does with its files. It never syncs one, so slow syncs are no fault.
+fn write_probe(path: &Path) -> io::Result<()> {
+    std::fs::write(path, [0; PROBE_BYTES])?;
+    std::fs::remove_file(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::mpsc;
+
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_operation_times_out_only_without_progress() {
+        let (_sender, receiver) = mpsc::channel::<()>();
+        let result = run_file_operation(URGENT_FILE_TIMEOUT, move |_| receiver.recv()).await;
+        assert!(result.unwrap_err().is::<DiskTimeout>());
+
+        let progress = Progress::default();
+        let advance_slowly = async {
+            for _ in 0..30 {
+                tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+                progress.record_advance();
+            }
+        };
+        wait_with_progress(advance_slowly, &progress, URGENT_FILE_TIMEOUT).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn the_monitor_reports_a_hung_or_failing_directory_and_its_recovery() {
+        let directory = tempfile::tempdir().unwrap();
+        let probe_path = directory.path().join(PROBE_FILE_NAME);
+        // Opening a FIFO blocks until it has a reader.
+        mknodat(CWD, &probe_path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let mut fault = monitor_directory(directory.path().to_owned());
+        let reason = fault.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+        assert!(reason.contains("no progress"), "{reason}");
+        fs::read(&probe_path).unwrap();
+        fault.wait_for(Option::is_none).await.unwrap();
+
+        fs::rename(directory.path(), directory.path().with_extension("moved")).unwrap();
+        let reason = fault.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+        fs::rename(directory.path().with_extension("moved"), directory.path()).unwrap();
+        assert!(reason.contains("No such file"), "{reason}");
+    }
+}
