@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::destination::{Destination, FailureCause};
 use crate::ids::AgentId;
+use crate::player::packet::SessionIdentity;
 use crate::player::{MAX_MESSAGE_BYTES, Route};
 use crate::program::{Port, Transport};
 use crate::records::StoredRecord;
@@ -24,6 +25,13 @@ pub const GATEWAY_PORT: Port = Port { transport: Transport::Tcp, number: 0 };
 /// The claims of a gateway. The operator API issues no token with a session limit of 0.
 pub const GATEWAY_CLAIMS: TokenClaims =
     TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 0 };
+
+impl SessionIdentity {
+    /// Returns whether this is the session of a gateway.
+    pub fn is_gateway(&self) -> bool {
+        self.claims == GATEWAY_CLAIMS
+    }
+}
 
 /// The largest number of TCP connections and UDP flows of one match.
 pub const MAX_CONNECTION_COUNT: usize = 512;

@@ -9,6 +9,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
+use understudy_protocol::gateway::{GATEWAY_CLAIMS, GATEWAY_PORT};
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
@@ -48,6 +49,8 @@ pub(super) struct Admission {
     pub(super) match_id: MatchId,
     match_name: String,
     ports: Vec<Port>,
+    /// Whether a gateway has a session. It counts against no limit of players.
+    pub(super) has_gateway: bool,
     session_count: usize,
     session_counts_by_player_id: HashMap<u64, u32>,
     replies: VecDeque<Reply>,
@@ -68,6 +71,7 @@ impl Admission {
             match_id: descriptor.id,
             match_name: descriptor.name.clone(),
             ports: descriptor.ports.clone(),
+            has_gateway: false,
             session_count: 0,
             session_counts_by_player_id: HashMap::new(),
             replies: VecDeque::new(),
@@ -124,6 +128,9 @@ impl Admission {
         claims: &TokenClaims,
         port: Port,
     ) -> Option<CloseReason> {
+        if *claims == GATEWAY_CLAIMS && port == GATEWAY_PORT {
+            return self.has_gateway.then_some(CloseReason::SessionLimit);
+        }
         let session_count = self.session_counts_by_player_id.get(&claims.player_id);
         if wall_time >= claims.expires_at {
             Some(CloseReason::TokenExpired)
@@ -137,11 +144,19 @@ impl Admission {
     }
 
     pub(super) fn add_session(&mut self, identity: &SessionIdentity) {
+        if identity.is_gateway() {
+            self.has_gateway = true;
+            return;
+        }
         self.session_count += 1;
         *self.session_counts_by_player_id.entry(identity.claims.player_id).or_default() += 1;
     }
 
     pub(super) fn remove_session(&mut self, identity: &SessionIdentity) {
+        if identity.is_gateway() {
+            self.has_gateway = false;
+            return;
+        }
         self.session_count -= 1;
         let player_id = identity.claims.player_id;
         if let Entry::Occupied(mut entry) = self.session_counts_by_player_id.entry(player_id) {

@@ -49,6 +49,9 @@ pub enum Urgency {
 pub(super) struct PendingEvents {
     joins: Vec<(PlayerIndex, Port, SessionIdentity)>,
     input_players: VecDeque<PlayerIndex>,
+    /// Whether the gateway is among `input_players`. Its inputs answer requests of the program, so they
+    /// are not collected for a tick.
+    has_gateway_input: bool,
     acknowledging_players: Vec<PlayerIndex>,
     acknowledgement_deadline: Option<HostTime>,
     /// `None` while the acknowledgements are being collected.
@@ -72,6 +75,7 @@ impl PendingEvents {
         if !link.queues.has_inputs && link.can_log_input() {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
+            self.has_gateway_input |= link.identity.is_gateway();
         }
         let received_offset = link.updates.get_received_offset();
         if received_offset > link.examined_update_offset {
@@ -104,7 +108,10 @@ impl PlayerSessions {
     /// Returns how soon [`Self::write_pending_events`] should be called, if it has events.
     pub fn get_pending_urgency(&self) -> Option<Urgency> {
         let events = &self.events;
-        if !events.joins.is_empty() || !events.leaving_players.is_empty() {
+        if !events.joins.is_empty()
+            || !events.leaving_players.is_empty()
+            || events.has_gateway_input
+        {
             return Some(Urgency::Immediate);
         }
         let input_urgency = (!events.input_players.is_empty()).then_some(Urgency::Input);
@@ -131,6 +138,7 @@ impl PlayerSessions {
         if 2 * self.events.input_players.len() > self.links.get_values().len() {
             self.prefetch_links();
         }
+        self.events.has_gateway_input = false;
         let mut written_bytes = 0;
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()

@@ -34,7 +34,11 @@ const CHECK_GRANULARITY: Duration = Duration::from_millis(200);
 /// A player is disconnected after this many consecutive checks without a packet from it.
 const MAX_IDLE_CHECK_COUNT: u32 = 30;
 
-/// A UDP player is disconnected after this many consecutive checks in which it had updates and
+/// The same for a gateway. It outlasts a pause of the gateway's host, which would otherwise reset all
+/// its connections, and new connections wait this long for the successor of a dead one.
+const MAX_GATEWAY_IDLE_CHECK_COUNT: u32 = 5;
+
+/// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
 /// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
 /// back-pressure, until the match has ended.
 const MAX_STALLED_CHECK_COUNT: u32 = 15;
@@ -281,7 +285,9 @@ impl Link {
         }
         self.next_check_at = compute_next_check(now);
         let consumed_offset = self.updates.get_consumed_offset();
+        let is_gateway = self.identity.is_gateway();
         let must_read = self.transport == Transport::Udp
+            || is_gateway
             || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));
         let is_stalled = must_read
             && match self.committed.update_length.saturating_sub(consumed_offset) {
@@ -295,7 +301,9 @@ impl Link {
         self.stalled_check_count =
             if is_stalled { self.stalled_check_count + increment } else { 0 };
         self.idle_check_count += 1;
-        if self.idle_check_count > MAX_IDLE_CHECK_COUNT {
+        let max_idle_check_count =
+            if is_gateway { MAX_GATEWAY_IDLE_CHECK_COUNT } else { MAX_IDLE_CHECK_COUNT };
+        if self.idle_check_count > max_idle_check_count {
             self.request_leave(CloseReason::IdleTimeout);
         } else if self.stalled_check_count >= MAX_STALLED_CHECK_COUNT {
             self.request_leave(CloseReason::TooSlow);

@@ -3,7 +3,7 @@
 //! The replicated state (`replicated`) is a function of the executed steps, and is part of every
 //! snapshot. The volatile state (`link`) is what this replica has learned from packets. A standby
 //! replica only notes where each player is and what it has; a primary also admits players, logs
-//! their inputs, and sends what is committed.
+//! their inputs, and sends what is committed. The gateway of the match has such a session too.
 
 mod admission;
 mod ended;
@@ -253,7 +253,17 @@ impl PlayerSessions {
             || (self.links.get_values().is_empty() && !self.admission.has_replies())
     }
 
-    /// Returns the number of sessions after the last applied step.
+    /// Returns whether a gateway has a session, or is joining.
+    pub fn has_gateway(&self) -> bool {
+        self.admission.has_gateway
+    }
+
+    /// Returns the addresses that players learn.
+    pub fn get_route(&self) -> Option<Route> {
+        self.route
+    }
+
+    /// Returns the number of player sessions after the last applied step.
     pub fn get_player_count(&self) -> usize {
         self.replicated.get_player_count()
     }

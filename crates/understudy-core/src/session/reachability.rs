@@ -57,13 +57,13 @@ pub(super) struct ReachabilityMonitor {
 }
 
 impl ReachabilityMonitor {
-    /// Counts `reports`, which has one item for each session, unless that was just done.
+    /// Counts the `reports` of `session_count` players, unless that was just done.
     pub(super) fn evaluate_reports(
         &mut self,
         now: HostTime,
-        reports: impl ExactSizeIterator<Item = Option<UnreachableReport>>,
+        reports: impl Iterator<Item = Option<UnreachableReport>>,
+        session_count: usize,
     ) {
-        let session_count = reports.len();
         self.uncounted_report_count += 1;
         if now < self.next_evaluation_at
             && self.uncounted_report_count * MAX_SESSIONS_PER_REPORT < session_count

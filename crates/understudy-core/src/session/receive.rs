@@ -169,12 +169,20 @@ impl PlayerSessions {
             let (status, data) = content.filter(|_| is_newest)?;
             let position = data.acknowledgement;
             link.updates = StreamSender::new(position.received_offset, position.consumed_offset);
+            // A primary replaces a gateway that cannot hear it, so only players ask for a takeover.
+            if link.identity.is_gateway() {
+                return None;
+            }
             let previous_report = link.unreachable_report;
             link.unreachable_report =
                 UnreachableReport::extend_series(previous_report, now, status.silence);
             if previous_report.or(link.unreachable_report).is_some() {
                 let reports = self.links.get_values().iter().map(|link| link.unreachable_report);
-                self.reachability.evaluate_reports(now, reports);
+                self.reachability.evaluate_reports(
+                    now,
+                    reports,
+                    self.replicated.get_player_count(),
+                );
             }
             return None;
         };

@@ -19,7 +19,7 @@ use super::link::MAX_UNCONSUMED_INPUT_COUNT;
 use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
 
-const STATE_FORMAT_VERSION: u8 = 2;
+const STATE_FORMAT_VERSION: u8 = 3;
 
 /// No real offset or count reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
@@ -219,6 +219,8 @@ impl PlayerState {
 pub(super) struct ReplicatedState {
     next_player: PlayerIndex,
     players: PlayerTable<PlayerState>,
+    /// The one of `players` that is the gateway.
+    gateway: Option<PlayerIndex>,
     ended_sessions: EndedSessions,
 }
 
@@ -249,8 +251,9 @@ impl ReplicatedState {
         self.next_player
     }
 
+    /// Returns the number of sessions, apart from that of the gateway.
     pub(super) fn get_player_count(&self) -> usize {
-        self.players.get_values().len()
+        self.players.get_values().len().saturating_sub(self.gateway.iter().len())
     }
 
     pub(super) fn get_player(&self, player: PlayerIndex) -> Option<&PlayerState> {
@@ -346,6 +349,9 @@ impl ReplicatedState {
                     },
                 )?;
                 self.next_player = player.get_next();
+                if identity.is_gateway() {
+                    self.gateway = Some(player);
+                }
                 self.players.insert(player, PlayerState::new(identity, port.transport));
                 return Ok(Some((player, Change::Progress(Progress::default()))));
             }
@@ -354,6 +360,7 @@ impl ReplicatedState {
                     *self.get_joined_player(player)?;
                 let close = Close { consumed_offset, reason };
                 self.players.remove(player);
+                self.gateway.take_if(|gateway| *gateway == player);
                 self.ended_sessions.add_session(identity, close.clone());
                 return Ok(Some((player, Change::End(Box::new(close)))));
             }

@@ -231,11 +231,11 @@ fn the_loss_of_a_gateway_resets_only_established_connections() {
 #[test]
 fn writes_stop_at_the_window_of_the_connection_and_of_the_session() {
     let mut fixture = Fixture::new();
-    let sockets: Vec<_> = (1..=6).map(|id| fixture.establish_connection(RequestId(id))).collect();
+    let sockets: Vec<_> = (1..=4).map(|id| fixture.establish_connection(RequestId(id))).collect();
     let payload = vec![1; 1 << 20];
     let counts: Vec<_> =
         sockets.iter().map(|&it| fixture.machine.write_bytes(it, &payload)).collect();
-    assert_eq!(counts, [[208 << 10; 5].as_slice(), &[negate_errno(EAGAIN)]].concat());
+    assert_eq!(counts, [[208 << 10; 3].as_slice(), &[negate_errno(EAGAIN)]].concat());
     fixture.take_frames();
     let epoll = run_syscall!(fixture.machine, SYS_epoll_create1, 0);
     for &socket in &sockets {
@@ -245,7 +245,7 @@ fn writes_stop_at_the_window_of_the_connection_and_of_the_session() {
 
     let (player, byte_count) = (fixture.gateway, fixture.sent_byte_count);
     fixture.machine.apply_event(Event::UpdatesAcknowledged { player, update_count: 0, byte_count });
-    assert_eq!(fixture.machine.poll_epoll(epoll), Ok(vec![(sockets[5], EPOLLOUT)]));
+    assert_eq!(fixture.machine.poll_epoll(epoll), Ok(vec![(sockets[3], EPOLLOUT)]));
     fixture.send_frame(GatewayFrame::Credit(FIRST, 100 << 10));
     assert_eq!(fixture.machine.poll_epoll(epoll), Ok(vec![(sockets[0], EPOLLOUT)]));
     assert_eq!(fixture.machine.write_bytes(sockets[0], &payload), 100 << 10);

@@ -4,6 +4,7 @@
 mod delivery;
 mod failover;
 mod game;
+mod gateway;
 mod lifecycle;
 mod network;
 mod path_mtu;

@@ -14,8 +14,8 @@ use crate::kernel::Kernel;
 use crate::readiness::{ERROR, WRITABLE};
 
 /// No data or request is sent while the gateway has not acknowledged this many bytes of frames. The
-/// windows of all connections together exceed the backlog at which an agent ends a session.
-const SESSION_WINDOW_BYTES: usize = 1 << 20;
+/// windows of all connections together exceed the backlog of 1 MiB at which an agent ends a session.
+const SESSION_WINDOW_BYTES: usize = 512 << 10;
 
 impl Kernel {
     pub(crate) fn is_gateway(&self, player: PlayerIndex) -> bool {
