@@ -9,7 +9,19 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use understudy_protocol::ids::ContentHash;
 
-use crate::descriptors::{receive_descriptors, send_descriptors};
+use crate::descriptors::{receive_message, send_descriptors};
+
+/// The status of a reply with a pack.
+const PACK_STATUS: i32 = -1;
+
+/// The cache entry that holds some content.
+#[derive(Debug)]
+pub enum StoredContent {
+    /// The file is the content.
+    File(File),
+    /// The content is a member of this [pack](understudy_protocol::files::pack).
+    Pack(File),
+}
 
 /// The process end.
 #[derive(Debug, Clone)]
@@ -17,36 +29,41 @@ pub struct ContentClient(pub(crate) Rc<OwnedFd>);
 
 impl ContentClient {
     /// Opens content in the cache of the host. It costs a round trip to the agent, so keep the file.
-    pub fn open_content(&self, hash: &ContentHash) -> io::Result<File> {
+    pub fn open_content(&self, hash: &ContentHash) -> io::Result<StoredContent> {
         rustix::io::retry_on_intr(|| rustix::net::send(&*self.0, &hash.0, SendFlags::NOSIGNAL))?;
-        let [descriptor] = receive_descriptors(self.0.as_fd())?;
-        Ok(descriptor.into())
+        Ok(match receive_message(self.0.as_fd())? {
+            (PACK_STATUS, [descriptor]) => StoredContent::Pack(descriptor.into()),
+            (_, [descriptor]) => StoredContent::File(descriptor.into()),
+        })
     }
 }
 
-/// The agent end. It never blocks on the process.
+/// The agent end. It never blocks on the process. After an error it is to be dropped: the process has
+/// exited, sent a malformed request or stopped reading replies.
 #[derive(Debug)]
 pub struct ContentServer(pub(crate) OwnedFd);
 
 impl ContentServer {
-    /// Answers one pending request, if there is one. After an error the server is to be dropped:
-    /// the process has exited, sent a malformed request or stopped reading replies.
-    pub fn serve_request(
-        &self,
-        open_content: impl FnOnce(&ContentHash) -> io::Result<File>,
-    ) -> io::Result<()> {
+    /// Returns the next request, if there is one.
+    pub fn receive_request(&self) -> io::Result<Option<ContentHash>> {
         let mut hash = ContentHash([0; 32]);
         match rustix::net::recv(&self.0, &mut hash.0, RecvFlags::DONTWAIT | RecvFlags::TRUNC) {
-            Ok((_, length)) if length == hash.0.len() => {}
-            Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
-            Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
-            Err(error) => return Err(error.into()),
+            Ok((_, length)) if length == hash.0.len() => Ok(Some(hash)),
+            Ok(_) => Err(io::ErrorKind::InvalidData.into()),
+            Err(Errno::AGAIN | Errno::INTR) => Ok(None),
+            Err(error) => Err(error.into()),
         }
-        match open_content(&hash) {
-            Ok(file) => send_descriptors(self.0.as_fd(), 0, &[file.as_fd()]),
+    }
+
+    /// Answers the latest request.
+    pub fn send_reply(&self, reply: io::Result<StoredContent>) -> io::Result<()> {
+        let socket = self.0.as_fd();
+        match reply {
+            Ok(StoredContent::File(file)) => send_descriptors(socket, 0, &[file.as_fd()]),
+            Ok(StoredContent::Pack(file)) => send_descriptors(socket, PACK_STATUS, &[file.as_fd()]),
             Err(error) => {
                 let errno = Errno::from_io_error(&error).unwrap_or(Errno::IO);
-                send_descriptors(self.0.as_fd(), errno.raw_os_error(), &[])
+                send_descriptors(socket, errno.raw_os_error(), &[])
             }
         }
     }

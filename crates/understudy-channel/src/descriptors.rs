@@ -25,10 +25,10 @@ pub(crate) fn send_descriptors(
     Ok(())
 }
 
-/// Waits for one message of [`send_descriptors`]. A nonzero status is returned as an errno.
-pub(crate) fn receive_descriptors<const COUNT: usize>(
+/// Waits for one message of [`send_descriptors`]. A positive status is returned as an errno.
+pub(crate) fn receive_message<const COUNT: usize>(
     socket: BorrowedFd<'_>,
-) -> io::Result<[OwnedFd; COUNT]> {
+) -> io::Result<(i32, [OwnedFd; COUNT])> {
     let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let mut status = [0; 4];
@@ -36,14 +36,16 @@ pub(crate) fn receive_descriptors<const COUNT: usize>(
         let buffers = &mut [IoSliceMut::new(&mut status)];
         rustix::net::recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)
     })?;
-    if status != [0; 4] {
-        return Err(io::Error::from_raw_os_error(i32::from_le_bytes(status)));
+    let status = i32::from_le_bytes(status);
+    if status > 0 {
+        return Err(io::Error::from_raw_os_error(status));
     }
     let descriptors: Vec<OwnedFd> = match control.drain().next() {
         Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
         _ => Vec::new(),
     };
-    descriptors.try_into().map_err(|received: Vec<_>| {
+    let descriptors = descriptors.try_into().map_err(|received: Vec<_>| {
         io::Error::other(format!("expected {COUNT} descriptors, received {}", received.len()))
-    })
+    })?;
+    Ok((status, descriptors))
 }

@@ -13,7 +13,7 @@ use understudy_protocol::time::GuestTime;
 
 use crate::agent::ProcessDescriptors;
 use crate::content::ContentClient;
-use crate::descriptors::receive_descriptors;
+use crate::descriptors::receive_message;
 use crate::frames::{FrameReader, FrameWriter};
 use crate::shared_memory::SharedMemory;
 
@@ -67,7 +67,7 @@ impl ProcessChannel {
 
     /// Connects to the agent end that created `descriptors`.
     pub fn from_descriptors(descriptors: ProcessDescriptors) -> io::Result<(Self, ContentClient)> {
-        let [memory, content] = receive_descriptors(descriptors.control.as_fd())?;
+        let (_, [memory, content]) = receive_message(descriptors.control.as_fd())?;
         let channel = Self {
             memory: SharedMemory::map_file(memory.as_fd())?,
             control: descriptors.control.into(),

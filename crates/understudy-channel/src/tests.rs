@@ -12,7 +12,8 @@ use understudy_protocol::time::GuestTime;
 
 use crate::agent::{AgentEnd, ChannelError, RELEASE_RECORD_COUNT, StepEnd, create_channel};
 use crate::content::ContentClient;
-use crate::descriptors::receive_descriptors;
+use crate::content::StoredContent;
+use crate::descriptors::receive_message;
 use crate::frames::{FrameReader, FrameWriter};
 use crate::process::{ProcessChannel, Request, Urgency};
 use crate::shared_memory::SharedMemory;
@@ -36,7 +37,7 @@ fn poll_outputs(steps: &mut StepEnd) -> Result<Vec<Vec<u8>>, ChannelError> {
 #[test]
 fn frees_the_pages_of_a_burst_once_every_record_is_answered() {
     let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
-    let [file, _] = receive_descriptors(descriptors.control.as_fd()).unwrap();
+    let (_, [file, _]) = receive_message(descriptors.control.as_fd()).unwrap();
     let memory = SharedMemory::map_file(file.as_fd()).unwrap();
     let (mut reader, mut writer) = (FrameReader::default(), FrameWriter::default());
     let mut measure_after_echo = |record_count: u64| {
@@ -221,7 +222,7 @@ fn survives_corrupt_shared_memory() {
     for seed in 0..1_000 {
         let mut random = fastrand::Rng::with_seed(seed);
         let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
-        let [file, _content] = receive_descriptors(descriptors.control.as_fd()).unwrap();
+        let (_, [file, _content]) = receive_message(descriptors.control.as_fd()).unwrap();
         assert!(rustix::fs::ftruncate(&file, 0).is_err());
         let memory = SharedMemory::map_file(file.as_fd()).unwrap();
         let mut output_count = 0;
@@ -255,21 +256,27 @@ fn passes_content_as_a_descriptor_or_an_errno() {
     let (AgentEnd { content: server, .. }, descriptors) = create_channel().unwrap();
     let process = thread::spawn(move || {
         let (_channel, client) = ProcessChannel::from_descriptors(descriptors).unwrap();
-        let length = client.open_content(&ContentHash([1; 32])).unwrap().metadata().unwrap().len();
-        (length, client.open_content(&ContentHash([2; 32])).unwrap_err().kind())
+        [1, 2, 3].map(|byte| match client.open_content(&ContentHash([byte; 32])) {
+            Ok(StoredContent::File(file)) => format!("file of {}", file.metadata().unwrap().len()),
+            Ok(StoredContent::Pack(file)) => format!("pack of {}", file.metadata().unwrap().len()),
+            Err(error) => error.kind().to_string(),
+        })
     });
-    let open_content = |hash: &ContentHash| {
-        if hash.0 != [1; 32] {
-            return Err(rustix::io::Errno::NOENT.into());
+    let open_content = |hash: ContentHash| {
+        let file = rustix::fs::memfd_create("content", rustix::fs::MemfdFlags::CLOEXEC)?;
+        let mut file = std::fs::File::from(file);
+        file.write_all(b"map")?;
+        match hash.0[0] {
+            1 => Ok(StoredContent::File(file)),
+            2 => Ok(StoredContent::Pack(file)),
+            _ => Err(rustix::io::Errno::NOENT.into()),
         }
-        let mut file = std::fs::File::from(rustix::fs::memfd_create(
-            "content",
-            rustix::fs::MemfdFlags::CLOEXEC,
-        )?);
-        file.write_all(b"map").map(|()| file)
     };
-    while server.serve_request(open_content).is_ok() {
-        thread::yield_now();
+    while let Ok(request) = server.receive_request() {
+        match request {
+            Some(hash) => server.send_reply(open_content(hash)).unwrap(),
+            None => thread::yield_now(),
+        }
     }
-    assert_eq!(process.join().unwrap(), (3, std::io::ErrorKind::NotFound));
+    assert_eq!(process.join().unwrap(), ["file of 3", "pack of 3", "entity not found"]);
 }

@@ -82,6 +82,9 @@ pub trait Guest {
     /// Fills `buffer` from `offset` of cached host content. The range is within `content.size`.
     fn read_content(&mut self, content: &ContentReference, offset: u64, buffer: &mut [u8]);
 
+    /// Returns all bytes of cached host content.
+    fn map_content(&mut self, content: &ContentReference) -> &[u8];
+
     /// Returns the value of `CLOCK_MONOTONIC`, without advancing it.
     fn get_time(&self) -> GuestTime;
 

@@ -127,7 +127,7 @@ impl<'a> Record<'a> {
     /// Returns the content that the record refers to. An agent logs a file result as the first event.
     pub fn find_content(&self) -> Option<ContentReference> {
         match self.iterate_events().next()? {
-            Ok(Event::FileResult(FileResult::Content(content))) => Some(content),
+            Ok(Event::FileResult(result)) => result.get_content().cloned(),
             _ => None,
         }
     }

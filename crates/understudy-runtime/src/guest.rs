@@ -56,12 +56,16 @@ impl Guest for Executor<'_> {
     }
 
     fn read_content(&mut self, content: &ContentReference, offset: u64, buffer: &mut [u8]) {
-        let descriptor = self.content.open_content(&content.hash);
+        let location = self.content.open_content(&content.hash);
         // SAFETY: The descriptor is open while it is borrowed, and `ManuallyDrop` does not close it.
-        let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor.as_raw_fd()) });
-        if let Err(error) = file.read_exact_at(buffer, offset) {
+        let file = ManuallyDrop::new(unsafe { File::from_raw_fd(location.descriptor.as_raw_fd()) });
+        if let Err(error) = file.read_exact_at(buffer, location.offset + offset) {
             panic!("cannot read offset {offset} of content {}: {error}", content.hash);
         }
+    }
+
+    fn map_content(&mut self, content: &ContentReference) -> &[u8] {
+        self.content.map_content(content)
     }
 
     fn get_time(&self) -> GuestTime {

@@ -13,16 +13,23 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{
-    ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+    ContentReference, Declaration, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+    PathSource,
 };
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
 
-use crate::ContentCache;
-use crate::visibility::{Access, Visibility};
+use crate::tree_capture::capture_tree;
+use crate::visibility::{Access, CaptureScope, Visibility};
+use crate::{ContentCache, Progress};
 
 /// The largest encoded listing: about 150,000 entries. A larger one gives `EOVERFLOW`.
 const MAX_LISTING_BYTES: usize = MAX_RECORD_BYTES / 4 * 3;
+
+/// The bound on the indexes of a recorded match, about 200,000 entries. They count as held output until
+/// the match is protected, and must leave room for the rest of its start.
+const MAX_RECORDED_INDEX_BYTES: usize = 12 << 20;
+const INDEX_PART_BYTES: usize = 1 << 20;
 
 /// The errors that follow from the requested path, and not from the state of the host.
 const PATH_ERRNOS: [i32; 9] = [
@@ -56,64 +63,142 @@ impl HostFiles {
         Self { visibility: Visibility::new(program, hidden_paths), cache }
     }
 
+    /// Copies the declared paths into the cache, and returns the results that answer the first requests
+    /// of the match. An error of kind `InvalidInput` names a limit that the paths exceed.
+    pub fn capture_declared_paths(
+        &self,
+        is_recorded: bool,
+        progress: &Progress,
+    ) -> io::Result<Vec<FileResult>> {
+        let (mut results, mut recorded_bytes) = (Vec::new(), 0);
+        for (path, scope) in self.visibility.list_captured_paths() {
+            let describe_error = |error: io::Error| {
+                io::Error::new(error.kind(), format!("cannot capture {}: {error}", path.display()))
+            };
+            let (declaration, index) = match self.capture_path(path, scope, progress) {
+                Ok(capture) => capture,
+                Err(error) => {
+                    get_path_errno(error).map_err(describe_error)?;
+                    continue;
+                }
+            };
+            if is_recorded {
+                recorded_bytes += index.len();
+                if recorded_bytes > MAX_RECORDED_INDEX_BYTES {
+                    let message = format!(
+                        "the list of declared files exceeds the {MAX_RECORDED_INDEX_BYTES} bytes that a recording allows"
+                    );
+                    return Err(describe_error(io::Error::new(
+                        io::ErrorKind::InvalidInput,
+                        message,
+                    )));
+                }
+                let parts = index.chunks(INDEX_PART_BYTES);
+                results.extend(parts.map(|part| FileResult::IndexPart(part.to_vec())));
+            }
+            results.push(FileResult::Declaration(Box::new(declaration)));
+        }
+        Ok(results)
+    }
+
+    /// Returns the declaration of `path`, with its index if it is a tree.
+    fn capture_path(
+        &self,
+        path: &Path,
+        scope: CaptureScope,
+        progress: &Progress,
+    ) -> io::Result<(Declaration, Vec<u8>)> {
+        progress.record_advance();
+        let encoded_path = path.as_os_str().as_bytes().to_vec();
+        let (_, mut metadata) = self.open_path(&encoded_path)?;
+        let mut index = Vec::new();
+        let source = match (&metadata.kind, scope) {
+            (FileKind::Regular, _) => match self.import_content(&encoded_path, progress) {
+                Ok(content) => {
+                    metadata.size = content.size;
+                    PathSource::File(content)
+                }
+                Err(error) => PathSource::Unreadable(get_path_errno(error)?),
+            },
+            (FileKind::Directory, CaptureScope::Whole) => {
+                // The errno of a fault of the cache must not pass for one of the path.
+                let capture =
+                    capture_tree(path, metadata.clone(), &self.visibility, &self.cache, progress)
+                        .map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
+                index = capture.1;
+                PathSource::Tree(capture.0)
+            }
+            (FileKind::Directory, CaptureScope::Partial) => PathSource::Host,
+            _ => PathSource::Declarations,
+        };
+        Ok((Declaration { path: encoded_path, metadata, source }, index))
+    }
+
     /// Answers an untrusted `request`. Content is in the cache on return, so this can take long.
     ///
     /// An error is a fault of this host, such as a full disk, which the match must not see.
     pub fn resolve_request(&self, request: &FileRequest) -> io::Result<FileResult> {
+        self.resolve_with_progress(request, &Progress::default())
+    }
+
+    /// Like [`Self::resolve_request`].
+    pub fn resolve_with_progress(
+        &self,
+        request: &FileRequest,
+        progress: &Progress,
+    ) -> io::Result<FileResult> {
         let result = match request {
             FileRequest::Metadata(path) => {
                 self.open_path(path).map(|(_, metadata)| FileResult::Metadata(metadata))
             }
-            FileRequest::Listing(path) => self.list_directory(path).map(FileResult::Listing),
-            FileRequest::Content(path) => self.import_content(path).map(FileResult::Content),
+            FileRequest::Listing(path) => {
+                self.list_directory(path, progress).map(FileResult::Listing)
+            }
+            FileRequest::Content(path) => {
+                self.import_content(path, progress).map(FileResult::Content)
+            }
         };
-        result.or_else(|error| match error.raw_os_error() {
-            Some(errno) if PATH_ERRNOS.contains(&errno) => Ok(FileResult::Error(errno)),
-            _ => Err(error),
-        })
+        result.or_else(|error| get_path_errno(error).map(FileResult::Error))
     }
 
-    /// Opens a visible path with `O_PATH`. No symbolic link is followed, so the name that the policy
-    /// checks is the real one, even if the directories change meanwhile.
+    /// Opens a visible path.
     fn open_path(&self, path: &[u8]) -> io::Result<(File, FileMetadata)> {
         let path = convert_path(path);
         let access = self.visibility.get_access(path);
         if access == Access::Hidden || path.components().any(|part| part == Component::ParentDir) {
             return Err(Errno::NOENT.into());
         }
-        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let handle =
-            rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
-        let handle = File::from(handle);
+        let handle = open_handle(path)?;
         let read_target = || Ok(rustix::fs::readlinkat(&handle, "", Vec::new())?.into_bytes());
         let metadata = convert_metadata(&handle.metadata()?, access, read_target)?;
         Ok((handle, metadata))
     }
 
-    fn list_directory(&self, path: &[u8]) -> io::Result<Vec<DirectoryEntry>> {
+    fn list_directory(&self, path: &[u8], progress: &Progress) -> io::Result<Vec<DirectoryEntry>> {
         let (handle, metadata) = self.open_path(path)?;
         if metadata.kind != FileKind::Directory {
             return Err(Errno::NOTDIR.into());
         }
         let (mut entries, mut encoded_bytes) = (Vec::new(), 0);
-        for entry in fs::read_dir(get_reopening_path(&handle))? {
-            let entry = entry?;
+        read_directory(&handle, progress, |entry, metadata| {
             let access = self.visibility.get_access(&convert_path(path).join(entry.file_name()));
             let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
-            let Ok(metadata) = entry.metadata() else { continue };
-            let Ok(metadata) = convert_metadata(&metadata, access, read_target) else { continue };
+            let Ok(metadata) = convert_metadata(&metadata, access, read_target) else {
+                return Ok(());
+            };
             let entry = DirectoryEntry { name: entry.file_name().into_vec(), metadata };
             encoded_bytes += encode_value(&entry).len();
             if encoded_bytes > MAX_LISTING_BYTES {
                 return Err(Errno::OVERFLOW.into());
             }
             entries.push(entry);
-        }
+            Ok(())
+        })?;
         entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         Ok(entries)
     }
 
-    fn import_content(&self, path: &[u8]) -> io::Result<ContentReference> {
+    fn import_content(&self, path: &[u8], progress: &Progress) -> io::Result<ContentReference> {
         let (handle, metadata) = self.open_path(path)?;
         match metadata.kind {
             FileKind::Regular => {}
@@ -121,7 +206,8 @@ impl HostFiles {
             FileKind::Symlink(_) => return Err(Errno::LOOP.into()),
         }
         let file = File::open(get_reopening_path(&handle))?;
-        let (hash, size) = self.cache.import_file(&file, None).map_err(|error| {
+        progress.record_advance();
+        let (hash, size) = self.cache.import_file(&file, None, progress).map_err(|error| {
             let (source, cache) =
                 (convert_path(path).display(), self.cache.get_directory().display());
             io::Error::other(format!("cannot copy {source} to {cache}: {error}"))
@@ -130,7 +216,36 @@ impl HostFiles {
     }
 }
 
-fn convert_path(path: &[u8]) -> &Path {
+/// Returns the errno of `error` if it follows from a path, and otherwise `error`.
+pub(crate) fn get_path_errno(error: io::Error) -> io::Result<i32> {
+    error.raw_os_error().filter(|errno| PATH_ERRNOS.contains(errno)).ok_or(error)
+}
+
+/// Opens `path` with `O_PATH`. No symbolic link is followed, so the name that the policy has checked
+/// is the real one, even if the directories change meanwhile.
+pub(crate) fn open_handle(path: &Path) -> io::Result<File> {
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?.into())
+}
+
+/// Calls `visit_entry` for each entry of the directory `handle` whose metadata its path gives access to.
+pub(crate) fn read_directory(
+    handle: &File,
+    progress: &Progress,
+    mut visit_entry: impl FnMut(fs::DirEntry, Metadata) -> io::Result<()>,
+) -> io::Result<()> {
+    for entry in fs::read_dir(get_reopening_path(handle))? {
+        progress.record_advance();
+        let entry = entry?;
+        match entry.metadata() {
+            Ok(metadata) => visit_entry(entry, metadata)?,
+            Err(error) => drop(get_path_errno(error)?),
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn convert_path(path: &[u8]) -> &Path {
     Path::new(OsStr::from_bytes(path))
 }
 
@@ -140,7 +255,7 @@ fn get_reopening_path(handle: &File) -> String {
 }
 
 /// Returns what the match learns about a file, or `ENOENT` if `access` does not cover it.
-fn convert_metadata(
+pub(crate) fn convert_metadata(
     metadata: &Metadata,
     access: Access,
     read_target: impl FnOnce() -> io::Result<Vec<u8>>,

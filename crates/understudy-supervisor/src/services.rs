@@ -1,25 +1,20 @@
 //! The threads that serve all match processes of this process. They start on first use and never end.
 
-use std::collections::HashMap;
 use std::io;
-use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::process::{Child, Command};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use rustix::event::epoll;
 use rustix::process::{Pid, Signal};
 use understudy_channel::content::ContentServer;
 
 use crate::cgroups::DelegatedCgroup;
 use crate::content_access::ContentAccess;
+use crate::content_service::ContentService;
 use crate::memory_monitor::{MemoryMonitor, compute_max_bytes};
 use crate::scheduling::disable_address_randomisation;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
-type ContentSession = Arc<(ContentServer, Arc<ContentAccess>)>;
 
 /// A slow operation on a child. One thread runs them in order, so a limit never reaches another
 /// process that has reused an id.
@@ -66,15 +61,7 @@ impl Services {
             .name("match-reaper".into())
             .spawn(|| run_child_jobs(jobs, cgroup.ok()))?;
 
-        let content = Arc::new(ContentService {
-            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
-            sessions: Mutex::default(),
-            next_token: AtomicU64::new(0),
-        });
-        let service = content.clone();
-        thread::Builder::new()
-            .name("match-content".into())
-            .spawn(move || service.serve_requests())?;
+        let content = ContentService::start_service()?;
 
         let memory_monitor = Arc::new(MemoryMonitor::default());
         let monitor = memory_monitor.clone();
@@ -111,12 +98,7 @@ impl Services {
         server: ContentServer,
         access: Arc<ContentAccess>,
     ) -> io::Result<()> {
-        let token = self.content.next_token.fetch_add(1, Ordering::Relaxed);
-        let mut sessions = self.content.sessions.lock().expect("lock is not poisoned");
-        let data = epoll::EventData::new_u64(token);
-        epoll::add(&self.content.epoll, &server, data, epoll::EventFlags::IN)?;
-        sessions.insert(token, Arc::new((server, access)));
-        Ok(())
+        self.content.add_session(server, access)
     }
 }
 
@@ -163,32 +145,6 @@ impl Drop for ChildHandle {
                 .child_jobs
                 .send(ChildJob::Reap(child))
                 .expect("the reaper thread never ends");
-        }
-    }
-}
-
-struct ContentService {
-    epoll: OwnedFd,
-    sessions: Mutex<HashMap<u64, ContentSession>>,
-    next_token: AtomicU64,
-}
-
-impl ContentService {
-    /// Serves one request of each ready process in turn, so that none can starve the others.
-    fn serve_requests(&self) {
-        let mut space = [MaybeUninit::uninit(); 64];
-        let lock_sessions = || self.sessions.lock().expect("lock is not poisoned");
-        loop {
-            // The only possible error is EINTR.
-            let Ok((events, _)) = epoll::wait(&self.epoll, &mut space, None) else { continue };
-            for token in events.iter().map(|event| event.data.u64()) {
-                let Some(session) = lock_sessions().get(&token).cloned() else { continue };
-                let (server, access) = &*session;
-                if server.serve_request(|hash| access.open_content(hash)).is_err() {
-                    let _ = epoll::delete(&self.epoll, server);
-                    lock_sessions().remove(&token);
-                }
-            }
         }
     }
 }

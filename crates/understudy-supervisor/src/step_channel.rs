@@ -12,7 +12,7 @@ use understudy_protocol::log::Record;
 use understudy_protocol::time::GuestTime;
 
 use crate::ProcessError;
-use crate::content_access::ContentAccess;
+use crate::content_access::{ContentAccess, ContentImporter};
 use crate::scheduling::read_cpu_time;
 use crate::services::{ChildHandle, Services};
 
@@ -61,7 +61,12 @@ impl StepChannel {
 
     /// Lets the process open `contents`. It must precede the load of a snapshot that refers to them.
     pub fn grant_contents(&self, contents: &[ContentReference]) {
-        self.content_access.grant_hashes(contents.iter().map(|content| content.hash));
+        self.content_access.grant_contents(contents);
+    }
+
+    /// Calls `importer` whenever the process asks for content that the cache lacks.
+    pub(crate) fn set_content_importer(&self, importer: ContentImporter) {
+        self.content_access.set_importer(importer);
     }
 
     /// Hands the queued records to the process, with one wake-up for all of them.

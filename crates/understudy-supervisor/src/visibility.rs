@@ -74,7 +74,21 @@ pub(crate) struct Visibility {
     hidden_trees: BTreeSet<PathBuf>,
     declared_trees: BTreeSet<PathBuf>,
     system_trees: BTreeSet<PathBuf>,
+    /// The system trees, and the paths on the way to them.
+    system_paths: BTreeSet<PathBuf>,
+    /// The declared trees and the working directory, and the paths on the way to them.
     traversed_paths: BTreeSet<PathBuf>,
+}
+
+/// How much of a path a match captures when it starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CaptureScope {
+    /// All of it.
+    Whole,
+    /// Its metadata. All that is visible in it is captured separately.
+    Traversal,
+    /// Its metadata. It has further entries, which are read from the host when they are needed.
+    Partial,
 }
 
 impl Visibility {
@@ -98,6 +112,8 @@ impl Visibility {
             let target = visibility.traverse_path(&path).pop();
             visibility.system_trees.extend(target);
         }
+        visibility.system_paths =
+            std::mem::replace(&mut visibility.traversed_paths, ["/".into()].into());
         for path in &program.read_paths {
             visibility.declare_path(Path::new(path));
         }
@@ -119,11 +135,39 @@ impl Visibility {
             Access::Full
         } else if is_within(&self.system_trees) {
             Access::IfWorldReadable
-        } else if self.traversed_paths.contains(path) {
+        } else if self.traversed_paths.contains(path) || self.system_paths.contains(path) {
             Access::Traversal
         } else {
             Access::Hidden
         }
+    }
+
+    /// Returns whether `path` is hidden, given that its parent is not.
+    pub fn is_hidden_root(&self, path: &Path) -> bool {
+        self.hidden_trees.contains(path)
+    }
+
+    /// Returns the paths that a match captures when it starts. A path precedes its ancestors.
+    pub fn list_captured_paths(&self) -> Vec<(&Path, CaptureScope)> {
+        let is_whole = |path: &Path| {
+            // These hold far more than a match reads, or are not made of stored files.
+            let is_system_directory = (self.system_paths.contains(path) && path.is_dir())
+                || path == "/dev"
+                || path.starts_with("/sys");
+            self.declared_trees.contains(path) && !is_system_directory
+        };
+        let paths = self.traversed_paths.iter().rev().map(PathBuf::as_path);
+        let paths = paths.filter(|path| !path.ancestors().skip(1).any(is_whole));
+        paths
+            .filter_map(|path| match self.get_access(path) {
+                Access::Hidden => None,
+                _ if is_whole(path) => Some((path, CaptureScope::Whole)),
+                Access::Traversal if !self.system_paths.contains(path) => {
+                    Some((path, CaptureScope::Traversal))
+                }
+                _ => Some((path, CaptureScope::Partial)),
+            })
+            .collect()
     }
 
     fn declare_path(&mut self, path: &Path) -> Vec<PathBuf> {

@@ -36,7 +36,7 @@ impl Context<'_> {
     pub fn handle_getdents(&mut self, descriptor: i32, mut buffers: Buffers) -> SyscallResult {
         let id = self.kernel.get_file(descriptor)?;
         let node = self.kernel.files[id].node;
-        self.kernel.file_system.load_listing(node)?;
+        self.kernel.file_system.load_listing(self.guest, node)?;
         self.refresh_process_directory(node, None);
         let file_system = &self.kernel.file_system;
         check_condition(file_system.nodes[node].link_count > 0, ENOENT)?;

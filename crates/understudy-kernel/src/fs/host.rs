@@ -10,9 +10,11 @@ use serde_bytes::{ByteBuf, Bytes};
 use understudy_protocol::files::{FileKind, FileMetadata, FileRequest, FileResult};
 
 use super::data::{Base, FileData};
+use super::declared::DeclaredPaths;
 use super::node::{Node, NodeId, NodeKind};
 use super::tree::{FileSystem, join_path};
 use crate::failure::*;
+use crate::guest::Guest;
 
 /// The number of host paths remembered as missing. All are forgotten on overflow, which only
 /// repeats requests.
@@ -22,6 +24,7 @@ const MAX_MISSING_PATH_COUNT: usize = 256;
 pub(super) struct HostCache {
     /// The declared paths. The user of the match owns them, so the overlay accepts writes there.
     owned_paths: BTreeSet<ByteBuf>,
+    declared_paths: DeclaredPaths,
     missing_paths: BTreeSet<ByteBuf>,
     /// The unanswered request, with the node that it lists, fills or looks in.
     pending: Option<(FileRequest, NodeId)>,
@@ -74,9 +77,17 @@ impl FileSystem {
             .clone()
     }
 
-    fn request_from_host<T>(&mut self, request: FileRequest, node: NodeId) -> SyscallResult<T> {
+    /// Applies the answer to `request` if the declarations hold it, and otherwise asks the host.
+    fn request_from_host(
+        &mut self,
+        guest: &mut dyn Guest,
+        request: FileRequest,
+        node: NodeId,
+    ) -> SyscallResult<()> {
+        let result = self.host.declared_paths.find_result(guest, &request);
         self.host.pending = Some((request, node));
-        Err(Failure::NeedsFile)
+        self.apply_result(&result.ok_or(Failure::NeedsFile)?);
+        Ok(())
     }
 
     /// Returns the host path of the entry `name` of the host directory `parent`.
@@ -87,6 +98,7 @@ impl FileSystem {
     /// Returns the entry `name` of directory `parent`, and asks the host if it is not known.
     pub(super) fn find_entry(
         &mut self,
+        guest: &mut dyn Guest,
         parent: NodeId,
         name: &[u8],
     ) -> SyscallResult<Option<NodeId>> {
@@ -98,15 +110,16 @@ impl FileSystem {
         if self.host.missing_paths.contains(Bytes::new(&path)) {
             return Ok(None);
         }
-        self.request_from_host(FileRequest::Metadata(path), parent)
+        self.request_from_host(guest, FileRequest::Metadata(path), parent)?;
+        Ok(self.find_cached_entry(parent, name))
     }
 
     /// Makes sure that directory `id` has all its entries.
-    pub(super) fn load_listing(&mut self, id: NodeId) -> SyscallResult<()> {
+    pub(super) fn load_listing(&mut self, guest: &mut dyn Guest, id: NodeId) -> SyscallResult<()> {
         let directory = self.get_directory(id)?;
         match &directory.host_path {
             Some(path) if !directory.is_complete => {
-                self.request_from_host(FileRequest::Listing(path.to_vec()), id)
+                self.request_from_host(guest, FileRequest::Listing(path.to_vec()), id)
             }
             _ => Ok(()),
         }
@@ -116,14 +129,16 @@ impl FileSystem {
     /// file. This precedes every open, link and rename, since they lose the host path.
     pub(super) fn load_content(
         &mut self,
+        guest: &mut dyn Guest,
         parent: NodeId,
         name: &[u8],
         id: NodeId,
     ) -> SyscallResult<()> {
+        if let NodeKind::Regular(FileData { base: Base::Unknown, .. }) = self.nodes[id].kind {
+            let path = self.get_host_path(parent, name)?;
+            self.request_from_host(guest, FileRequest::Content(path), id)?;
+        }
         match self.nodes[id].kind {
-            NodeKind::Regular(FileData { base: Base::Unknown, .. }) => {
-                self.request_from_host(FileRequest::Content(self.get_host_path(parent, name)?), id)
-            }
             NodeKind::Regular(FileData { base: Base::Unreadable(errno), .. }) => {
                 Err(Failure::Errno(errno))
             }
@@ -135,6 +150,10 @@ impl FileSystem {
     pub fn apply_result(&mut self, result: &FileResult) {
         let Some((request, id)) = self.host.pending.take() else { return };
         match (request, result) {
+            (_, FileResult::Declaration(declaration)) => {
+                self.host.declared_paths.insert_declaration(declaration)
+            }
+            (_, FileResult::IndexPart(_)) => {}
             (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
                 self.add_host_node(id, path, metadata)
             }
@@ -145,10 +164,12 @@ impl FileSystem {
                 self.host.missing_paths.insert(ByteBuf::from(path));
             }
             (FileRequest::Listing(path), result) => {
-                if let FileResult::Listing(entries) = result {
-                    for entry in entries {
-                        self.add_host_node(id, join_path(&path, &entry.name), &entry.metadata);
-                    }
+                let entries = match result {
+                    FileResult::Listing(entries) => entries.as_slice(),
+                    _ => &[],
+                };
+                for entry in self.host.declared_paths.list_entries(&path).iter().chain(entries) {
+                    self.add_host_node(id, join_path(&path, &entry.name), &entry.metadata);
                 }
                 self.get_directory_mut(id).is_complete = true;
             }

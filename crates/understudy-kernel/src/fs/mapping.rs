@@ -355,7 +355,7 @@ impl Context<'_> {
             NodeKind::Symlink(_) => return Err(ELOOP),
             _ => return Err(EACCES),
         }
-        file_system.load_content(location.parent, &location.name, id)?;
+        file_system.load_content(self.guest, location.parent, &location.name, id)?;
         Ok(self.kernel.file_system.describe_file(id, self.kernel.get_location_path(&location)))
     }
 }

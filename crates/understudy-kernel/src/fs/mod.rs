@@ -3,6 +3,7 @@
 
 pub(crate) mod attributes;
 mod data;
+mod declared;
 pub(crate) mod device;
 mod directory;
 pub(crate) mod export;

@@ -18,7 +18,7 @@ impl Context<'_> {
         let file_system = &mut self.kernel.file_system;
         check_condition(file_system.nodes[id].link_count > 0, ENOENT)?;
         file_system.nodes[id].check_access(libc::W_OK | libc::X_OK)?;
-        file_system.load_listing(id)
+        file_system.load_listing(self.guest, id)
     }
 
     fn prepare_new_entry(&mut self, location: &Location, is_directory: bool) -> SyscallResult<()> {
@@ -107,7 +107,7 @@ impl Context<'_> {
         check_condition(node.is_owned && !node.is_directory(), EPERM)?;
         let is_stored = matches!(node.kind, NodeKind::Regular(_)) || existing.file.is_none();
         check_condition(is_stored, EXDEV)?;
-        file_system.load_content(existing.parent, &existing.name, id)?;
+        file_system.load_content(self.guest, existing.parent, &existing.name, id)?;
         self.add_entry(&location, id, libc::IN_CREATE);
         Ok(0)
     }
@@ -137,7 +137,7 @@ impl Context<'_> {
         if !file_system.nodes[id].is_directory() {
             return Ok(());
         }
-        file_system.load_listing(id)?;
+        file_system.load_listing(self.guest, id)?;
         check_condition(file_system.get_directory(id)?.entries.is_empty(), ENOTEMPTY)
     }
 
@@ -187,7 +187,7 @@ impl Context<'_> {
             None => self.prepare_directory_change(new.parent)?,
             Some(other) if is_exchange => {
                 self.prepare_removal(&new, other, is_directory(self, other))?;
-                self.kernel.file_system.load_content(new.parent, &new.name, other)?;
+                self.kernel.file_system.load_content(self.guest, new.parent, &new.name, other)?;
             }
             Some(other) => {
                 self.prepare_removal(&new, other, is_directory(self, id))?;
@@ -203,7 +203,7 @@ impl Context<'_> {
             self.check_no_children(other)?;
         }
         let file_system = &mut self.kernel.file_system;
-        file_system.load_content(old.parent, &old.name, id)?;
+        file_system.load_content(self.guest, old.parent, &old.name, id)?;
 
         file_system.rename_count = file_system.rename_count.wrapping_add(1);
         if let Some(other) = new.node {

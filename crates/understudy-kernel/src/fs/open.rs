@@ -105,7 +105,7 @@ impl Context<'_> {
         if flags & O_TRUNC != 0 {
             return Ok(());
         }
-        file_system.load_content(location.parent, &location.name, id)
+        file_system.load_content(self.guest, location.parent, &location.name, id)
     }
 
     fn create_temporary_file(&mut self, directory: NodeId, mode: u32) -> SyscallResult<NodeId> {

@@ -133,7 +133,7 @@ impl Context<'_> {
             libc::S_IFDIR => return Err(EISDIR),
             _ => return Err(EINVAL),
         }
-        file_system.load_content(location.parent, &location.name, id)?;
+        file_system.load_content(self.guest, location.parent, &location.name, id)?;
         file_system.resize_data(self.guest, id, size);
         self.kernel.report_node_change(&location, id, libc::IN_MODIFY);
         Ok(0)

@@ -167,7 +167,7 @@ impl Context<'_> {
             _ => {
                 check_condition(name.len() <= MAX_NAME_BYTES, ENAMETOOLONG)?;
                 self.refresh_process_directory(parent, Some(name));
-                self.kernel.file_system.find_entry(parent, name)
+                self.kernel.file_system.find_entry(self.guest, parent, name)
             }
         }
     }

@@ -81,6 +81,10 @@ impl Guest for TestGuest {
         buffer.copy_from_slice(&self.contents[&content.hash][offset as usize..][..buffer.len()]);
     }
 
+    fn map_content(&mut self, content: &ContentReference) -> &[u8] {
+        &self.contents[&content.hash]
+    }
+
     fn get_time(&self) -> GuestTime {
         self.time
     }

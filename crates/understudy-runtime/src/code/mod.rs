@@ -94,8 +94,11 @@ impl Executor<'_> {
         let length = region.end - region.start;
         let scan = match &region.backing {
             Backing::File { content, offset } if !region.protection.is_writable() => {
-                let descriptor = self.content.open_content(&content.hash);
-                scan::scan_file(descriptor, content.size, *offset..offset + length)
+                let file = self.content.open_content(&content.hash).map_bytes(content.size);
+                scan::scan_bytes(
+                    &file,
+                    *offset as usize..content.size.min(offset + length) as usize,
+                )
             }
             _ => return self.task.code.traps = InstructionTraps::ALL,
         };

@@ -5,7 +5,6 @@
 //! to be code and decodes as an instruction. An uncertain match gets a guard instead.
 
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
 
 use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSection};
 use object::LittleEndian as LE;
@@ -35,15 +34,8 @@ enum Verdict {
     Uncertain,
 }
 
-/// Scans the bytes in `range` of the file `descriptor`, which has `size` bytes.
-pub(super) fn scan_file(descriptor: BorrowedFd<'_>, size: u64, range: Range<u64>) -> Scan {
-    // SAFETY: Files in the content cache never change.
-    let file = unsafe { memmap2::MmapOptions::new().len(size as usize).map(&descriptor) };
-    let file = file.unwrap_or_else(|error| panic!("cannot map cached content: {error}"));
-    scan_bytes(&file, range.start as usize..range.end.min(size) as usize)
-}
-
-fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
+/// Scans the bytes in `range` of `file`.
+pub(super) fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
     let layout = Layout::parse_file(file);
     let mut scan = Scan::default();
     for instruction in TrappedInstruction::ALL {

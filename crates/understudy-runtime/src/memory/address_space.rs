@@ -233,11 +233,12 @@ impl AddressSpace {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::BorrowedFd;
 
+    use understudy_protocol::files::ContentReference;
     use understudy_protocol::ids::ContentHash;
 
     use super::*;
+    use crate::memory::ContentLocation;
     use crate::memory::{PAGE_BYTES, RegionKind};
 
     const BASE: u64 = 0x1000_0000_0000;
@@ -247,8 +248,12 @@ mod tests {
     struct NoContent;
 
     impl ContentSource for NoContent {
-        fn open_content(&mut self, hash: &ContentHash) -> BorrowedFd<'_> {
+        fn open_content(&mut self, hash: &ContentHash) -> ContentLocation<'_> {
             panic!("the test maps no file, but content {hash} was opened")
+        }
+
+        fn map_content(&mut self, content: &ContentReference) -> &[u8] {
+            panic!("the test maps no file, but {content:?} was mapped")
         }
     }
 

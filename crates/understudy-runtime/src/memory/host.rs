@@ -20,8 +20,9 @@ pub fn map_region(region: &Region, content: &mut dyn ContentSource) {
     match &region.backing {
         Backing::Anonymous => map_anonymous(region.get_range(), region.protection),
         Backing::File { content: reference, offset } => {
-            let descriptor = content.open_content(&reference.hash).as_raw_fd();
-            map_range(region.get_range(), region.protection, MAPPING_FLAGS, descriptor, *offset);
+            let location = content.open_content(&reference.hash);
+            let (descriptor, offset) = (location.descriptor.as_raw_fd(), location.offset + offset);
+            map_range(region.get_range(), region.protection, MAPPING_FLAGS, descriptor, offset);
         }
     }
 }

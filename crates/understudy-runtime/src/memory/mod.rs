@@ -12,7 +12,9 @@ mod region;
 use std::os::fd::BorrowedFd;
 
 pub use address_space::AddressSpace;
+use memmap2::{Mmap, MmapOptions};
 pub use region::{Backing, Protection, Region, RegionKind};
+use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
 /// The size of a page.
@@ -37,8 +39,29 @@ pub const GUEST_END: u64 = understudy_channel::control::GUEST_PAGES.end * PAGE_B
 
 /// The read-only file content that the log refers to.
 pub trait ContentSource {
-    /// Returns a readable descriptor of the content with `hash`. Ends the process if there is none.
-    fn open_content(&mut self, hash: &ContentHash) -> BorrowedFd<'_>;
+    /// Returns where the content with `hash` is. Ends the process if the host does not hold it.
+    fn open_content(&mut self, hash: &ContentHash) -> ContentLocation<'_>;
+
+    /// Returns the bytes of `content`, which stay mapped outside the guest range.
+    fn map_content(&mut self, content: &ContentReference) -> &[u8];
+}
+
+/// The position of some content in a file of the cache.
+pub struct ContentLocation<'a> {
+    pub descriptor: BorrowedFd<'a>,
+    /// A multiple of the page size. The rest of the last page of the content is zero.
+    pub offset: u64,
+}
+
+impl ContentLocation<'_> {
+    /// Maps the first `length` bytes of the content outside the guest range.
+    pub fn map_bytes(&self, length: u64) -> Mmap {
+        let mut options = MmapOptions::new();
+        // SAFETY: Files in the content cache never change.
+        let mapping =
+            unsafe { options.offset(self.offset).len(length as usize).map(&self.descriptor) };
+        mapping.unwrap_or_else(|error| panic!("cannot map cached content: {error}"))
+    }
 }
 
 /// Returns the start of the page that contains `address`.

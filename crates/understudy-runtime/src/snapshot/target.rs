@@ -119,7 +119,7 @@ impl Spare {
         validate_layout(&regions)?;
         for region in &mut regions {
             if let Backing::File { content: reference, .. } = &region.backing
-                && let Err(error) = content.get_file(&reference.hash)
+                && let Err(error) = content.locate_content(&reference.hash)
             {
                 // Staging may run ahead of the content. A later layout then replaces the backing.
                 if snapshot.is_some() {

@@ -1,55 +1,61 @@
 //! The content-addressed cache of the files that matches read.
 
+mod import;
+mod tree;
+
 use std::collections::{HashMap, HashSet};
-use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
-use std::io::{self, BufReader, Read, Write};
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use tempfile::NamedTempFile;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
+pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
+use self::import::{ImportKey, ImportSlot};
+use self::tree::CachedTree;
+pub use self::tree::TreePart;
+
 const TEMPORARY_PREFIX: &str = "partial-";
-const COPY_BUFFER_BYTES: usize = 256 << 10;
-/// A file that changed more recently than this can change again without a new timestamp, so its
-/// hash is not remembered.
-const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 
-/// Identifies one version of a host file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-struct FileVersion {
-    device: u64,
-    inode: u64,
-    size: u64,
-    changed_at: Duration,
+#[derive(Debug, Default)]
+struct Entries {
+    last_used: HashMap<ContentHash, Instant>,
+    /// The complete trees, by the hash of their index.
+    trees: HashMap<ContentHash, Arc<CachedTree>>,
 }
 
-impl FileVersion {
-    fn new(metadata: &Metadata) -> Self {
-        let changed_at =
-            Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-        Self { device: metadata.dev(), inode: metadata.ino(), size: metadata.size(), changed_at }
-    }
-
-    fn is_settled(&self) -> bool {
-        SystemTime::UNIX_EPOCH + self.changed_at + TIMESTAMP_GRANULARITY < SystemTime::now()
+impl Entries {
+    /// Removes and returns an entry that `is_unused` and is no part of a tree.
+    fn take_unused(
+        &mut self,
+        is_unused: impl Fn(&ContentHash, Instant) -> bool,
+    ) -> Option<ContentHash> {
+        let is_removable = |hash: &ContentHash, last_used: &mut Instant| {
+            is_unused(hash, *last_used)
+                && !self.trees.values().any(|tree| tree.parts.contains(hash))
+        };
+        let (hash, _) = self.last_used.extract_if(is_removable).next()?;
+        self.trees.remove(&hash);
+        Some(hash)
     }
 }
-
-/// The hash and length of a file version. Its lock makes concurrent imports wait for the first.
-type ImportSlot = Arc<Mutex<Option<(ContentHash, u64)>>>;
 
 /// Private copies of host files, named by hash. A copy is unaffected by changes to its original.
 #[derive(Debug)]
 pub struct ContentCache {
     directory: PathBuf,
-    last_used: Mutex<HashMap<ContentHash, Instant>>,
-    imports: Mutex<HashMap<FileVersion, ImportSlot>>,
+    /// Never held during I/O, so that a hung disk blocks no lookup.
+    entries: Mutex<Entries>,
+    /// Held while a name in the directory and its item in `entries` change.
+    directory_lock: Mutex<()>,
+    imports: Mutex<HashMap<ImportKey, Arc<ImportSlot>>>,
 }
 
 impl ContentCache {
@@ -66,7 +72,12 @@ impl ContentCache {
                 fs::remove_file(directory.join(name))?;
             }
         }
-        Ok(Self { directory, last_used: Mutex::default(), imports: Mutex::default() })
+        Ok(Self {
+            directory,
+            entries: Mutex::default(),
+            directory_lock: Mutex::default(),
+            imports: Mutex::default(),
+        })
     }
 
     /// Returns the canonical path of the cache.
@@ -76,7 +87,11 @@ impl ContentCache {
 
     /// Returns whether the cache holds `hash`, and counts that as a use. It does no I/O.
     pub fn contains_hash(&self, hash: &ContentHash) -> bool {
-        self.lock_entries().get_mut(hash).map(|last_used| *last_used = Instant::now()).is_some()
+        self.lock_entries()
+            .last_used
+            .get_mut(hash)
+            .map(|last_used| *last_used = Instant::now())
+            .is_some()
     }
 
     /// Opens the content with `hash` for reading.
@@ -84,19 +99,25 @@ impl ContentCache {
         File::open(self.get_entry_path(hash))
     }
 
-    /// Returns whether the cache holds `reference`, after importing it from its path if this host
-    /// has the same content there. Other content is not imported: the path may name a hidden file.
-    pub fn import_from_path(&self, reference: &ContentReference) -> bool {
-        let import_path = || {
-            let path = OsStr::from_bytes(&reference.path);
-            let metadata = fs::metadata(path)?;
-            if !metadata.is_file() || metadata.len() != reference.size {
-                return Ok(false);
-            }
-            let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?;
-            io::Result::Ok(self.import_file(&file, Some(reference.hash))?.0 == reference.hash)
-        };
-        self.contains_hash(&reference.hash) || import_path().unwrap_or(false)
+    /// Like [`Self::open_content`], but only if Linux can resolve the path without I/O.
+    pub(crate) fn try_open_content(&self, hash: &ContentHash) -> Option<File> {
+        let (path, flags) = (self.get_entry_path(hash), OFlags::RDONLY | OFlags::CLOEXEC);
+        rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)
+            .ok()
+            .map(File::from)
+    }
+
+    /// Fails unless the disk has room for `required_bytes`, so that a copy does not fill it in vain.
+    pub fn check_free_space(&self, required_bytes: u64) -> io::Result<()> {
+        let status = rustix::fs::statvfs(&self.directory)?;
+        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
+        if required_bytes > free_bytes {
+            let directory = self.directory.display();
+            let message =
+                format!("{required_bytes} bytes are needed, and {directory} has {free_bytes} free");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
     }
 
     /// Starts to insert content that arrives from elsewhere.
@@ -108,71 +129,51 @@ impl ContentCache {
         Ok(ContentWriter { cache: self.clone(), partial, expected: reference.clone() })
     }
 
-    /// Removes the entries that are not in `in_use` and were last used more than `age` ago.
+    /// Removes the entries that were last used more than `age` ago, unless they are in `in_use` or are
+    /// parts of a tree that stays.
     pub fn remove_unused(&self, in_use: &HashSet<ContentHash>, age: Duration) -> io::Result<()> {
-        let is_unused = |hash: &ContentHash, last_used: &mut Instant| {
+        let is_unused = |hash: &ContentHash, last_used: Instant| {
             !in_use.contains(hash) && last_used.elapsed() >= age
         };
         // An open descriptor defers the slow release of the blocks until the lock is released.
         loop {
-            let mut entries = self.lock_entries();
-            let Some((hash, _)) = entries.extract_if(is_unused).next() else { break };
+            let directory_guard = self.lock_directory();
+            let Some(hash) = self.lock_entries().take_unused(is_unused) else { break };
             let _file = self.open_content(&hash);
             let result = fs::remove_file(self.get_entry_path(&hash));
-            drop(entries);
+            drop(directory_guard);
             result?;
         }
-        let cached: HashSet<ContentHash> = self.lock_entries().keys().copied().collect();
-        self.imports.lock().expect("lock is not poisoned").retain(|_, slot| {
-            slot.try_lock()
-                .map_or(true, |slot| slot.is_some_and(|(hash, _)| cached.contains(&hash)))
+        let cached: HashSet<ContentHash> = self.lock_entries().last_used.keys().copied().collect();
+        self.lock_imports().retain(|_, slot| {
+            slot.result.try_lock().map_or(true, |result| {
+                result.as_ref().is_some_and(|import| cached.contains(&import.identity.0))
+            })
         });
         Ok(())
     }
 
-    /// Copies a regular file into the cache, unless this version is there already or lacks the
-    /// `expected_hash`, and returns its hash and length.
-    pub(crate) fn import_file(
-        &self,
-        file: &File,
-        expected_hash: Option<ContentHash>,
-    ) -> io::Result<(ContentHash, u64)> {
-        let is_expected =
-            |hash: &ContentHash| expected_hash.is_none_or(|expected| expected == *hash);
-        let version = FileVersion::new(&file.metadata()?);
-        let is_settled = version.is_settled();
-        let slot =
-            self.imports.lock().expect("lock is not poisoned").entry(version).or_default().clone();
-        let mut slot = slot.lock().expect("lock is not poisoned");
-        if let Some(content) =
-            slot.filter(|(hash, _)| !is_expected(hash) || self.contains_hash(hash))
-        {
-            return Ok(content);
-        }
-        let mut partial = PartialEntry::create_file(&self.directory)?;
-        let mut source = BufReader::with_capacity(COPY_BUFFER_BYTES, file.take(version.size));
-        io::copy(&mut source, &mut partial)?;
-        let content = partial.get_identity();
-        if is_expected(&content.0) {
-            self.commit_entry(partial)?;
-        }
-        *slot = is_settled.then_some(content);
-        Ok(content)
-    }
-
     fn commit_entry(&self, partial: PartialEntry) -> io::Result<()> {
         let (hash, _) = partial.get_identity();
-        let mut entries = self.lock_entries();
+        let _guard = self.lock_directory();
         // An existing entry stays, so that all processes share its page cache.
-        if !entries.contains_key(&hash) {
+        if !self.contains_hash(&hash) {
             partial.file.persist(self.get_entry_path(&hash))?;
+            self.lock_entries().last_used.insert(hash, Instant::now());
         }
-        entries.insert(hash, Instant::now());
         Ok(())
     }
 
-    fn lock_entries(&self) -> MutexGuard<'_, HashMap<ContentHash, Instant>> {
-        self.last_used.lock().expect("lock is not poisoned")
+    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().expect("lock is not poisoned")
+    }
+
+    fn lock_directory(&self) -> MutexGuard<'_, ()> {
+        self.directory_lock.lock().expect("lock is not poisoned")
+    }
+
+    fn lock_imports(&self) -> MutexGuard<'_, HashMap<ImportKey, Arc<ImportSlot>>> {
+        self.imports.lock().expect("lock is not poisoned")
     }
 
     fn get_entry_path(&self, hash: &ContentHash) -> PathBuf {
@@ -193,7 +194,7 @@ impl PartialEntry {
         Ok(Self { file, hasher: blake3::Hasher::new() })
     }
 
-    fn get_identity(&self) -> (ContentHash, u64) {
+    fn get_identity(&self) -> Identity {
         (ContentHash(self.hasher.finalize().into()), self.hasher.count())
     }
 }

@@ -3,6 +3,9 @@
 //! Request paths are absolute and contain no symbolic link, `.` or `..` before the last component:
 //! the virtual kernel resolves paths itself, one component at a time.
 
+pub mod index;
+pub mod pack;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::ContentHash;
@@ -18,7 +21,16 @@ pub enum FileRequest {
     Content(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
-/// The answer to the [`FileRequest`] of the preceding step.
+impl FileRequest {
+    /// Returns the path that the request is about.
+    pub fn get_path(&self) -> &[u8] {
+        let (Self::Metadata(path) | Self::Listing(path) | Self::Content(path)) = self;
+        path
+    }
+}
+
+/// The answer to the [`FileRequest`] of the preceding step. Recordings store the index of the variant,
+/// so new variants go last.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileResult {
     /// The request failed with this errno. A path that the match may not see gives `ENOENT`.
@@ -29,6 +41,53 @@ pub enum FileResult {
     Listing(Vec<DirectoryEntry>),
     /// The content of the regular file.
     Content(ContentReference),
+    /// One of the declarations that precede all answers. The process repeats its request. The
+    /// declaration of `/` is the last, and from then on the process answers what they cover by itself.
+    Declaration(Box<Declaration>),
+    /// The next bytes of the index that the next declaration names, so that a recording holds it. The
+    /// process ignores them, and repeats its request.
+    IndexPart(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl FileResult {
+    /// Returns the content that a host must hold before it runs a record with this result.
+    pub fn get_content(&self) -> Option<&ContentReference> {
+        match self {
+            Self::Content(content) => Some(content),
+            Self::Declaration(declaration) => match &declaration.source {
+                PathSource::File(content) | PathSource::Tree(content) => Some(content),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+/// A declared path, or a directory or symbolic link on the way to one, as it was at the start.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// The path, in the form of a request.
+    #[serde(with = "serde_bytes")]
+    pub path: Vec<u8>,
+    /// The metadata of the path.
+    pub metadata: FileMetadata,
+    /// Where its content or its entries come from.
+    pub source: PathSource,
+}
+
+/// Where the content or the entries of a [`Declaration`] come from.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PathSource {
+    /// A symbolic link, or a directory whose only entries are other declarations.
+    Declarations,
+    /// A directory with further entries, which the host of the primary supplies on request.
+    Host,
+    /// A regular file with this content.
+    File(ContentReference),
+    /// A regular file that could not be opened, with the errno.
+    Unreadable(i32),
+    /// A directory with this [`index`].
+    Tree(ContentReference),
 }
 
 /// The type of a host file. Devices, sockets and FIFOs of the host are invisible.
@@ -75,4 +134,12 @@ pub struct ContentReference {
     /// The path that the content was read from. Another host may find the same content there.
     #[serde(with = "serde_bytes")]
     pub path: Vec<u8>,
+}
+
+impl ContentReference {
+    /// Returns whether this is the [`index`] of the directory at `path`, which then ends with a slash.
+    /// It stands for the content of all files in that tree too.
+    pub fn is_tree(&self) -> bool {
+        self.path.ends_with(b"/")
+    }
 }

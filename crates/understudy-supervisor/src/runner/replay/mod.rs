@@ -1,9 +1,9 @@
 //! Running a recording again.
 
-use std::ffi::OsStr;
+mod files;
+
 use std::io::Read;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use understudy_core::digest::extend_digest;
@@ -14,6 +14,7 @@ use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::StepOutput;
 use understudy_protocol::recording::{RecordingError, RecordingReader};
 
+use self::files::ReplayFiles;
 use super::{LocalHost, RunnerError};
 use crate::MatchProcess;
 
@@ -54,7 +55,7 @@ pub enum ReplayError {
 pub struct Replayer<R> {
     reader: RecordingReader<R>,
     host: Arc<LocalHost>,
-    content_directories: Vec<PathBuf>,
+    files: Arc<ReplayFiles>,
     process: MatchProcess,
     step: Step,
     digest: OutputDigest,
@@ -74,11 +75,12 @@ impl<R: Read> Replayer<R> {
         host: Arc<LocalHost>,
         content_directories: Vec<PathBuf>,
     ) -> Result<Self, ReplayError> {
+        let cache = host.launcher.get_content_cache().clone();
         Ok(Self {
             reader: RecordingReader::new(source)?,
             process: host.launcher.spawn_process().map_err(RunnerError::from)?,
             host,
-            content_directories,
+            files: Arc::new(ReplayFiles::new(cache, content_directories)),
             step: Step(0),
             digest: OutputDigest::default(),
             was_preempted: false,
@@ -91,7 +93,12 @@ impl<R: Read> Replayer<R> {
     /// Runs the next record, and returns its verified output, or `None` at the end of the recording.
     pub fn replay_step(&mut self) -> Result<Option<StepOutput<'_>>, ReplayError> {
         let Some(expected_digest) = self.read_record()? else { return Ok(None) };
-        self.process.steps.run_record(&self.record, &mut self.output).map_err(RunnerError::from)?;
+        let files = self.files.clone();
+        let steps = &mut self.process.steps;
+        steps.set_content_importer(Arc::new(move |hash| files.import_declared_file(hash)));
+        steps.run_record(&self.record, &mut self.output).map_err(|error| {
+            self.files.find_missing_file().unwrap_or_else(|| RunnerError::from(error).into())
+        })?;
         let output = StepOutput::decode_bytes(&self.output).map_err(RunnerError::from)?;
         self.digest = extend_digest(self.digest, &output);
         self.was_preempted |= output.status.was_preempted;
@@ -129,9 +136,11 @@ impl<R: Read> Replayer<R> {
             });
         }
         for event in record.iterate_events() {
-            if let Event::FileResult(FileResult::Content(reference)) = event? {
-                import_content(&self.host, &self.content_directories, &reference)?;
-                self.contents.push(reference);
+            if let Event::FileResult(result) = event? {
+                self.files.apply_result(&result)?;
+                if let FileResult::Content(reference) = result {
+                    self.contents.push(reference);
+                }
             }
         }
         entry.record.clone_into(&mut self.record);
@@ -148,33 +157,8 @@ impl<R: Read> Replayer<R> {
         &self.process
     }
 
-    /// Returns the files that the match has read so far.
+    /// Returns the files that the match has read so far, apart from captured declared paths.
     pub fn get_contents(&self) -> &[ContentReference] {
         &self.contents
     }
-}
-
-fn import_content(
-    host: &LocalHost,
-    directories: &[PathBuf],
-    reference: &ContentReference,
-) -> Result<(), ReplayError> {
-    let path = Path::new(OsStr::from_bytes(&reference.path));
-    let hash_name = reference.hash.to_string();
-    let names = [
-        Path::new(&hash_name),
-        Path::new(path.file_name().unwrap_or_default()),
-        path.strip_prefix("/").unwrap_or(path),
-    ];
-    let alternatives =
-        directories.iter().flat_map(|directory| names.map(|name| directory.join(name)));
-    let is_imported = [path.to_owned()].into_iter().chain(alternatives).any(|candidate| {
-        let candidate =
-            ContentReference { path: candidate.into_os_string().into_vec(), ..*reference };
-        host.launcher.get_content_cache().import_from_path(&candidate)
-    });
-    if is_imported {
-        return Ok(());
-    }
-    Err(ReplayError::MissingContent { path: path.to_owned(), hash: reference.hash })
 }

@@ -1,0 +1,85 @@
+//! The declared paths as they were when the match started. Requests for them need no log record.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+use understudy_protocol::files::index::{EntryBody, TreeIndex};
+use understudy_protocol::files::{
+    ContentReference, Declaration, DirectoryEntry, FileMetadata, FileRequest, FileResult,
+    PathSource,
+};
+
+use crate::guest::Guest;
+
+const NOT_FOUND: FileResult = FileResult::Error(libc::ENOENT);
+
+/// The declarations by path.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeclaredPaths(BTreeMap<ByteBuf, (FileMetadata, PathSource)>);
+
+/// Returns the parent and the name of an absolute `path`, unless it is the root.
+fn split_path(path: &[u8]) -> Option<(&[u8], &[u8])> {
+    let index = path.iter().rposition(|&byte| byte == b'/').filter(|_| path.len() > 1)?;
+    Some((&path[..index.max(1)], &path[index + 1..]))
+}
+
+impl DeclaredPaths {
+    pub fn insert_declaration(&mut self, declaration: &Declaration) {
+        let Declaration { path, metadata, source } = declaration.clone();
+        self.0.insert(ByteBuf::from(path), (metadata, source));
+    }
+
+    /// Returns the answer to `request`, unless only the host knows it.
+    pub fn find_result(&self, guest: &mut dyn Guest, request: &FileRequest) -> Option<FileResult> {
+        // Each request draws the next declaration, up to that of the root.
+        self.0.get(Bytes::new(b"/"))?;
+        let path = request.get_path();
+        let mut ancestors = std::iter::successors(Some(path), |path| Some(split_path(path)?.0));
+        let (ancestor, (metadata, source)) =
+            ancestors.find_map(|ancestor| self.0.get_key_value(Bytes::new(ancestor)))?;
+        let relative_path = &path[ancestor.len()..];
+        Some(match (source, request) {
+            (PathSource::Tree(index), _) => {
+                find_in_tree(TreeIndex(guest.map_content(index)), relative_path, request)
+            }
+            (_, FileRequest::Metadata(_)) if relative_path.is_empty() => {
+                FileResult::Metadata(metadata.clone())
+            }
+            (PathSource::Host, _) => return None,
+            (PathSource::File(content), FileRequest::Content(_)) => {
+                FileResult::Content(content.clone())
+            }
+            (PathSource::Unreadable(errno), _) => FileResult::Error(*errno),
+            (PathSource::File(_) | PathSource::Declarations, _) => NOT_FOUND,
+        })
+    }
+
+    /// Returns the declared entries of the directory at `path`. They take precedence over a listing.
+    pub fn list_entries(&self, path: &[u8]) -> Vec<DirectoryEntry> {
+        let convert_child = |(child, (metadata, _)): (&ByteBuf, &(FileMetadata, _))| {
+            let (_, name) = split_path(child).filter(|(parent, _)| *parent == path)?;
+            Some(DirectoryEntry { name: name.to_vec(), metadata: metadata.clone() })
+        };
+        self.0.iter().filter_map(convert_child).collect()
+    }
+}
+
+fn find_in_tree(index: TreeIndex<'_>, relative_path: &[u8], request: &FileRequest) -> FileResult {
+    let Some(entry) = index.find_entry(relative_path) else { return NOT_FOUND };
+    match (request, &entry.body) {
+        (FileRequest::Metadata(_), _) => FileResult::Metadata(entry.metadata),
+        (FileRequest::Listing(_), _) => FileResult::Listing(
+            index
+                .iterate_children(&entry)
+                .map(|child| DirectoryEntry { name: child.name.to_vec(), metadata: child.metadata })
+                .collect(),
+        ),
+        (FileRequest::Content(path), &EntryBody::Content { hash, .. }) => {
+            let size = entry.metadata.size;
+            FileResult::Content(ContentReference { hash, size, path: path.clone() })
+        }
+        (FileRequest::Content(_), &EntryBody::Unreadable(errno)) => FileResult::Error(errno),
+        (FileRequest::Content(_), EntryBody::Children(_)) => NOT_FOUND,
+    }
+}

@@ -1,0 +1,266 @@
+//! Copying host files into the cache. Each version of a file is read and hashed once.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::pack::encode_pack;
+use understudy_protocol::ids::ContentHash;
+
+use super::{ContentCache, PartialEntry, TreePart};
+use crate::Progress;
+use crate::host_files::{convert_path, get_path_errno};
+
+/// Smaller files of a tree go into packs. Reading a larger one costs far more than opening it.
+pub(crate) const MAX_PACKED_FILE_BYTES: u64 = 4 << 20;
+
+const COPY_BUFFER_BYTES: usize = 256 << 10;
+
+/// A file that changed more recently than this can change again without a new timestamp, so its
+/// hash is not remembered.
+const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
+
+/// The hash and length of some content.
+pub(crate) type Identity = (ContentHash, u64);
+
+/// Identifies one version of a host file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct FileVersion {
+    device: u64,
+    inode: u64,
+    pub size: u64,
+    changed_at: Duration,
+}
+
+impl FileVersion {
+    pub fn new(metadata: &Metadata) -> Self {
+        let changed_at =
+            Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        Self { device: metadata.dev(), inode: metadata.ino(), size: metadata.size(), changed_at }
+    }
+
+    fn is_settled(&self) -> bool {
+        SystemTime::UNIX_EPOCH + self.changed_at + TIMESTAMP_GRANULARITY < SystemTime::now()
+    }
+}
+
+/// A regular file whose path is free of symbolic links.
+#[derive(Debug)]
+pub(crate) struct SourceFile {
+    pub path: PathBuf,
+    pub version: FileVersion,
+}
+
+impl SourceFile {
+    /// Opens the file, which may have been replaced since `version` was read.
+    pub fn open_file(&self) -> io::Result<File> {
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+        let file =
+            rustix::fs::openat2(CWD, &self.path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
+        let file = File::from(file);
+        if file.metadata()?.is_file() { Ok(file) } else { Err(Errno::NOENT.into()) }
+    }
+}
+
+/// The cache entry that some file versions have become.
+#[derive(Debug)]
+pub(crate) struct Import {
+    pub identity: Identity,
+    /// For a pack, the content of each source file, or the errno with which opening it failed.
+    pub members: Vec<Result<Identity, i32>>,
+}
+
+/// The file versions that go into one cache entry.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(super) enum ImportKey {
+    File(FileVersion),
+    Pack(Vec<FileVersion>),
+}
+
+impl ImportKey {
+    fn from_sources(sources: &[SourceFile]) -> Self {
+        Self::Pack(sources.iter().map(|source| source.version).collect())
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ImportSlot {
+    /// The lock makes concurrent imports wait for the first.
+    pub result: Mutex<Option<Arc<Import>>>,
+    progress: Arc<Progress>,
+}
+
+/// Returns the version of the file at the path of `reference`, if it is regular and has its size.
+fn find_version(reference: &ContentReference) -> Option<FileVersion> {
+    let metadata = fs::metadata(convert_path(&reference.path)).ok()?;
+    (metadata.is_file() && metadata.len() == reference.size).then(|| FileVersion::new(&metadata))
+}
+
+fn copy_bytes(
+    mut source: impl Read,
+    target: &mut impl Write,
+    progress: &Progress,
+) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(COPY_BUFFER_BYTES);
+    loop {
+        buffer.clear();
+        let byte_count = (&mut source).take(COPY_BUFFER_BYTES as u64).read_to_end(&mut buffer)?;
+        progress.record_advance();
+        target.write_all(&buffer)?;
+        progress.record_advance();
+        if byte_count < COPY_BUFFER_BYTES {
+            return Ok(());
+        }
+    }
+}
+
+impl ContentCache {
+    /// Returns whether the cache holds `reference`, after importing it from its path if this host
+    /// has the same content there. Other content is not imported: the path may name a hidden file.
+    pub fn import_from_path(&self, reference: &ContentReference) -> bool {
+        let part = TreePart { content: reference.clone(), members: Vec::new() };
+        self.import_part(&part, &Progress::default())
+    }
+
+    /// Like [`Self::import_from_path`]. A pack is built from the paths of its members.
+    pub fn import_part(&self, part: &TreePart, progress: &Progress) -> bool {
+        let expected_hash = Some(part.content.hash);
+        let import_file = || {
+            find_version(&part.content)?;
+            let mut options = File::options();
+            options.read(true).custom_flags(libc::O_NONBLOCK);
+            let file = options.open(convert_path(&part.content.path)).ok()?;
+            self.import_file(&file, expected_hash, progress).ok()
+        };
+        let import_pack = || {
+            let find_source = |member: &ContentReference| {
+                progress.record_advance();
+                Some(SourceFile {
+                    path: convert_path(&member.path).into(),
+                    version: find_version(member)?,
+                })
+            };
+            let sources: Vec<_> = part.members.iter().map(find_source).collect::<Option<_>>()?;
+            Some(self.import_pack(&sources, expected_hash, progress).ok()?.identity)
+        };
+        self.contains_hash(&part.content.hash)
+            || if part.members.is_empty() { import_file() } else { import_pack() }
+                .is_some_and(|(hash, _)| hash == part.content.hash)
+    }
+
+    /// Copies a regular file into the cache, unless this version is there already or lacks the
+    /// `expected_hash`.
+    pub(crate) fn import_file(
+        &self,
+        file: &File,
+        expected_hash: Option<ContentHash>,
+        progress: &Progress,
+    ) -> io::Result<Identity> {
+        let version = FileVersion::new(&file.metadata()?);
+        let import = self.import_once(
+            ImportKey::File(version),
+            expected_hash,
+            progress,
+            |entry, progress| {
+                let is_settled = version.is_settled();
+                copy_bytes(file.take(version.size), entry, progress)?;
+                Ok((Vec::new(), is_settled && FileVersion::new(&file.metadata()?) == version))
+            },
+        );
+        Ok(import?.identity)
+    }
+
+    /// Like [`Self::import_file`], for the pack of those `sources` that can be opened.
+    pub(crate) fn import_pack(
+        &self,
+        sources: &[SourceFile],
+        expected_hash: Option<ContentHash>,
+        progress: &Progress,
+    ) -> io::Result<Arc<Import>> {
+        self.import_once(
+            ImportKey::from_sources(sources),
+            expected_hash,
+            progress,
+            |entry, progress| {
+                let mut is_repeatable = sources.iter().all(|source| source.version.is_settled());
+                let (mut contents, mut members) = (BTreeMap::new(), Vec::new());
+                for source in sources {
+                    progress.record_advance();
+                    let file = match source.open_file() {
+                        Ok(file) => file,
+                        Err(error) => {
+                            let errno = get_path_errno(error)?;
+                            is_repeatable &= errno == libc::EACCES;
+                            members.push(Err(errno));
+                            continue;
+                        }
+                    };
+                    let mut bytes = Vec::with_capacity(source.version.size as usize + 1);
+                    (&file).take(2 * MAX_PACKED_FILE_BYTES).read_to_end(&mut bytes)?;
+                    if bytes.len() as u64 == 2 * MAX_PACKED_FILE_BYTES {
+                        let path = source.path.display();
+                        return Err(io::Error::other(format!("{path} grew while it was copied")));
+                    }
+                    is_repeatable &= FileVersion::new(&file.metadata()?) == source.version;
+                    let hash = ContentHash(blake3::hash(&bytes).into());
+                    members.push(Ok((hash, bytes.len() as u64)));
+                    contents.insert(hash, bytes);
+                }
+                copy_bytes(&encode_pack(&contents)[..], entry, progress)?;
+                Ok((members, is_repeatable))
+            },
+        )
+    }
+
+    /// Returns whether importing `sources`, as a pack or as one file, would copy nothing.
+    pub(crate) fn is_imported(&self, sources: &[SourceFile], is_pack: bool) -> bool {
+        let key = match sources {
+            [source] if !is_pack => ImportKey::File(source.version),
+            _ => ImportKey::from_sources(sources),
+        };
+        let Some(slot) = self.lock_imports().get(&key).cloned() else { return false };
+        // A locked slot is being imported.
+        slot.result.try_lock().map_or(true, |result| {
+            result.as_ref().is_some_and(|import| self.contains_hash(&import.identity.0))
+        })
+    }
+
+    /// Creates the entry for `key` with `write_entry`, which returns the members and whether the same
+    /// key will always give the same entry.
+    fn import_once(
+        &self,
+        key: ImportKey,
+        expected_hash: Option<ContentHash>,
+        progress: &Progress,
+        write_entry: impl FnOnce(
+            &mut PartialEntry,
+            &Progress,
+        ) -> io::Result<(Vec<Result<Identity, i32>>, bool)>,
+    ) -> io::Result<Arc<Import>> {
+        let is_expected = |hash| expected_hash.is_none_or(|expected| expected == hash);
+        let slot = self.lock_imports().entry(key).or_default().clone();
+        progress.set_dependency(&slot.progress);
+        let mut result = slot.result.lock().expect("lock is not poisoned");
+        if let Some(import) = &*result
+            && (!is_expected(import.identity.0) || self.contains_hash(&import.identity.0))
+        {
+            return Ok(import.clone());
+        }
+        let mut entry = PartialEntry::create_file(&self.directory)?;
+        slot.progress.record_advance();
+        let (members, is_repeatable) = write_entry(&mut entry, &slot.progress)?;
+        let import = Arc::new(Import { identity: entry.get_identity(), members });
+        if is_expected(import.identity.0) {
+            self.commit_entry(entry)?;
+        }
+        *result = is_repeatable.then(|| import.clone());
+        Ok(import)
+    }
+}

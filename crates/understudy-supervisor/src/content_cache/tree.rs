@@ -1,0 +1,89 @@
+//! Declared trees in the cache. A tree is present once its index and all its parts are.
+
+use std::collections::{HashMap, HashSet};
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::index::TreeIndex;
+use understudy_protocol::ids::ContentHash;
+
+use super::ContentCache;
+
+/// One cache entry of a tree.
+#[derive(Debug, Clone)]
+pub struct TreePart {
+    /// The entry.
+    pub content: ContentReference,
+    /// The files in it, if it is a pack.
+    pub members: Vec<ContentReference>,
+}
+
+#[derive(Debug)]
+pub(super) struct CachedTree {
+    pub parts: HashSet<ContentHash>,
+    /// The part that holds each file, which is the file itself unless it is packed.
+    parts_by_file: HashMap<ContentHash, ContentHash>,
+}
+
+impl ContentCache {
+    /// Returns whether the cache holds `reference`, with all its files if it is a tree, and counts that
+    /// as a use. It does no I/O.
+    pub fn contains_content(&self, reference: &ContentReference) -> bool {
+        self.contains_hash(&reference.hash)
+            && (!reference.is_tree() || self.lock_entries().trees.contains_key(&reference.hash))
+    }
+
+    /// Returns the parts of `tree`, whose index is in the cache.
+    pub fn list_tree_parts(&self, tree: &ContentReference) -> io::Result<Vec<TreePart>> {
+        let mut bytes = Vec::new();
+        self.open_content(&tree.hash)?.read_to_end(&mut bytes)?;
+        let list_parts = || {
+            let index = TreeIndex(&bytes);
+            let create_pack = |(hash, size)| TreePart {
+                content: ContentReference { hash, size, path: Vec::new() },
+                members: Vec::new(),
+            };
+            let mut packs: Vec<_> = index.list_packs()?.into_iter().map(create_pack).collect();
+            let mut large_files = Vec::new();
+            for file in index.list_files(&tree.path)? {
+                match file.pack_index {
+                    Some(index) => packs.get_mut(index as usize)?.members.push(file.content),
+                    None => {
+                        large_files.push(TreePart { content: file.content, members: Vec::new() })
+                    }
+                }
+            }
+            packs.append(&mut large_files);
+            Some(packs)
+        };
+        list_parts().ok_or_else(|| io::Error::other(format!("index {} is malformed", tree.hash)))
+    }
+
+    /// Makes `tree` present. Its index and its `parts` must be in the cache.
+    pub fn insert_tree(&self, tree: &ContentReference, parts: &[TreePart]) -> io::Result<()> {
+        let mut parts_by_file = HashMap::new();
+        for TreePart { content, members } in parts {
+            let files = if members.is_empty() { std::slice::from_ref(content) } else { members };
+            parts_by_file.extend(files.iter().map(|file| (file.hash, content.hash)));
+        }
+        let parts: HashSet<_> = parts.iter().map(|part| part.content.hash).collect();
+        let mut entries = self.lock_entries();
+        let is_absent = |hash: &&ContentHash| !entries.last_used.contains_key(hash);
+        if let Some(hash) = parts.iter().chain([&tree.hash]).find(is_absent) {
+            return Err(io::Error::other(format!("part {hash} of a tree has expired")));
+        }
+        entries.trees.insert(tree.hash, Arc::new(CachedTree { parts, parts_by_file }));
+        Ok(())
+    }
+
+    /// Returns the part of `tree` that holds `file`. It does no I/O.
+    pub(crate) fn find_part(&self, tree: &ContentHash, file: &ContentHash) -> Option<ContentHash> {
+        self.lock_entries().trees.get(tree)?.parts_by_file.get(file).copied()
+    }
+
+    /// Returns the hashes of all trees.
+    pub(crate) fn list_trees(&self) -> Vec<ContentHash> {
+        self.lock_entries().trees.keys().copied().collect()
+    }
+}

@@ -1,0 +1,204 @@
+//! Copying a declared directory into the cache, with an index that identifies its content.
+
+use std::fs::{self, Metadata};
+use std::io::{self, Write};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
+use understudy_protocol::files::pack::MEMBER_ALIGNMENT_BYTES;
+use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
+use understudy_protocol::ids::ContentHash;
+
+use crate::content_cache::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
+use crate::host_files::{convert_metadata, get_path_errno, open_handle, read_directory};
+use crate::visibility::{Access, Visibility};
+use crate::{ContentCache, Progress};
+
+/// The bound on the entries of one tree. A larger tree is refused.
+pub(crate) const MAX_TREE_ENTRY_COUNT: usize = 1_000_000;
+
+/// A changed file creates a new version of its pack, and each pack costs a match one descriptor.
+const MEAN_PACK_BYTES: u64 = 8 << 20;
+const MAX_PACK_BYTES: u64 = 32 << 20;
+
+struct Entry {
+    name: Vec<u8>,
+    metadata: FileMetadata,
+    body: EntryBody,
+}
+
+/// The regular files that go into one cache entry.
+#[derive(Default)]
+struct Group {
+    sources: Vec<SourceFile>,
+    entry_indices: Vec<usize>,
+    byte_count: u64,
+    is_pack: bool,
+}
+
+impl Group {
+    fn push_file(&mut self, source: SourceFile, entry_index: usize) {
+        self.byte_count += get_padded_size(&source);
+        self.sources.push(source);
+        self.entry_indices.push(entry_index);
+    }
+}
+
+fn get_padded_size(source: &SourceFile) -> u64 {
+    source.version.size.max(1).next_multiple_of(MEMBER_ALIGNMENT_BYTES as u64)
+}
+
+/// Returns whether a pack ends after `source`. It depends on no other file, so adding or changing a
+/// file leaves the other packs as they are.
+fn is_pack_boundary(source: &SourceFile, root: &Path) -> bool {
+    let relative_path = source.path.strip_prefix(root).unwrap_or(&source.path);
+    let hash = blake3::hash(relative_path.as_os_str().as_bytes());
+    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) % MEAN_PACK_BYTES < get_padded_size(source)
+}
+
+/// The entries of a tree in index order, and its regular files, whose bodies are not known yet.
+struct TreeScan {
+    entries: Vec<Entry>,
+    groups: Vec<Group>,
+}
+
+impl TreeScan {
+    fn scan_tree(
+        root: &Path,
+        metadata: FileMetadata,
+        visibility: &Visibility,
+        progress: &Progress,
+    ) -> io::Result<Self> {
+        let create_entry =
+            |name, metadata| Entry { name, metadata, body: EntryBody::Children(0..0) };
+        let (mut entries, mut groups) = (vec![create_entry(Vec::new(), metadata)], Vec::new());
+        let mut pack = Group::default();
+        let mut directories = vec![(0, root.to_owned())];
+        while let Some((directory_index, directory)) = directories.pop() {
+            let first_index = entries.len();
+            let children = list_children(&directory, visibility, first_index, progress)?;
+            for (path, metadata, host_metadata) in children {
+                let name = path.file_name().unwrap_or_default().as_bytes().to_vec();
+                if metadata.kind == FileKind::Directory {
+                    directories.push((entries.len(), path));
+                } else if metadata.kind == FileKind::Regular {
+                    let source = SourceFile { path, version: FileVersion::new(&host_metadata) };
+                    if metadata.size > MAX_PACKED_FILE_BYTES {
+                        groups.push_mut(Group::default()).push_file(source, entries.len());
+                    } else {
+                        let is_boundary = is_pack_boundary(&source, root);
+                        pack.is_pack = true;
+                        pack.push_file(source, entries.len());
+                        if is_boundary || pack.byte_count >= MAX_PACK_BYTES {
+                            groups.push(std::mem::take(&mut pack));
+                        }
+                    }
+                }
+                entries.push(create_entry(name, metadata));
+            }
+            let children = first_index as u32..entries.len() as u32;
+            entries[directory_index].body = EntryBody::Children(children);
+        }
+        groups.extend(pack.is_pack.then_some(pack));
+        Ok(Self { entries, groups })
+    }
+
+    fn set_content(
+        &mut self,
+        index: usize,
+        content: Result<Identity, i32>,
+        pack_index: Option<u32>,
+    ) {
+        let entry = &mut self.entries[index];
+        entry.body = match content {
+            Ok((hash, size)) => {
+                entry.metadata.size = size;
+                EntryBody::Content { hash, pack_index }
+            }
+            Err(errno) => EntryBody::Unreadable(errno),
+        };
+    }
+}
+
+/// Returns the visible entries of `directory`, sorted by name. An unreadable directory has none.
+fn list_children(
+    directory: &Path,
+    visibility: &Visibility,
+    preceding_entry_count: usize,
+    progress: &Progress,
+) -> io::Result<Vec<(PathBuf, FileMetadata, Metadata)>> {
+    let mut children = Vec::new();
+    let mut add_child = |entry: fs::DirEntry, host_metadata: Metadata| {
+        let path = directory.join(entry.file_name());
+        let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
+        if !visibility.is_hidden_root(&path)
+            && let Ok(metadata) = convert_metadata(&host_metadata, Access::Full, read_target)
+        {
+            children.push((path, metadata, host_metadata));
+        }
+        if preceding_entry_count + children.len() > MAX_TREE_ENTRY_COUNT {
+            let message = format!("it has more than {MAX_TREE_ENTRY_COUNT} entries");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(())
+    };
+    let result =
+        open_handle(directory).and_then(|handle| read_directory(&handle, progress, &mut add_child));
+    result.or_else(|error| get_path_errno(error).map(drop))?;
+    children.sort_unstable_by(|left, right| left.0.as_os_str().cmp(right.0.as_os_str()));
+    Ok(children)
+}
+
+/// Copies the directory `root` into `cache`, and returns the reference and the bytes of its index.
+pub(crate) fn capture_tree(
+    root: &Path,
+    metadata: FileMetadata,
+    visibility: &Visibility,
+    cache: &Arc<ContentCache>,
+    progress: &Progress,
+) -> io::Result<(ContentReference, Vec<u8>)> {
+    let mut scan = TreeScan::scan_tree(root, metadata, visibility, progress)?;
+    let groups = std::mem::take(&mut scan.groups);
+    let new_groups =
+        groups.iter().filter(|group| !cache.is_imported(&group.sources, group.is_pack));
+    cache.check_free_space(new_groups.map(|group| group.byte_count).sum())?;
+    let mut packs = Vec::new();
+    for Group { sources, entry_indices, is_pack, .. } in groups {
+        if is_pack {
+            let pack = cache.import_pack(&sources, None, progress)?;
+            for (index, member) in entry_indices.into_iter().zip(&pack.members) {
+                scan.set_content(index, *member, Some(packs.len() as u32));
+            }
+            packs.push(pack.identity);
+        } else {
+            let content = match sources[0].open_file() {
+                Ok(file) => Ok(cache.import_file(&file, None, progress)?),
+                Err(error) => Err(get_path_errno(error)?),
+            };
+            scan.set_content(entry_indices[0], content, None);
+        }
+    }
+
+    let entries = scan.entries.iter().map(|Entry { name, metadata, body }| IndexEntry {
+        name,
+        metadata: metadata.clone(),
+        body: body.clone(),
+    });
+    let index = encode_index(entries, &packs);
+    let tree = ContentReference {
+        hash: ContentHash(blake3::hash(&index).into()),
+        size: index.len() as u64,
+        path: root.join("").into_os_string().into_vec(),
+    };
+    if !cache.contains_content(&tree) {
+        progress.record_advance();
+        let mut writer = cache.begin_insert(&tree)?;
+        writer.write_all(&index)?;
+        writer.finish_insert()?;
+        progress.record_advance();
+        cache.insert_tree(&tree, &cache.list_tree_parts(&tree)?)?;
+    }
+    Ok((tree, index))
+}
