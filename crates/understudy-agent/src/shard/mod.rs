@@ -39,7 +39,7 @@ pub(crate) use self::slot::Slot;
 use self::step_batches::{BatchRole, StepBatches};
 use self::table::ReplicaTable;
 use self::tick_groups::TickGroups;
-use crate::clock::{read_host_time, read_wall_time};
+use crate::clock::{PauseDetector, read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::locator::QueuedRequest;
 use crate::metrics::{Traffic, TrafficClass};
@@ -95,6 +95,7 @@ struct Shard {
     step_batches: StepBatches,
     tick_groups: TickGroups,
     player_poll: PollSchedule,
+    pause_detector: PauseDetector,
     player_traffic: Traffic,
     peer_traffic: Traffic,
     next_metrics_at: HostTime,
@@ -145,6 +146,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         step_batches: StepBatches::default(),
         tick_groups: TickGroups::default(),
         player_poll: PollSchedule::default(),
+        pause_detector: PauseDetector::start(),
         player_traffic: Traffic::default(),
         peer_traffic: Traffic::default(),
         next_metrics_at: HostTime(0),
@@ -242,6 +244,7 @@ impl Shard {
             let Some(slot) = self.table.get_slot(index) else { continue };
             slot.take_deferred_outputs(&mut self.output_buffer);
             let now = read_host_time();
+            slot.replica.record_clock_pause(self.pause_detector.find_latest_pause(now));
             slot.handle_deferred_packets(now);
             let deadline = slot.advance_replica(
                 &self.host,

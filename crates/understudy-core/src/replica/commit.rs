@@ -2,6 +2,7 @@
 
 use understudy_protocol::ids::Step;
 use understudy_protocol::peer::PeerBody;
+use understudy_protocol::time::HostTime;
 
 use super::environment::{Action, Environment};
 use super::follower::LeaderState;
@@ -53,6 +54,12 @@ impl Replica {
         self.peer.as_ref().is_some_and(|peer| peer.sealed_at.is_some())
     }
 
+    /// Voids the leases that were requested before `resumed_at`, when the clock of the host had just
+    /// stood still. They may have expired at the backup.
+    pub fn record_clock_pause(&mut self, resumed_at: HostTime) {
+        self.clock_resumed_at = resumed_at;
+    }
+
     /// Sends committed output to the players. Returns whether some of it waits for a lease.
     pub(super) fn release_output<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> bool {
         if self.sessions.get_next_deadline().is_some_and(|deadline| deadline <= turn.now) {
@@ -63,7 +70,8 @@ impl Replica {
         {
             return false;
         }
-        let lease = SendLease { epoch: self.epoch, expires_at: backup.lease_expiry };
+        let expires_at = backup.get_usable_lease_expiry(self.clock_resumed_at);
+        let lease = SendLease { epoch: self.epoch, expires_at };
         if lease.authorize_send(turn.now).is_none() {
             return self.sessions.needs_lease() || self.reconfiguration.has_unfinished_report();
         }

@@ -157,6 +157,13 @@ impl Follower {
             .map_or(HostTime(0), |acknowledgement| acknowledgement.lease.requested_at)
     }
 
+    /// Returns the end of the latest lease, unless it was requested before `clock_resumed_at`.
+    pub fn get_usable_lease_expiry(&self, clock_resumed_at: HostTime) -> HostTime {
+        (self.acknowledgement.as_ref().map(|acknowledgement| acknowledgement.lease))
+            .filter(|lease| lease.requested_at >= clock_resumed_at)
+            .map_or(HostTime(0), |lease| self.lease_expiry.min(lease.requested_at + lease.duration))
+    }
+
     pub fn handle_acknowledgement(&mut self, now: HostTime, acknowledgement: Acknowledgement) {
         let LeaseTerm { requested_at, duration } = acknowledgement.lease;
         let previous_request_time = self.get_answered_request_time();

@@ -146,6 +146,8 @@ pub struct Replica {
     upstream: Option<Upstream>,
     /// This replica sends nothing to players before this time, unless the lease is returned.
     granted_lease_expiry: HostTime,
+    /// The end of the latest known pause of the host's clock. No earlier lease is used.
+    clock_resumed_at: HostTime,
     /// The primary that this replica has replaced, which can return its lease.
     predecessor: Option<ReplicaId>,
 
@@ -236,6 +238,7 @@ impl Replica {
             backup: None,
             upstream: None,
             granted_lease_expiry: HostTime(0),
+            clock_resumed_at: HostTime(0),
             predecessor: None,
             reconfiguration: Reconfiguration::default(),
             sealed_step: None,

@@ -164,6 +164,15 @@ impl Cluster {
         }
     }
 
+    pub fn get_time(&self) -> HostTime {
+        self.now
+    }
+
+    /// Tells all replicas that their clock has just stood still.
+    pub fn record_clock_pause(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.replica.record_clock_pause(self.now));
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         for _ in 0..duration.div_duration_f32(ROUND_DURATION) as u32 {
             self.now = self.now + ROUND_DURATION;

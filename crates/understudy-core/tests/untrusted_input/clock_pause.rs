@@ -1,0 +1,33 @@
+//! A primary does not trust a lease that it has timed with a clock that stood still.
+
+use std::time::Duration;
+
+use understudy_client::{ConnectOptions, Connection};
+
+use crate::cluster::Cluster;
+use crate::mutator::{Mutator, Target};
+use crate::run_echo_step;
+
+/// Returns the number of message rounds until the primary answers a new player.
+fn count_rounds_until_answer(has_clock_pause: bool) -> usize {
+    let mut cluster = Cluster::start_match(run_echo_step, Mutator::new(Target::Nothing, 0));
+    cluster.run_for(Duration::from_millis(300));
+    let options = ConnectOptions { route: cluster.player.get_route(), ..Default::default() };
+    let token = cluster.player.get_token().clone();
+    cluster.player = Connection::new(cluster.get_time(), token, &options, [1; 16]).unwrap();
+    if has_clock_pause {
+        cluster.record_clock_pause();
+    }
+    let has_answer = |_: &usize| {
+        cluster.run_for(Duration::from_millis(2));
+        cluster.player.get_statistics().received_packet_count > 0
+    };
+    (1..100).find(has_answer).unwrap()
+}
+
+#[test]
+fn primary_sends_nothing_after_a_clock_pause_until_the_backup_grants_a_new_lease() {
+    assert_eq!(count_rounds_until_answer(false), 1);
+    let round_count = count_rounds_until_answer(true);
+    assert!((2..=4).contains(&round_count), "round_count={round_count}");
+}
