@@ -31,6 +31,10 @@ pub async fn serve_api(
     tls: Arc<rustls::ServerConfig>,
     state: Arc<ApiState>,
 ) {
+    // The limit binds both ends of each connection, so no client depends on path MTU discovery.
+    socket2::SockRef::from(&listener)
+        .set_tcp_mss(understudy_protocol::sink::BASE_SEGMENT_BYTES)
+        .expect("a TCP socket accepts this segment size");
     let router = create_router(state);
     let acceptor = TlsAcceptor::from(tls);
     let slots = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));

@@ -1,16 +1,21 @@
 //! The channel to one etcd member.
 
 use std::error::Error;
+use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tonic::client::Grpc;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Uri};
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
+use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
 use super::messages::{Method, StatusRequest, StatusResponse};
 use crate::config::TlsFiles;
@@ -60,7 +65,7 @@ pub(crate) async fn create_members(
         })?;
         Ok(Member {
             url: url.clone(),
-            channel: endpoint.connect_with_connector_lazy(create_connector()),
+            channel: endpoint.connect_with_connector_lazy(tower::service_fn(connect_member)),
             last_failure: Mutex::default(),
             request_count: AtomicU64::new(0),
         })
@@ -74,15 +79,31 @@ async fn read_pem(path: &Path) -> Result<Vec<u8>, ArbiterError> {
     })
 }
 
-fn create_connector() -> HttpConnector {
-    let mut connector = HttpConnector::new();
-    connector.enforce_http(false);
-    connector.set_nodelay(true);
-    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    connector.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT));
-    connector.set_keepalive(Some(ACKNOWLEDGEMENT_TIMEOUT));
-    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
-    connector
+/// Connects to the first address of the member at `uri` that answers.
+async fn connect_member(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
+    let mut last_error = io::Error::other(format!("host {host:?} has no address"));
+    for address in lookup_host((host, port)).await? {
+        match connect_socket(address).await {
+            Ok(stream) => return Ok(TokioIo::new(stream)),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(ACKNOWLEDGEMENT_TIMEOUT).with_interval(KEEPALIVE_INTERVAL),
+    )?;
+    // The SYN announces it, so neither end depends on path MTU discovery.
+    socket.set_tcp_mss(BASE_SEGMENT_BYTES)?;
+    let connection = TcpSocket::from_std_stream(socket.into()).connect(address);
+    tokio::time::timeout(CONNECT_TIMEOUT, connection).await?
 }
 
 fn create_endpoint(url: &str, tls_config: Option<ClientTlsConfig>) -> Result<Endpoint, String> {

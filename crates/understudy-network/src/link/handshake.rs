@@ -1,22 +1,34 @@
 //! Link establishment: TCP, TLS, then one greeting in each direction.
 
 use std::io;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
+use understudy_protocol::codec::{decode_prefix, encode_value};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
+use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
 use super::buffered_socket::BufferedSocket;
 use super::framing::FrameStream;
 use super::tls::{get_host_name, verify_host_name};
 use super::{Link, LinkError, Priority, TlsIdentity, run_with_timeout};
+use crate::socket_option::set_socket_option;
 
-const LINK_PROTOCOL_VERSION: u32 = 1;
+const LINK_PROTOCOL_VERSION: u32 = 2;
+
+/// Zeros pad a greeting to the largest jumbo frame. A complete handshake therefore proves that the
+/// path carries the largest segments of the connection in both directions.
+const GREETING_BYTES: usize = 9_216;
+
+/// After this time a second attempt with segments of [`BASE_SEGMENT_BYTES`] races the first, which never
+/// completes on a path that drops long packets without ICMP. Small segments on every link would
+/// multiply the packets on a network with jumbo frames. See `journal/path-mtu.md`.
+const SMALL_SEGMENT_DELAY: Duration = Duration::from_millis(250);
 
 /// The limit on the whole handshake. It allows for one retransmitted SYN, which takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,20 +58,39 @@ pub(super) async fn connect_link(
     host: &HostIdentity,
     priority: Priority,
 ) -> Result<Link, LinkError> {
-    run_with_timeout(HANDSHAKE_TIMEOUT, async {
-        let socket = TcpStream::connect(host.peer_address).await?;
+    let attempt_link = async |max_segment_bytes: Option<u32>| {
+        let socket = match host.peer_address.is_ipv4() {
+            true => TcpSocket::new_v4()?,
+            false => TcpSocket::new_v6()?,
+        };
+        if let Some(max_segment_bytes) = max_segment_bytes {
+            // The SYN announces it, so it binds both ends.
+            SockRef::from(&socket).set_tcp_mss(max_segment_bytes)?;
+        }
+        let socket = socket.connect(host.peer_address).await?;
         configure_socket(&socket)?;
         mark_socket(&socket, priority)?;
         let connector = TlsConnector::from(tls.client_config.clone());
         let mut frames = FrameStream::new(
             connector.connect(get_host_name(), BufferedSocket::new(socket)).await?.into(),
         );
-        frames.send_frame(&encode_value(&(LINK_PROTOCOL_VERSION, local_agent, priority))).await?;
-        let peer_agent = decode_value(strip_version(&frames.receive_frame().await?)?)?;
+        frames.send_frame(&encode_greeting((local_agent, priority))).await?;
+        let peer_agent = decode_greeting(&frames.receive_frame().await?)?;
         if peer_agent != host.agent {
             return Err(LinkError::UnexpectedAgent { expected: host.agent, actual: peer_agent });
         }
         Ok(Link { frames, peer_agent, priority })
+    };
+    let attempt_with_small_segments = async {
+        tokio::time::sleep(SMALL_SEGMENT_DELAY).await;
+        attempt_link(Some(BASE_SEGMENT_BYTES)).await
+    };
+    run_with_timeout(HANDSHAKE_TIMEOUT, async {
+        tokio::select! {
+            biased;
+            result = attempt_link(None) => result,
+            result = attempt_with_small_segments => result,
+        }
     })
     .await
 }
@@ -79,18 +110,24 @@ pub(super) async fn accept_link(
             .map_or(Err(rustls::Error::NoCertificatesPresented), verify_host_name)
             .map_err(io::Error::other)?;
         let mut frames = FrameStream::new(stream.into());
-        frames.send_frame(&encode_value(&(LINK_PROTOCOL_VERSION, local_agent))).await?;
-        let (peer_agent, priority) = decode_value(strip_version(&frames.receive_frame().await?)?)?;
+        frames.send_frame(&encode_greeting(local_agent)).await?;
+        let (peer_agent, priority) = decode_greeting(&frames.receive_frame().await?)?;
         mark_socket(frames.get_socket(), priority)?;
         Ok::<_, LinkError>(Link { frames, peer_agent, priority })
     })
     .await
 }
 
-/// Checks the version at the start of `greeting`, and returns the remainder.
-fn strip_version(greeting: &[u8]) -> Result<&[u8], LinkError> {
+fn encode_greeting(content: impl Serialize) -> Vec<u8> {
+    let mut greeting = encode_value(&(LINK_PROTOCOL_VERSION, content));
+    greeting.resize(GREETING_BYTES, 0);
+    greeting
+}
+
+/// Checks the version at the start of `greeting`, and returns the content that follows.
+fn decode_greeting<T: DeserializeOwned>(greeting: &[u8]) -> Result<T, LinkError> {
     match decode_prefix(greeting)? {
-        (LINK_PROTOCOL_VERSION, remainder) => Ok(remainder),
+        (LINK_PROTOCOL_VERSION, remainder) => Ok(decode_prefix(remainder)?.0),
         (actual, _) => {
             Err(LinkError::UnsupportedVersion { expected: LINK_PROTOCOL_VERSION, actual })
         }
@@ -99,17 +136,16 @@ fn strip_version(greeting: &[u8]) -> Result<&[u8], LinkError> {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    // SAFETY: the descriptor is open, and the pointer and the length describe one `c_int`. An older
-    // kernel refuses the option, which leaves its default of 120 s.
-    unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
+    // SAFETY: the value is an integer. An older kernel refuses the option, which leaves its default of
+    // 120 s.
+    _ = unsafe {
+        set_socket_option(
+            socket,
             libc::IPPROTO_TCP,
             TCP_RTO_MAX_MS,
-            std::ptr::from_ref(&MAX_RETRANSMISSION_MILLISECONDS).cast(),
-            size_of::<libc::c_int>() as libc::socklen_t,
-        );
-    }
+            &MAX_RETRANSMISSION_MILLISECONDS,
+        )
+    };
     let socket = SockRef::from(socket);
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(
