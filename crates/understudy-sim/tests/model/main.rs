@@ -1,31 +1,46 @@
 //! An exhaustive check of the reconfiguration protocol, and of the need for each of its rules.
 
+mod mutation;
 mod protocol;
+mod state;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
+use self::mutation::Mutation;
 use self::protocol::{
-    MATCH_SURVIVES, MEMBERS_HOLD_RELEASED_STATE, MEMBERS_STAY, Mutation, ONE_SENDER, Protocol,
+    MATCH_SURVIVES, MEMBERS_HOLD_RELEASED_STATE, MEMBERS_STAY, ONE_SENDER, Protocol,
 };
 
 const THREAD_COUNT: usize = 4;
 
-fn create_model(mutation: Option<Mutation>) -> Protocol {
-    Protocol { max_step_count: 2, max_epoch: 3, max_replica_count: 4, mutation }
-}
+// Leases only restrict the release of output, and logs only restrict confirmations. A model without
+// either has all behaviours of the other, so the two are checked separately.
+const LOG_MODEL: Protocol = Protocol {
+    max_step_count: 2,
+    max_epoch: 3,
+    max_replica_count: 4,
+    has_leases: false,
+    mutation: None,
+};
+const LEASE_MODEL: Protocol = Protocol { max_step_count: 0, has_leases: true, ..LOG_MODEL };
 
 #[track_caller]
 fn assert_violation(mutation: Mutation, property: &'static str) {
-    let checker = create_model(Some(mutation)).checker().threads(THREAD_COUNT);
+    // One step suffices for each counterexample, and keeps the breadth-first search small.
+    let log_model = Protocol { max_step_count: 1, ..LOG_MODEL };
+    let model = if property == ONE_SENDER { LEASE_MODEL } else { log_model };
+    let checker = Protocol { mutation: Some(mutation), ..model }.checker().threads(THREAD_COUNT);
     let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
     println!("{:?}", checker.assert_any_discovery(property).into_actions());
 }
 
 #[test]
 fn protocol_keeps_all_properties() {
-    let checker = create_model(None).checker().threads(THREAD_COUNT).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+    for model in [LEASE_MODEL, LOG_MODEL] {
+        let checker = model.checker().threads(THREAD_COUNT).spawn_dfs().join();
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
@@ -91,4 +106,34 @@ fn granting_after_the_seal_allows_two_senders() {
 #[test]
 fn not_inheriting_the_wait_allows_two_senders() {
     assert_violation(Mutation::NoInheritedWait, ONE_SENDER);
+}
+
+#[test]
+fn spare_that_takes_unacknowledged_records_loses_released_state() {
+    assert_violation(Mutation::UnacknowledgedRecords, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn spare_that_follows_an_earlier_epoch_loses_released_state() {
+    assert_violation(Mutation::RecordsFromEarlierEpoch, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn dismissing_a_spare_that_has_confirmed_loses_the_match() {
+    assert_violation(Mutation::DismissalAfterConfirmation, MATCH_SURVIVES);
+}
+
+#[test]
+fn confirmation_by_step_number_loses_released_state() {
+    assert_violation(Mutation::ConfirmationByStepNumber, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn confirmation_with_foreign_records_loses_released_state() {
+    assert_violation(Mutation::ConfirmationWithForeignRecords, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn rejoining_by_output_digest_loses_released_state() {
+    assert_violation(Mutation::RejoinByOutputDigest, MEMBERS_HOLD_RELEASED_STATE);
 }

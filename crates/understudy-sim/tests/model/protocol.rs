@@ -1,153 +1,75 @@
 //! An abstract model of the reconfiguration of one match.
 //!
-//! The log is a list of the replicas that wrote its steps, so equal lists are equal states. A message
-//! between replicas is an atomic action that may never happen, which covers loss and partitions. A replica
-//! that takes no action is paused, and any member may suspect the other at any time. Claims stay in
-//! flight for any time. A lease is a flag at each end: the grant cannot expire before the lease.
+//! A message between replicas is an atomic action that may never happen, which covers loss and partitions.
+//! A replica that takes no action is paused, and any member may suspect the other at any time. Claims stay
+//! in flight for any time. A lease is a flag at each end: the grant cannot expire before the lease. Any
+//! member may use any spare, and several spares may exist.
 
 use stateright::{Model, Property};
 
-/// A rule of the protocol that a variant of the model breaks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Mutation {
-    /// The order is claim, seed.
-    ClaimBeforeSeeding,
-    /// The order is seed, claim, seal.
-    ClaimBeforeSealing,
-    /// The confirmation of the candidate precedes the seal.
-    ConfirmationBeforeSealing,
-    /// The order is seed, seal, resume, claim.
-    ResumptionBeforeClaim,
-    /// A claimant that gets no answer returns to its epoch.
-    UnsealAfterTimeout,
-    /// A claimant that gets no answer dismisses its candidate and claims with another.
-    ChangedClaim,
-    /// A candidate discards itself on a timeout.
-    CandidateTimeout,
-    /// A candidate discards itself on a record of its own epoch, which omits it.
-    DiscardOnCurrentRecord,
-    /// A candidate never reads the record.
-    CandidateNeverAdopts,
-    /// A primary sends without a lease.
-    NoLease,
-    /// A successor does not wait out its grant.
-    NoWait,
-    /// A sealed backup still grants leases.
-    GrantAfterSeal,
-    /// A candidate does not inherit the wait of its seeder.
-    NoInheritedWait,
-}
+use crate::mutation::Mutation;
+use crate::state::{
+    Id, Log, Record, Replica, Role, State, Step, has_output_prefix, has_record_prefix,
+};
 
 pub const MEMBERS_HOLD_RELEASED_STATE: &str = "each member holds all released state";
 pub const ONE_SENDER: &str = "at most one replica is authorised to send";
 pub const MATCH_SURVIVES: &str = "one crash leaves a member that can continue";
 pub const MEMBERS_STAY: &str = "only a crash removes a member";
 
-type Id = u8;
-type Log = Vec<Id>;
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-enum Role {
-    Primary,
-    Backup,
-    Candidate,
-    #[default]
-    Retired,
-    Crashed,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Record {
-    epoch: u8,
-    primary: Id,
-    backup: Id,
-}
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-struct Replica {
-    role: Role,
-    epoch: u8,
-    /// The other member, or the seeder of a candidate.
-    peer: Id,
-    log: Log,
-    candidate: Option<Id>,
-    /// The length of the prefix that the candidate must confirm.
-    sealed_length: Option<usize>,
-    /// The length of the prefix that the candidate has confirmed.
-    confirmed_length: Option<usize>,
-    claim: Option<Record>,
-    /// The length of the prefix that this replica may release.
-    committed_length: usize,
-    /// Whether this primary holds an unexpired lease.
-    has_lease: bool,
-    /// The primaries whose leases this replica waits out, as a bit set.
-    awaited_leases: u8,
-}
-
-impl Replica {
-    fn is_member(&self) -> bool {
-        matches!(self.role, Role::Primary | Role::Backup)
-    }
-
-    fn is_follower(&self) -> bool {
-        matches!(self.role, Role::Backup | Role::Candidate)
-    }
-
-    fn is_live(&self) -> bool {
-        self.is_member() || self.is_follower()
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct State {
-    record: Record,
-    /// By identifier. A removed replica keeps only its log.
-    replicas: Vec<Replica>,
-    /// The claims that the arbiter may still receive.
-    claims: Vec<Record>,
-    /// The longest log whose outputs a player has received.
-    released: Log,
-    has_forked: bool,
-    has_crashed: bool,
-    has_drifted: bool,
-}
-
 /// Each action names the replica that takes it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
-    Append(Id),
-    /// The follower runs the next step of its leader, and gets the same or another output.
-    Replay {
-        follower: Id,
+    /// The primary runs a new step, or a sealed backup its takeover step.
+    Append {
+        writer: Id,
         drifts: bool,
     },
-    /// The primary receives a digest and a lease from its backup.
+    /// A backup or a spare runs the next record of `leader`.
+    Replay {
+        follower: Id,
+        leader: Id,
+        drifts: bool,
+    },
+    /// The primary receives an output digest and a lease from its backup.
     Acknowledge(Id),
-    Release(Id),
     ExpireLease(Id),
     ExpireGrants(Id),
+    /// A member creates a spare from a snapshot of its latest step, committed or not.
     Seed(Id),
-    Dismiss(Id),
+    /// A spare expires or is dismissed.
+    Discard(Id),
+    Rejoin {
+        deposed: Id,
+        primary: Id,
+    },
     Seal(Id),
-    Confirm(Id),
+    Confirm {
+        spare: Id,
+        member: Id,
+    },
     Claim(Id),
     StoreClaim(Record),
     ReadRecord(Id),
-    /// The backup learns from its seeder that the claim has won.
+    /// The winner of a claim tells its spare that it is the backup.
     Promote(Id),
     TimeOut(Id),
     Crash(Id),
 }
 
+#[derive(Debug, Clone, Copy)]
 pub struct Protocol {
     pub max_step_count: usize,
     pub max_epoch: u8,
     pub max_replica_count: usize,
+    /// Without leases no replica counts as authorised, but committed output is still released.
+    pub has_leases: bool,
     pub mutation: Option<Mutation>,
 }
 
-/// The mark on a step whose output differs from that of its writer.
-const DRIFT_MARK: Id = 0x80;
+fn require_condition(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
 
 impl Protocol {
     fn has_mutation(&self, mutation: Mutation) -> bool {
@@ -163,47 +85,24 @@ impl Protocol {
 
     /// Applies `action` to `state`, or returns `None` if it is not enabled.
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
-        let require = |condition: bool| condition.then_some(());
         let replicas = &mut state.replicas;
         match action {
-            Action::Append(id) => {
-                let replica = &mut replicas[usize::from(id)];
-                require(replica.role == Role::Primary || replica.claim.is_some())?;
-                require(replica.log.len() < self.max_step_count)?;
-                replica.log.push(id);
-            }
-            Action::Replay { follower, drifts } => {
-                let [follower, leader] = borrow_with_peer(replicas, follower)?;
-                let is_sealed = follower.sealed_length.is_some();
-                require(follower.is_follower() && !is_sealed && !(drifts && state.has_drifted))?;
-                let step = *leader.log.get(follower.log.len())?;
-                follower.log.push(if drifts { step ^ DRIFT_MARK } else { step });
+            Action::Append { writer, drifts } => {
+                let replica = &mut replicas[usize::from(writer)];
+                require_condition(
+                    replica.role == Role::Primary || replica.sealed_length.is_some(),
+                )?;
+                require_condition(replica.log.len() < self.max_step_count)?;
+                replica.log.push_step(Step { writer, has_drifted: drifts });
                 state.has_drifted |= drifts;
             }
-            Action::Acknowledge(id) => {
-                let [primary, backup] = borrow_with_peer(replicas, id)?;
-                require(primary.role == Role::Primary && primary.sealed_length.is_none())?;
-                require(backup.is_live() && backup.peer == id || self.grants_late(backup, id))?;
-                let is_sealed = backup.sealed_length.is_some() || backup.peer != id;
-                require(!is_sealed || self.has_mutation(Mutation::GrantAfterSeal))?;
-                primary.has_lease = true;
-                if !is_sealed {
-                    backup.awaited_leases |= 1 << id;
-                }
-                if !is_sealed && primary.log.starts_with(&backup.log) {
-                    primary.committed_length = primary.committed_length.max(backup.log.len());
-                }
+            Action::Replay { follower: id, leader, drifts } => {
+                let [follower, leader] = borrow_pair(replicas, id, leader)?;
+                let record = self.take_record(follower, id, leader)?;
+                follower.log.push_step(Step { has_drifted: drifts, ..record });
+                state.has_drifted |= drifts;
             }
-            Action::Release(id) => {
-                let replica = &replicas[usize::from(id)];
-                require(self.is_authorized(replica))?;
-                let log = &replica.log[..replica.committed_length];
-                state.has_forked |=
-                    !log.starts_with(&state.released) && !state.released.starts_with(log);
-                if log.len() > state.released.len() {
-                    state.released = log.to_vec();
-                }
-            }
+            Action::Acknowledge(id) => self.acknowledge_steps(replicas, id)?,
             Action::ExpireLease(id) => replicas[usize::from(id)].has_lease = false,
             Action::ExpireGrants(id) => {
                 let holders = (0..).zip(&*replicas).filter(|(_, replica)| replica.has_lease);
@@ -211,73 +110,62 @@ impl Protocol {
                 replicas[usize::from(id)].awaited_leases &= holders;
             }
             Action::Seed(id) => {
-                let new_id = replicas.len() as Id;
-                require(replicas.len() < self.max_replica_count)?;
-                let seeder = &mut replicas[usize::from(id)];
-                require(seeder.is_member() && seeder.candidate.is_none())?;
-                require(seeder.epoch < self.max_epoch)?;
-                seeder.candidate = Some(new_id);
-                let is_empty = self.has_mutation(Mutation::ClaimBeforeSeeding);
-                let candidate = Replica {
-                    role: Role::Candidate,
-                    epoch: seeder.epoch,
-                    peer: id,
-                    log: if is_empty { Log::new() } else { seeder.log.clone() },
-                    ..Replica::default()
-                };
-                replicas.push(candidate);
+                let Replica { epoch, log, .. } = replicas[usize::from(id)];
+                require_condition(replicas[usize::from(id)].is_member() && epoch < self.max_epoch)?;
+                require_condition(replicas.len() < self.max_replica_count)?;
+                replicas.push(Replica { role: Role::Spare, epoch, log, ..Replica::default() });
             }
-            Action::Dismiss(id) => {
-                let seeder = &mut replicas[usize::from(id)];
-                require(seeder.claim.is_none() || self.has_mutation(Mutation::ChangedClaim))?;
-                (seeder.claim, seeder.confirmed_length) = (None, None);
-                let candidate = usize::from(seeder.candidate.take()?);
-                if replicas[candidate].role == Role::Candidate {
-                    remove_replica(&mut replicas[candidate], Role::Retired);
-                }
+            Action::Discard(id) => {
+                let spare = replicas[usize::from(id)];
+                let is_dismissed = self.has_mutation(Mutation::DismissalAfterConfirmation)
+                    && (replicas.iter())
+                        .any(|member| member.confirmed_spare == Some(id) && member.claim.is_none());
+                let is_expired = self.has_mutation(Mutation::CandidateTimeout);
+                require_condition(spare.role == Role::Spare)?;
+                require_condition(!spare.has_confirmed || is_dismissed || is_expired)?;
+                replicas[usize::from(id)].end_role(Role::Discarded);
+            }
+            Action::Rejoin { deposed, primary } => {
+                let [deposed, primary] = borrow_pair(replicas, deposed, primary)?;
+                require_condition(deposed.role == Role::Deposed && primary.role == Role::Primary)?;
+                require_condition(primary.epoch >= deposed.epoch)?;
+                let committed = &primary.log[..primary.committed_length.into()];
+                deposed.has_copied_chain = self.has_mutation(Mutation::RejoinByOutputDigest)
+                    && has_output_prefix(committed, &deposed.log);
+                require_condition(deposed.can_follow(committed))?;
+                (deposed.role, deposed.epoch) = (Role::Spare, primary.epoch);
             }
             Action::Seal(id) => {
-                let replica = &mut replicas[usize::from(id)];
-                require(replica.candidate.is_some() && replica.sealed_length.is_none())?;
-                replica.sealed_length = Some(get_required_length(replica));
-                replica.has_lease = false;
+                let member = &mut replicas[usize::from(id)];
+                require_condition(member.is_member() && member.epoch < self.max_epoch)?;
+                member.sealed_length = Some(member.get_acknowledged_length());
+                member.has_lease = false;
             }
-            Action::Confirm(id) => {
-                let candidate = replicas[usize::from(id)].candidate?;
-                let [candidate, seeder] = borrow_with_peer(replicas, candidate)?;
-                require(candidate.role == Role::Candidate && seeder.claim.is_none())?;
-                require(seeder.log.starts_with(&candidate.log))?;
-                let is_early = self.has_mutation(Mutation::ConfirmationBeforeSealing)
-                    || self.has_mutation(Mutation::ClaimBeforeSealing);
-                require(seeder.sealed_length.is_some() || is_early)?;
-                seeder.confirmed_length = Some(candidate.log.len());
-                if !self.has_mutation(Mutation::NoInheritedWait) {
-                    candidate.awaited_leases |= seeder.awaited_leases;
-                }
+            Action::Confirm { spare: id, member } => {
+                let [spare, member] = borrow_pair(replicas, id, member)?;
+                self.confirm_seal(spare, id, member)?;
             }
             Action::Claim(id) => {
-                let replica = &mut replicas[usize::from(id)];
-                let (sealed, confirmed) = (replica.sealed_length, replica.confirmed_length);
-                let is_ready = match self.mutation {
-                    Some(Mutation::ClaimBeforeSeeding) => sealed.is_some(),
-                    Some(Mutation::ClaimBeforeSealing) => {
-                        confirmed? >= get_required_length(replica)
-                    }
-                    Some(Mutation::ConfirmationBeforeSealing) => sealed.and(confirmed).is_some(),
-                    _ => confirmed? >= sealed?,
+                let member = &mut replicas[usize::from(id)];
+                let is_early = self.has_mutation(Mutation::ClaimBeforeSealing);
+                require_condition(member.sealed_length.is_some() || is_early)?;
+                require_condition(member.claim.is_none())?;
+                let claim = Record {
+                    epoch: member.epoch + 1,
+                    primary: id,
+                    backup: member.confirmed_spare?,
                 };
-                require(is_ready && replica.claim.is_none())?;
-                let claim =
-                    Record { epoch: replica.epoch + 1, primary: id, backup: replica.candidate? };
-                replica.claim = Some(claim);
-                state.claims.push(claim);
-                state.claims.sort_by_key(|claim| claim.backup);
+                member.claim = Some(claim);
+                if claim.epoch > state.record.epoch && !state.claims.contains(&claim) {
+                    state.claims.push(claim);
+                    state.claims.sort();
+                }
                 if self.has_mutation(Mutation::ResumptionBeforeClaim) {
-                    become_primary(replica, claim);
+                    member.become_primary(claim);
                 }
             }
             Action::StoreClaim(claim) => {
-                require(claim.epoch == state.record.epoch + 1)?;
+                require_condition(claim.epoch == state.record.epoch + 1)?;
                 state.record = claim;
                 state.claims.retain(|other| other.epoch > claim.epoch);
             }
@@ -285,51 +173,112 @@ impl Protocol {
                 self.read_record(&mut replicas[usize::from(id)], id, state.record)?
             }
             Action::Promote(id) => {
-                let [candidate, seeder] = borrow_with_peer(replicas, id)?;
-                require(candidate.role == Role::Candidate)?;
-                require(seeder.role == Role::Primary && seeder.peer == id)?;
-                (candidate.role, candidate.epoch) = (Role::Backup, seeder.epoch);
+                let backup = replicas[usize::from(id)].peer;
+                let [primary, spare] = borrow_pair(replicas, id, backup)?;
+                require_condition(primary.role == Role::Primary && spare.role == Role::Spare)?;
+                require_condition(primary.epoch > spare.epoch)?;
+                spare.become_backup(primary.epoch, id);
             }
             Action::TimeOut(id) => {
-                let replica = &mut replicas[usize::from(id)];
+                let claimant = &mut replicas[usize::from(id)];
+                let spare = usize::from(claimant.claim?.backup);
                 match self.mutation? {
-                    Mutation::UnsealAfterTimeout if replica.claim.is_some() => {
-                        replica.sealed_length = None
-                    }
-                    Mutation::CandidateTimeout if replica.role == Role::Candidate => {
-                        remove_replica(replica, Role::Retired)
+                    Mutation::UnsealAfterTimeout => claimant.sealed_length = None,
+                    Mutation::ChangedClaim => {
+                        (claimant.claim, claimant.confirmed_spare) = (None, None);
+                        require_condition(replicas[spare].role == Role::Spare)?;
+                        replicas[spare].end_role(Role::Discarded);
                     }
                     _ => return None,
                 }
             }
             Action::Crash(id) => {
-                require(!std::mem::replace(&mut state.has_crashed, true))?;
-                remove_replica(&mut replicas[usize::from(id)], Role::Crashed);
+                require_condition(!std::mem::replace(&mut state.has_crashed, true))?;
+                replicas[usize::from(id)].end_role(Role::Crashed);
             }
         }
         Some(())
     }
 
-    /// Returns whether a former backup of `primary` answers it after a takeover.
-    fn grants_late(&self, backup: &Replica, primary: Id) -> bool {
-        self.has_mutation(Mutation::GrantAfterSeal) && backup.is_live() && backup.peer != primary
+    /// Returns the next record of `leader`, if the replica `id` may run it.
+    fn take_record(&self, follower: &mut Replica, id: Id, leader: &Replica) -> Option<Step> {
+        require_condition(leader.is_member() && follower.can_follow(&leader.log))?;
+        let mut records = &*leader.log;
+        if follower.role == Role::Backup {
+            require_condition(leader.peer == id && leader.epoch == follower.epoch)?;
+            require_condition(follower.sealed_length.is_none())?;
+        } else {
+            require_condition(follower.role == Role::Spare && leader.peer != id)?;
+            let takes_any_epoch = self.has_mutation(Mutation::RecordsFromEarlierEpoch);
+            require_condition(leader.epoch >= follower.epoch || takes_any_epoch)?;
+            follower.learn_epoch(leader.epoch);
+            if !self.has_mutation(Mutation::UnacknowledgedRecords) {
+                records = &records[..leader.get_acknowledged_length().into()];
+            }
+        }
+        records.get(follower.log.len()).copied()
+    }
+
+    /// An acknowledgement carries no hash chain, so commit relies on the checks of the confirmation.
+    fn acknowledge_steps(&self, replicas: &mut [Replica], id: Id) -> Option<()> {
+        let backup = replicas[usize::from(id)].peer;
+        let [primary, backup] = borrow_pair(replicas, id, backup)?;
+        require_condition(primary.role == Role::Primary && primary.sealed_length.is_none())?;
+        require_condition(backup.is_member() && backup.epoch >= primary.epoch)?;
+        let is_sealed = backup.sealed_length.is_some() || backup.epoch > primary.epoch;
+        require_condition(!is_sealed || self.has_mutation(Mutation::GrantAfterSeal))?;
+        primary.has_lease = self.has_leases;
+        if !is_sealed {
+            backup.awaited_leases |= u8::from(self.has_leases) << id;
+        }
+        if !is_sealed && has_output_prefix(&primary.log, &backup.log) {
+            primary.committed_length = primary.committed_length.max(backup.log.len() as u8);
+        }
+        Some(())
+    }
+
+    fn confirm_seal(&self, spare: &mut Replica, id: Id, member: &mut Replica) -> Option<()> {
+        require_condition(spare.role == Role::Spare && member.is_member() && member.peer != id)?;
+        require_condition(member.claim.is_none() && member.epoch >= spare.epoch)?;
+        let is_early = self.has_mutation(Mutation::ConfirmationBeforeSealing)
+            || self.has_mutation(Mutation::ClaimBeforeSealing);
+        require_condition(member.sealed_length.is_some() || is_early)?;
+        let sealed = &member.log[..member.get_acknowledged_length().into()];
+        let holds_sealed_state = match self.mutation {
+            Some(Mutation::ClaimBeforeSeeding) => true,
+            Some(Mutation::ConfirmationByStepNumber) => spare.log.len() >= sealed.len(),
+            _ => has_output_prefix(&spare.log, sealed),
+        };
+        let can_follow = match self.mutation {
+            Some(Mutation::ConfirmationWithForeignRecords) => has_record_prefix(&spare.log, sealed),
+            _ => spare.can_follow(&member.log),
+        };
+        require_condition(holds_sealed_state && can_follow)?;
+        spare.learn_epoch(member.epoch);
+        spare.has_confirmed = true;
+        member.confirmed_spare = Some(id);
+        if !self.has_mutation(Mutation::NoInheritedWait) {
+            spare.awaited_leases |= member.awaited_leases;
+        }
+        Some(())
     }
 
     fn read_record(&self, replica: &mut Replica, id: Id, record: Record) -> Option<()> {
-        let is_candidate = replica.role == Role::Candidate;
-        if is_candidate && self.has_mutation(Mutation::CandidateNeverAdopts) {
-            return None;
-        }
-        let is_hasty = is_candidate && self.has_mutation(Mutation::DiscardOnCurrentRecord);
-        if record.epoch < replica.epoch || (record.epoch == replica.epoch && !is_hasty) {
-            return None;
-        }
-        if replica.claim == Some(record) {
-            become_primary(replica, record);
-        } else if is_candidate && record.backup == id {
-            (replica.role, replica.epoch) = (Role::Backup, record.epoch);
+        let is_spare = replica.role == Role::Spare;
+        require_condition(replica.is_live())?;
+        require_condition(!(is_spare && self.has_mutation(Mutation::CandidateNeverAdopts)))?;
+        if record.epoch <= replica.epoch {
+            require_condition(is_spare && self.has_mutation(Mutation::DiscardOnCurrentRecord))?;
+            replica.end_role(Role::Discarded);
+        } else if replica.claim == Some(record) {
+            replica.become_primary(record);
+        } else if is_spare && record.backup == id {
+            replica.become_backup(record.epoch, record.primary);
+        } else if is_spare {
+            replica.learn_epoch(record.epoch);
         } else {
-            remove_replica(replica, Role::Retired);
+            replica.end_role(Role::Deposed);
+            replica.epoch = record.epoch;
         }
         Some(())
     }
@@ -338,55 +287,23 @@ impl Protocol {
     fn can_continue(&self, state: &State, id: Id) -> bool {
         let unbounded = Self { max_epoch: u8::MAX, max_replica_count: usize::MAX, ..*self };
         let mut state = state.clone();
-        let new_id = state.replicas.len() as Id;
-        let own_claim = state.replicas[usize::from(id)].claim.map(Action::StoreClaim);
-        let claim = |state: &State| state.replicas[usize::from(id)].claim.map(Action::StoreClaim);
-        for action in own_claim.into_iter().chain([
-            Action::ReadRecord(id),
-            Action::Dismiss(id),
-            Action::Seed(id),
-            Action::Seal(id),
-            Action::Confirm(id),
-            Action::Claim(id),
-        ]) {
-            state = unbounded.next_state(&state, action).unwrap_or(state);
-        }
-        state =
-            claim(&state).and_then(|action| unbounded.next_state(&state, action)).unwrap_or(state);
-        (state.record.primary, state.record.backup) == (id, new_id)
+        let spare = state.replicas.len() as Id;
+        let store_claim = |state: &mut State| {
+            let claim = state.get_replica(id).claim?;
+            unbounded.apply_action(state, Action::StoreClaim(claim))
+        };
+        store_claim(&mut state);
+        unbounded.apply_action(&mut state, Action::ReadRecord(id));
+        let confirm = Action::Confirm { spare, member: id };
+        [Action::Seed(id), Action::Seal(id), confirm, Action::Claim(id)]
+            .into_iter()
+            .all(|action| unbounded.apply_action(&mut state, action).is_some())
+            && store_claim(&mut state).is_some()
     }
 }
 
-/// Returns what a successor must hold: all that is committed, or all that a backup may have acknowledged.
-fn get_required_length(replica: &Replica) -> usize {
-    if replica.role == Role::Primary { replica.committed_length } else { replica.log.len() }
-}
-
-fn borrow_with_peer(replicas: &mut [Replica], id: Id) -> Option<[&mut Replica; 2]> {
-    let peer = replicas[usize::from(id)].peer;
-    replicas.get_disjoint_mut([usize::from(id), usize::from(peer)]).ok()
-}
-
-fn become_primary(replica: &mut Replica, record: Record) {
-    *replica = Replica {
-        role: Role::Primary,
-        epoch: record.epoch,
-        peer: record.backup,
-        log: std::mem::take(&mut replica.log),
-        committed_length: replica.confirmed_length.unwrap_or(0),
-        awaited_leases: replica.awaited_leases,
-        ..Replica::default()
-    };
-}
-
-fn remove_replica(replica: &mut Replica, role: Role) {
-    *replica = Replica { role, log: std::mem::take(&mut replica.log), ..Replica::default() };
-}
-
-impl State {
-    fn list_members(&self) -> [(Id, &Replica); 2] {
-        [self.record.primary, self.record.backup].map(|id| (id, &self.replicas[usize::from(id)]))
-    }
+fn borrow_pair(replicas: &mut [Replica], first: Id, second: Id) -> Option<[&mut Replica; 2]> {
+    replicas.get_disjoint_mut([usize::from(first), usize::from(second)]).ok()
 }
 
 impl Model for Protocol {
@@ -399,7 +316,7 @@ impl Model for Protocol {
             record: Record { epoch: 1, primary: 0, backup: 1 },
             replicas: vec![create_member(Role::Primary, 1), create_member(Role::Backup, 0)],
             claims: Vec::new(),
-            released: Log::new(),
+            released: Log::default(),
             has_forked: false,
             has_crashed: false,
             has_drifted: false,
@@ -409,31 +326,36 @@ impl Model for Protocol {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend(state.claims.iter().copied().map(StoreClaim));
-        for (id, _) in (0..).zip(&state.replicas).filter(|(_, replica)| replica.is_live()) {
-            actions.extend([false, true].map(|drifts| Replay { follower: id, drifts }));
-            let constructors = [
-                Append,
-                Acknowledge,
-                Release,
-                ExpireLease,
-                ExpireGrants,
-                Seed,
-                Dismiss,
-                Seal,
-                Confirm,
-                Claim,
-                ReadRecord,
-                Promote,
-                TimeOut,
-                Crash,
-            ];
+        let drift_choices = if state.has_drifted { &[false][..] } else { &[false, true] };
+        let replicas = (0..).zip(&state.replicas);
+        for (id, replica) in replicas.clone().filter(|(_, replica)| replica.is_live()) {
+            actions.extend([ExpireGrants(id), ReadRecord(id), Crash(id)]);
+            if !replica.is_member() {
+                actions.push(Discard(id));
+                continue;
+            }
+            let constructors = [Acknowledge, ExpireLease, Seed, Seal, Claim, Promote, TimeOut];
             actions.extend(constructors.map(|construct| construct(id)));
+            actions.extend(drift_choices.iter().map(|&drifts| Append { writer: id, drifts }));
+            for (other_id, other) in replicas.clone() {
+                match other.role {
+                    Role::Deposed => actions.push(Rejoin { deposed: other_id, primary: id }),
+                    Role::Spare => actions.push(Confirm { spare: other_id, member: id }),
+                    _ => {}
+                }
+                if matches!(other.role, Role::Backup | Role::Spare) {
+                    let replay = |&drifts| Replay { follower: other_id, leader: id, drifts };
+                    actions.extend(drift_choices.iter().map(replay));
+                }
+            }
         }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         self.apply_action(&mut next, action)?;
+        next.release_output();
+        next.erase_unused_logs();
         (next != *state).then_some(next)
     }
 
@@ -441,29 +363,35 @@ impl Model for Protocol {
         vec![
             Property::<Self>::always(MEMBERS_HOLD_RELEASED_STATE, |_, state| {
                 !state.has_forked
-                    && state
-                        .list_members()
-                        .iter()
+                    && (state.list_members().iter())
                         .all(|(_, member)| member.log.starts_with(&state.released))
             }),
             Property::<Self>::always(ONE_SENDER, |model, state| {
                 state.replicas.iter().filter(|replica| model.is_authorized(replica)).count() <= 1
             }),
             Property::<Self>::always(MEMBERS_STAY, |_, state| {
-                state.list_members().iter().all(|(_, member)| member.role != Role::Retired)
+                (state.list_members().iter())
+                    .all(|(_, member)| member.is_live() || member.role == Role::Crashed)
             }),
             Property::<Self>::always(MATCH_SURVIVES, |model, state| {
                 (state.list_members().iter())
                     .any(|(id, member)| member.is_live() && model.can_continue(state, *id))
             }),
             Property::<Self>::sometimes(
-                "a candidate succeeds its seeder and releases a step",
+                "a spare succeeds its primary and releases a step",
                 |model, state| {
                     state.record.primary >= 2
                         && state.released.len() == model.max_step_count
-                        && state.released.last() == Some(&state.record.primary)
+                        && state.released.last().is_none_or(|step| step.writer >= 2)
                 },
             ),
+            Property::<Self>::sometimes(
+                "both members claim with one spare",
+                |_, state| matches!(&*state.claims, [left, right] if left.backup == right.backup),
+            ),
+            Property::<Self>::sometimes("a deposed primary is the backup again", |model, state| {
+                state.record.backup == 0 && state.released.len() == model.max_step_count
+            }),
         ]
     }
 }
