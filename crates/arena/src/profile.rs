@@ -13,6 +13,11 @@ pub const TICK_INTERVAL: Duration = Duration::from_nanos(1_000_000_000 / TICK_RA
 /// The largest number of players in a match.
 pub const MAX_PLAYER_COUNT: usize = 64;
 
+/// The values of `--memory`, in MiB. The limit leaves room within the default memory limit of a match.
+pub const MEMORY_MIB_RANGE: RangeInclusive<i64> = 1..=3072;
+/// The size of a page of memory.
+pub const PAGE_BYTES: usize = 4 * KIB;
+
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
@@ -24,6 +29,8 @@ pub enum Profile {
     Full,
     /// 64 players, 1,200-byte updates, 256 MiB of which 8 MiB change, 2 ms of CPU a tick.
     Large,
+    /// 64 players, 1,200-byte updates, 1 GiB with writes to 100 MiB of pages a second, 12 ms of CPU a tick.
+    Heavy,
     /// 2 players, 100-byte updates, about 1 MiB.
     Small,
     /// 64 players, 256 MiB and 5 ms of CPU a tick, each divided by the rank of the match.
@@ -45,8 +52,18 @@ pub struct Workload {
     pub active_bytes: usize,
     /// Whether that region moves across the terrain.
     pub is_region_moving: bool,
+    /// The number of pages, scattered over the whole terrain, that get one write every second.
+    pub scattered_page_rate: usize,
     /// The approximate CPU time of the weather simulation in one tick.
     pub weather_microseconds: u32,
+}
+
+impl Workload {
+    /// Sets the size of the terrain. The active region keeps its size, as far as it fits.
+    pub fn resize_terrain(&mut self, memory_mib: u16) {
+        self.terrain_bytes = usize::from(memory_mib) * MIB;
+        self.active_bytes = self.active_bytes.min(self.terrain_bytes);
+    }
 }
 
 impl Profile {
@@ -59,6 +76,7 @@ impl Profile {
             terrain_bytes: 32 * MIB,
             active_bytes: 2 * MIB,
             is_region_moving: false,
+            scattered_page_rate: 0,
             weather_microseconds: 60,
         };
         match self {
@@ -68,6 +86,13 @@ impl Profile {
                 terrain_bytes: 256 * MIB,
                 active_bytes: 8 * MIB,
                 weather_microseconds: 1900,
+                ..full
+            },
+            Self::Heavy => Workload {
+                update_bytes: 1200..=1200,
+                terrain_bytes: 1024 * MIB,
+                scattered_page_rate: (100 * MIB - full.active_bytes) / PAGE_BYTES,
+                weather_microseconds: 11_800,
                 ..full
             },
             Self::Small => Workload {
@@ -89,6 +114,7 @@ impl Profile {
                     terrain_bytes,
                     active_bytes: terrain_bytes / 32,
                     is_region_moving: true,
+                    scattered_page_rate: 0,
                     weather_microseconds: 4900 / rank,
                 }
             }

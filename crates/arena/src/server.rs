@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::game::Game;
-use crate::profile::{Profile, TICK_INTERVAL, TICK_RATE};
+use crate::profile::{MEMORY_MIB_RANGE, Profile, TICK_INTERVAL, TICK_RATE};
 use crate::socket::GameSocket;
 use crate::wire::{Input, Pong};
 
@@ -47,6 +47,9 @@ pub struct Options {
     /// The Zipf rank of a skewed match; 1 is the largest.
     #[arg(long, default_value_t = NonZeroU32::MIN)]
     rank: NonZeroU32,
+    /// The size of the terrain, instead of that of the profile.
+    #[arg(long = "memory", value_name = "MIB", value_parser = clap::value_parser!(u16).range(MEMORY_MIB_RANGE))]
+    memory_mib: Option<u16>,
     /// When to read the socket.
     #[arg(long, value_enum, default_value_t = IoStyle::Wake)]
     io: IoStyle,
@@ -64,8 +67,12 @@ struct Server {
 }
 
 pub fn serve_match(options: &Options) -> io::Result<()> {
+    let mut workload = options.profile.get_workload(options.rank);
+    if let Some(memory_mib) = options.memory_mib {
+        workload.resize_terrain(memory_mib);
+    }
     let mut server = Server {
-        game: Game::new(&options.profile.get_workload(options.rank), read_entropy()?),
+        game: Game::new(&workload, read_entropy()?),
         socket: GameSocket::bind_socket(SocketAddrV4::new(options.address, options.port))?,
         datagrams: Vec::new(),
         recipients: Vec::new(),

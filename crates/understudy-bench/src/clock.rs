@@ -11,3 +11,8 @@ pub const NEVER: WallTime = WallTime(u64::MAX);
 pub fn read_wall_time() -> WallTime {
     SystemTime::now().into()
 }
+
+/// Returns at `time`, or at once if that has passed.
+pub async fn sleep_until_time(time: WallTime) {
+    tokio::time::sleep(time - read_wall_time()).await;
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use arena::profile::TICK_INTERVAL;
 use rustix::process::Signal;
 use tokio::time::sleep;
 use understudy_operator::api::MatchInfo;
@@ -12,12 +13,15 @@ use crate::clock::{NEVER, read_wall_time};
 use crate::load::Load;
 use crate::load::plan::{LoadOptions, MatchPlan};
 use crate::load::starter::MatchStarter;
-use crate::recording::{AffectedMatch, FaultRecord};
+use crate::recording::{AffectedMatch, FailureKind, FaultRecord};
 use crate::testbed::{DiskContent, Testbed};
 
 /// The time after a fault in which the operator API is left alone, so that polling does not
 /// lengthen the freeze.
 const QUIET_PERIOD: Duration = Duration::from_millis(600);
+/// The freeze of a fault begins with the last update before it. The preceding window ends this much
+/// earlier, so that it does not contain that freeze.
+const WINDOW_SEPARATION: Duration = TICK_INTERVAL.saturating_mul(2);
 
 /// A testbed under load.
 pub struct Experiment<'a> {
@@ -71,7 +75,8 @@ impl<'a> Experiment<'a> {
     ) -> &mut FaultRecord {
         let started_at = read_wall_time();
         if let Some(previous) = self.load.faults.last_mut() {
-            previous.ended_at = previous.ended_at.min(started_at);
+            let max_length = (started_at - previous.started_at).saturating_sub(WINDOW_SEPARATION);
+            previous.ended_at = previous.ended_at.min(previous.started_at + max_length);
         }
         self.load.faults.push_mut(FaultRecord {
             description,
@@ -109,7 +114,8 @@ impl<'a> Experiment<'a> {
     /// Stops a host for `duration`, then continues it.
     pub async fn pause_host(&mut self, host_index: usize, duration: Duration) -> Result<()> {
         self.testbed.signal_host(host_index, Signal::STOP)?;
-        self.record_host_fault(&format!("pause of {} ms", duration.as_millis()), &[host_index]);
+        self.record_host_fault(&format!("pause of {} ms", duration.as_millis()), &[host_index])
+            .kind = Some(FailureKind::Pause);
         sleep(duration).await;
         self.get_fault()?.stopped_until = Some(read_wall_time());
         self.testbed.signal_host(host_index, Signal::CONT)
@@ -128,7 +134,8 @@ impl<'a> Experiment<'a> {
         self.refresh_matches().await?;
         let fault = self.get_fault()?;
         fault.ended_at = read_wall_time();
-        fault.restaging_time = Some(fault.ended_at - fault.started_at);
+        let returned_at = fault.stopped_until.filter(|_| fault.kind == Some(FailureKind::Pause));
+        fault.restaging_time = Some(fault.ended_at - returned_at.unwrap_or(fault.started_at));
         self.load.collect_reports(&self.matches).await
     }
 

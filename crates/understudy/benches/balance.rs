@@ -14,11 +14,12 @@ use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{sleep, sleep_until};
 use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_bench::load::starter::retry_call;
 use understudy_guests::build::compile_source;
 use understudy_operator::api::{MatchState, StartMatchRequest};
 use understudy_operator::config::HostLimits;
 use understudy_operator::local_cluster::{LocalHost, Signal};
-use understudy_operator::{ApiClient, ClientError, LocalCluster, LocalClusterOptions};
+use understudy_operator::{ApiClient, LocalCluster, LocalClusterOptions};
 
 const SERVER_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/idle_server.c");
 /// The largest allowed distance of a host from the mean, as a fraction of the mean.
@@ -26,7 +27,6 @@ const TOLERANCE: f64 = 0.1;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const OUTAGE_DURATION: Duration = Duration::from_secs(15);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ATTEMPT_COUNT: usize = 5;
 
 #[derive(Parser)]
 struct Arguments {
@@ -164,18 +164,6 @@ async fn main() -> Result<()> {
 
 fn format_match_name(index: usize) -> String {
     format!("match-{index}")
-}
-
-/// Repeats `call` after a transient error, up to `MAX_ATTEMPT_COUNT` times in all.
-async fn retry_call<T>(call: impl AsyncFn() -> Result<T, ClientError>) -> Result<T, ClientError> {
-    for _ in 1..MAX_ATTEMPT_COUNT {
-        match call().await {
-            Err(error) if error.is_transient() => eprintln!("retrying: {error}"),
-            result => return result,
-        }
-        sleep(SAMPLE_INTERVAL).await;
-    }
-    call().await
 }
 
 impl Fleet {

@@ -1,5 +1,6 @@
 //! The fault runner: seeded faults on real processes under load, then a check for leaks.
 
+mod hang;
 mod host;
 mod leaks;
 mod partition;
@@ -19,7 +20,7 @@ use understudy_protocol::time::WallTime;
 pub(crate) use self::host::fail_with_etcd_leader;
 use crate::experiment::Experiment;
 use crate::load::plan::{LoadOptions, MatchPlan, format_choice};
-use crate::recording::Recording;
+use crate::recording::{FailureKind, Recording};
 use crate::report::Report;
 use crate::scenario::{ClusterArguments, Environment, parse_seconds};
 use crate::testbed::{ArbiterKind, DiskContent};
@@ -54,6 +55,10 @@ pub enum FaultKind {
     CpuSaturation,
     /// The disk of one host is full while another host dies.
     FullDisk,
+    /// Every access to a path on the disk of a spare's host blocks, and the primary's host dies.
+    HungDisk,
+    /// TCP from other hosts does not reach a spare's host, and the primary's host dies.
+    StalledTransfers,
     /// The process of a primary or backup gets SIGKILL.
     ReplicaKill,
     /// The process of a primary or backup stops until it has been replaced.
@@ -101,8 +106,9 @@ impl FaultKind {
 /// The options of the fault runner.
 #[derive(Debug, Clone, clap::Args)]
 pub struct FaultArguments {
+    /// The cluster.
     #[command(flatten)]
-    cluster: ClusterArguments,
+    pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
     /// The kinds of fault, separated by commas [default: all that the arbiter allows]
@@ -198,6 +204,7 @@ pub async fn run_faults(
         );
     }
     report.add_recording(recording);
+    report.add_freeze_targets(load.profile, |kind| kind == FailureKind::Hang);
     if has_completed {
         report.problems.extend(
             leaks::check_leaks(&testbed, &starter, idle_footprints)
@@ -292,6 +299,8 @@ async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault) -> Resu
         PauseStorm => host::pause_hosts_repeatedly(experiment, &mut fault).await,
         CpuSaturation => host::saturate_cpu(experiment, &fault).await,
         FullDisk => host::fail_host_with_full_disk(experiment, &mut fault).await,
+        HungDisk => hang::hang_disk(experiment, &mut fault).await,
+        StalledTransfers => hang::stall_transfers(experiment, &mut fault).await,
         EtcdLeaderLoss => host::fail_with_etcd_leader(experiment, &[fault.host_index]).await,
         EtcdOutage | EtcdOutageTakeover => host::stop_etcd(experiment, &mut fault).await,
         ReplicaKill | ReplicaStop => replica::fail_member(experiment, &mut fault).await,

@@ -18,7 +18,7 @@ use super::{Fault, FaultKind};
 use crate::clock::read_wall_time;
 use crate::experiment::Experiment;
 use crate::load::plan::format_choice;
-use crate::recording::AffectedMatch;
+use crate::recording::{AffectedMatch, FailureKind};
 use crate::testbed::{DiskContent, SETTLE_TIMEOUT};
 use crate::wait::wait_until;
 
@@ -106,10 +106,12 @@ pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault) -> 
         Signal::STOP
     })?;
     let description = format!("{}: {role} of {}", format_choice(&fault.kind), info.name);
-    experiment.record_fault(
-        description,
-        vec![AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }],
-    );
+    experiment
+        .record_fault(
+            description,
+            vec![AffectedMatch { name: info.name.clone(), epoch: Epoch(info.epoch) }],
+        )
+        .kind = (fault.kind == FaultKind::ReplicaStop).then_some(FailureKind::Hang);
 
     let check_replaced = async || {
         let epoch = experiment.testbed.get_client().get_match(&info.name).await?.summary.epoch;
@@ -144,6 +146,8 @@ pub async fn fail_spare_and_primary(
         &format!("{} of {}, death", format_choice(&fault.kind), info.name),
         &[host_index],
     )?;
+    experiment.get_fault()?.kind =
+        (fault.kind == FaultKind::StaleSpare).then_some(FailureKind::Hang);
     experiment.testbed.wait_until_protected().await?;
     spare.send_signal(Signal::CONT)?;
     experiment.replace_hosts(&[host_index], DiskContent::Empty).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use arena::IoStyle;
-use arena::profile::{MAX_PLAYER_COUNT, Profile, Workload};
+use arena::profile::{MAX_PLAYER_COUNT, MEMORY_MIB_RANGE, Profile, Workload};
 use clap::ValueEnum;
 use understudy_operator::api::StartMatchRequest;
 
@@ -39,6 +39,9 @@ pub struct LoadOptions {
     /// The size of each match [default: full; skewed for faults]
     #[arg(long, value_enum)]
     pub profile: Option<Profile>,
+    /// The memory of each match, instead of that of the profile
+    #[arg(long = "memory", value_name = "MIB", value_parser = clap::value_parser!(u16).range(MEMORY_MIB_RANGE))]
+    pub memory_mib: Option<u16>,
     /// When the game reads its socket [default: both styles; wake for latency]
     #[arg(long = "io", value_enum, value_name = "STYLE")]
     pub io_style: Option<IoStyle>,
@@ -49,8 +52,8 @@ pub struct LoadOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub input_rate: Option<u32>,
     /// The pings per second of each match, which the game answers on receipt [default: 0; 60 for latency]
-    #[arg(long, value_name = "N")]
-    pub ping_rate: Option<u32>,
+    #[arg(long, value_name = "N", value_parser = parse_ping_rate)]
+    pub ping_rate: Option<f32>,
     /// How the bots reach a protected match
     #[arg(long = "via", value_enum, default_value_t = Access::Client)]
     pub access: Access,
@@ -62,12 +65,18 @@ pub struct LoadOptions {
     pub seed: u64,
 }
 
+fn parse_ping_rate(text: &str) -> Result<f32, &'static str> {
+    let rate = text.parse().ok().filter(|rate| (0.0..=1e5).contains(rate));
+    rate.ok_or("expected a number per second from 0 to 100000")
+}
+
 impl LoadOptions {
     /// Returns the defaults for `match_count` matches of `profile`.
     pub fn new(match_count: usize, profile: Profile) -> Self {
         Self {
             match_count: NonZeroUsize::new(match_count),
             profile: Some(profile),
+            memory_mib: None,
             io_style: None,
             player_count: None,
             input_rate: None,
@@ -100,11 +109,12 @@ impl LoadOptions {
             profile,
             rank,
             workload,
+            memory_mib: self.memory_mib,
             // The parity of the bits, unlike that of the index, is independent of any round-robin.
             io_style: self
                 .io_style
                 .unwrap_or([IoStyle::Wake, IoStyle::Drain][index.count_ones() as usize % 2]),
-            ping_rate: self.ping_rate.unwrap_or(0),
+            ping_rate: self.ping_rate.unwrap_or(0.0),
             tick_limit: None,
             has_bad_players: false,
             primary_host: None,
@@ -137,10 +147,12 @@ pub struct MatchPlan {
     pub rank: NonZeroU32,
     /// The players and their traffic.
     pub workload: Workload,
+    /// The memory of the game, if it is not that of the profile.
+    pub memory_mib: Option<u16>,
     /// When the game reads its socket.
     pub io_style: IoStyle,
     /// The pings per second of all players together.
-    pub ping_rate: u32,
+    pub ping_rate: f32,
     /// The tick after which the game exits.
     pub tick_limit: Option<u32>,
     /// Whether every other player has a bad network, and one of three or more stops reading.
@@ -160,6 +172,7 @@ impl MatchPlan {
             format!("--rank={}", self.rank),
             format!("--io={}", format_choice(&self.io_style)),
         ];
+        arguments.extend(self.memory_mib.map(|memory_mib| format!("--memory={memory_mib}")));
         arguments.extend(self.tick_limit.map(|tick_limit| format!("--ticks={tick_limit}")));
         arguments
     }
@@ -190,7 +203,7 @@ impl MatchPlan {
                 input_interval: Duration::from_secs_f64(
                     total_weight / get_weight(index) / f64::from(input_rate),
                 ),
-                ping_probability: self.ping_rate as f32 / input_rate as f32,
+                ping_probability: self.ping_rate / input_rate as f32,
                 is_bursty: is_skewed,
                 is_transient: is_skewed
                     && index >= PERMANENT_PLAYER_COUNT

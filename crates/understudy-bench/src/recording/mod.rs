@@ -111,11 +111,49 @@ pub struct AffectedMatch {
     pub epoch: Epoch,
 }
 
+/// The kinds of failure whose freezes are pooled and compared with a target separately.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    /// A host dies.
+    Host,
+    /// A rack dies.
+    Rack,
+    /// The etcd leader dies together with a host or a rack.
+    EtcdLeader,
+    /// A host pauses and returns.
+    Pause,
+    /// A host dies soon after another.
+    SecondDeath,
+    /// A host is drained.
+    Drain,
+    /// A match process, the disk or the transfers of a live host hang.
+    Hang,
+}
+
+impl FailureKind {
+    /// Returns the name in reports.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Host => "host",
+            Self::Rack => "rack",
+            Self::EtcdLeader => "etcd leader",
+            Self::Pause => "pause",
+            Self::SecondDeath => "second death",
+            Self::Drain => "drain",
+            Self::Hang => "hang",
+        }
+    }
+}
+
 /// One failure, and the window in which stalls are attributed to it.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
     /// What happened.
     pub description: String,
+    /// The kind, if it has a target or a row of its own.
+    #[serde(default)]
+    pub kind: Option<FailureKind>,
     /// When the fault took effect.
     pub started_at: WallTime,
     /// The end of the window.
@@ -124,10 +162,10 @@ pub struct FaultRecord {
     pub affected_matches: Vec<AffectedMatch>,
     /// Until when those members were certainly not running.
     pub stopped_until: Option<WallTime>,
-
     /// The host that lost some of its packets, if that was the fault.
     pub lossy_host: Option<String>,
-    /// The time until every match was protected and staged again, if that was watched.
+    /// The time until every match was protected and staged again, if that was watched. For a pause
+    /// it counts from the return of the host.
     /// [`Duration::MAX`] means that it did not happen.
     pub restaging_time: Option<Duration>,
 }
@@ -194,6 +232,16 @@ impl Recording {
         self.hosts.extend(other.hosts);
         self.gap_bucket = self.gap_bucket.max(other.gap_bucket);
         Ok(())
+    }
+
+    /// Returns the length of the recorded part of the window of `fault`.
+    pub fn get_window_length(&self, fault: &FaultRecord) -> Duration {
+        fault.ended_at.min(self.ended_at) - fault.started_at
+    }
+
+    /// Returns the length of the window of each fault and pause.
+    pub fn list_window_lengths(&self) -> impl Iterator<Item = Duration> {
+        self.faults.iter().chain(&self.pauses).map(|fault| self.get_window_length(fault))
     }
 
     /// Bounds the size of each match. See [`Timeline::compact_stalls`].

@@ -10,7 +10,7 @@ use super::inference::{MAX_FAILURE_WINDOW, find_member_losses};
 use super::staging::compute_restaging_time;
 use crate::clock::NEVER;
 use crate::history::RECOVERY_LIMIT;
-use crate::recording::{AffectedMatch, FaultRecord, Recording};
+use crate::recording::{AffectedMatch, FailureKind, FaultRecord, Recording};
 
 /// How long before its declared time a fault may show at the players. It covers the tick that
 /// precedes the fault, and the offsets between clocks.
@@ -25,6 +25,8 @@ pub struct DeclaredFault {
     pub started_at: WallTime,
     /// The hosts and racks that it hit. If this is empty, it explains every loss at its time.
     pub names: Vec<String>,
+    /// Its kind. By default a failure is of a rack if it names one, and otherwise of a host.
+    pub kind: Option<FailureKind>,
 }
 
 /// A declared fault while losses are attributed to it.
@@ -49,7 +51,14 @@ impl Attribution {
             recording.started_at.0 as f64 / 1e9,
             recording.ended_at.0 as f64 / 1e9
         );
+        let is_rack = recording.hosts.values().any(|host| fault.names.contains(&host.rack));
+        let default_kind = match (is_pause, is_rack) {
+            (true, _) => FailureKind::Pause,
+            (false, true) => FailureKind::Rack,
+            (false, false) => FailureKind::Host,
+        };
         let record = FaultRecord {
+            kind: fault.kind.or(Some(default_kind)),
             description: format!("{unix_seconds:.1} {}", fault.names.join(",")).trim_end().into(),
             started_at: fault.started_at,
             ..FaultRecord::default()

@@ -10,7 +10,11 @@ use understudy_protocol::records::ReconfigurationCause;
 
 use super::declared::{EARLY_TOLERANCE, round_down};
 use super::distribution::{Distribution, Milliseconds};
-use crate::recording::{FaultRecord, Recording};
+use super::stages::{Breakdown, Stages, collect_successor_epochs, list_stages};
+use crate::recording::{FailureKind, FaultRecord, MatchRecording, Recording};
+
+/// The p99 of the unprotected control up to which the machines count as quiet.
+const QUIET_CONTROL_MILLISECONDS: f64 = 40.0;
 
 /// The freezes of one failure, in milliseconds, one for each match that was being played.
 #[derive(Debug, Clone, Default)]
@@ -37,6 +41,42 @@ impl FreezeSamples {
         }
         samples
     }
+
+    /// Collects the freezes in the windows of all `faults`.
+    pub fn pool_samples<'a>(
+        recording: &Recording,
+        faults: impl IntoIterator<Item = &'a FaultRecord>,
+    ) -> Self {
+        let mut pooled = Self::default();
+        for samples in faults.into_iter().map(|fault| Self::collect_samples(recording, fault)) {
+            pooled.affected.extend(samples.affected);
+            pooled.unaffected.extend(samples.unaffected);
+        }
+        pooled
+    }
+}
+
+/// Returns the freezes of the matches of `control` in consecutive windows of `window_lengths`, as
+/// many as fit. If none fits, the whole of `control` is one window.
+pub(super) fn collect_unprotected_samples(
+    control: &Recording,
+    window_lengths: impl IntoIterator<Item = Duration>,
+) -> Vec<f64> {
+    let mut windows = Vec::new();
+    let mut start = control.started_at;
+    for length in window_lengths {
+        if start + length <= control.ended_at {
+            windows.push((start, start + length));
+            start = start + length;
+        }
+    }
+    if windows.is_empty() {
+        windows.push((control.started_at, control.ended_at));
+    }
+    let timelines = control.matches.iter().map(|recorded| &recorded.timeline);
+    timelines
+        .flat_map(|it| windows.iter().filter_map(|&(start, end)| it.compute_freeze(start, end)))
+        .collect()
 }
 
 /// Returns the freezes of all matches in a window as long as that of each failure, which ends before
@@ -48,7 +88,7 @@ fn collect_control_samples(recording: &Recording) -> Vec<f64> {
     let end = round_down(recording.started_at + quiet_duration, recording.gap_bucket);
     let mut samples = Vec::new();
     for fault in &recording.faults {
-        let length = fault.ended_at.min(recording.ended_at) - fault.started_at;
+        let length = recording.get_window_length(fault);
         let Some(offset) = (end - recording.started_at).checked_sub(length) else {
             return Vec::new();
         };
@@ -73,40 +113,44 @@ pub struct FailureSummary {
     pub restaging_seconds: Option<f64>,
 }
 
-/// The stages of the reconfigurations with one cause.
+/// The pooled results of the failures of one kind.
 #[derive(Debug, Clone, Serialize)]
-pub struct Breakdown {
-    /// From the last message of the lost member to the decision.
-    pub detection: Distribution,
-    /// From the decision to the confirmation of the new backup.
-    pub seeding: Distribution,
-    /// From the confirmation to the won claim.
-    pub claim: Distribution,
-    /// From the won claim to the first output.
-    pub resumption: Distribution,
-    /// The mean size of the snapshot.
-    pub mean_seeded_mib: f64,
+pub struct KindSummary {
+    /// The number of failures.
+    pub failure_count: usize,
+    /// The freeze of the matches that lost a member.
+    pub affected: Distribution,
+    /// The freeze of the other matches.
+    pub unaffected: Distribution,
+    /// The part of the freeze that follows detection.
+    pub after_detection: Distribution,
+    /// The mean bytes that a reconfiguration sent to the new backup, in KiB.
+    pub mean_sent_kib: f64,
+    /// The longest time until every match was protected and staged again.
+    pub restaging_seconds: Option<f64>,
 }
 
-impl Breakdown {
-    fn summarize_reports(reports: &[&Failover]) -> Self {
-        let summarize_stage = |index: usize| {
-            Distribution::summarize_samples(reports.iter().map(|report| {
-                let times = [
-                    0.0,
-                    report.detected_seconds,
-                    report.seeded_seconds,
-                    report.claimed_seconds,
-                    report.resumed_seconds,
-                ];
-                (times[index + 1] - times[index]).max(0.0) * 1e3
-            }))
-        };
-        let [detection, seeding, claim, resumption] = [0, 1, 2, 3].map(summarize_stage);
-        let seeded_bytes: u64 = reports.iter().map(|report| report.seeded_bytes).sum();
-        let mean_seeded_mib = seeded_bytes as f64 / reports.len() as f64 / f64::from(1 << 20);
-        Self { detection, seeding, claim, resumption, mean_seeded_mib }
+impl KindSummary {
+    fn summarize_faults(recording: &Recording, faults: &[&FaultRecord]) -> Self {
+        let samples = FreezeSamples::pool_samples(recording, faults.iter().copied());
+        let breakdown =
+            Breakdown::summarize_stages(&list_stages(recording, faults.iter().copied()));
+        Self {
+            failure_count: faults.len(),
+            affected: Distribution::summarize_samples(samples.affected),
+            unaffected: Distribution::summarize_samples(samples.unaffected),
+            after_detection: breakdown.after_detection,
+            mean_sent_kib: breakdown.mean_seeded_mib * 1024.0,
+            restaging_seconds: (faults.iter())
+                .filter_map(|fault| get_restaging_seconds(fault))
+                .reduce(f64::max),
+        }
     }
+}
+
+fn get_restaging_seconds(fault: &FaultRecord) -> Option<f64> {
+    let time = fault.restaging_time?;
+    Some(if time == Duration::MAX { f64::INFINITY } else { time.as_secs_f64() })
 }
 
 /// The freeze and the figures that expose a match that only limps.
@@ -118,10 +162,14 @@ pub struct FreezeReport {
     pub unaffected: Distribution,
     /// The same statistic in windows of equal length before the first fault, if the run has room for them.
     pub control: Distribution,
+    /// The same statistic for the unprotected binary under the same load, if that was run.
+    pub unprotected: Distribution,
     /// The longest gap of each match over the whole run.
     pub whole_run: Distribution,
     /// Each failure.
     pub failures: Vec<FailureSummary>,
+    /// The failures and pauses, pooled by kind.
+    pub by_kind: BTreeMap<FailureKind, KindSummary>,
     /// The freeze of the matches that lost a member in a declared pause, pooled over all pauses.
     pub paused: Distribution,
     /// The number of declared pauses.
@@ -155,52 +203,55 @@ impl FreezeReport {
                 description: fault.description.clone(),
                 affected: Distribution::summarize_samples(samples.affected),
                 unaffected: Distribution::summarize_samples(samples.unaffected),
-                restaging_seconds: fault.restaging_time.map(|time| {
-                    if time == Duration::MAX { f64::INFINITY } else { time.as_secs_f64() }
-                }),
+                restaging_seconds: get_restaging_seconds(fault),
             });
         }
 
-        let failed_epochs = collect_successor_epochs(&recording.faults);
-        let paused_epochs = collect_successor_epochs(&recording.pauses);
-        let mut reports_by_cause: BTreeMap<String, Vec<&Failover>> = BTreeMap::new();
-        let mut unexplained_reconfiguration_count = 0;
-        for recorded in &recording.matches {
-            for report in &recorded.reconfigurations {
-                if failed_epochs.contains(&(recorded.name.as_str(), report.epoch)) {
-                    reports_by_cause
-                        .entry(describe_cause(report.cause).into())
-                        .or_default()
-                        .push(report);
-                } else if !matches!(
+        let all_faults = || recording.faults.iter().chain(&recording.pauses);
+        let mut faults_by_kind: BTreeMap<FailureKind, Vec<&FaultRecord>> = BTreeMap::new();
+        for (kind, fault) in all_faults().filter_map(|fault| Some((fault.kind?, fault))) {
+            faults_by_kind.entry(kind).or_default().push(fault);
+        }
+        let mut stages_by_cause: BTreeMap<&str, Vec<Stages>> = BTreeMap::new();
+        for stages in list_stages(recording, &recording.faults) {
+            stages_by_cause.entry(describe_cause(stages.cause)).or_default().push(stages);
+        }
+        let explained_epochs = collect_successor_epochs(all_faults());
+        let count_unexplained = |recorded: &MatchRecording| {
+            let is_unexplained = |report: &&Failover| {
+                !matches!(
                     report.cause,
                     ReconfigurationCause::Start | ReconfigurationCause::Migration
-                ) && !paused_epochs.contains(&(recorded.name.as_str(), report.epoch))
-                {
-                    unexplained_reconfiguration_count += 1;
-                }
-            }
-        }
+                ) && !explained_epochs.contains(&(recorded.name.as_str(), report.epoch))
+            };
+            recorded.reconfigurations.iter().filter(is_unexplained).count()
+        };
 
         let timelines = || recording.matches.iter().map(|recorded| &recorded.timeline);
         Self {
             affected: Distribution::summarize_samples(pooled.affected),
             unaffected: Distribution::summarize_samples(pooled.unaffected),
             control: Distribution::summarize_samples(collect_control_samples(recording)),
+            unprotected: Distribution::default(),
             whole_run: Distribution::summarize_samples(timelines().filter_map(|timeline| {
                 timeline.compute_freeze(recording.started_at, recording.ended_at)
             })),
             failures,
+            by_kind: (faults_by_kind.into_iter())
+                .map(|(kind, faults)| (kind, KindSummary::summarize_faults(recording, &faults)))
+                .collect(),
             paused: Distribution::summarize_samples(
-                (recording.pauses.iter())
-                    .flat_map(|pause| FreezeSamples::collect_samples(recording, pause).affected),
+                FreezeSamples::pool_samples(recording, &recording.pauses).affected,
             ),
             pause_count: recording.pauses.len(),
-            breakdown: reports_by_cause
-                .into_iter()
-                .map(|(cause, reports)| (cause, Breakdown::summarize_reports(&reports)))
+            breakdown: (stages_by_cause.into_iter())
+                .map(|(cause, stages)| (cause.into(), Breakdown::summarize_stages(&stages)))
                 .collect(),
-            unexplained_reconfiguration_count,
+            unexplained_reconfiguration_count: recording
+                .matches
+                .iter()
+                .map(count_unexplained)
+                .sum(),
             input_latency: Distribution::summarize_histogram(&recording.measurements.input_latency),
             lowest_mean_tick_rate: timelines()
                 .filter_map(|timeline| timeline.compute_mean_tick_rate())
@@ -213,6 +264,11 @@ impl FreezeReport {
         }
     }
 
+    /// Returns the stalls of the machines themselves in milliseconds, which the limits of T2 to T5 allow for.
+    pub fn get_control_excess(&self) -> f64 {
+        (self.unprotected.p99_ms.0 - QUIET_CONTROL_MILLISECONDS).max(0.0)
+    }
+
     /// Returns the longest time until every match was staged again, if any was observed.
     pub fn get_longest_restaging(&self) -> Option<Milliseconds> {
         let seconds = self
@@ -222,12 +278,6 @@ impl FreezeReport {
             .reduce(f64::max)?;
         Some(Milliseconds(seconds * 1e3))
     }
-}
-
-/// Returns the name and the next epoch of each match that lost a member in one of `faults`.
-fn collect_successor_epochs(faults: &[FaultRecord]) -> HashSet<(&str, u64)> {
-    let affected_matches = faults.iter().flat_map(|fault| &fault.affected_matches);
-    affected_matches.map(|it| (it.name.as_str(), it.epoch.get_next().0)).collect()
 }
 
 /// Returns a short phrase for `cause`.
@@ -254,8 +304,14 @@ impl fmt::Display for FreezeReport {
         self.affected.write_row(formatter, "affected matches")?;
         self.unaffected.write_row(formatter, "unaffected matches")?;
         self.control.write_row(formatter, "equal windows without a fault")?;
+        self.unprotected.write_row(formatter, "control: the unprotected binary")?;
         self.whole_run.write_row(formatter, "every match, whole run")?;
         self.paused.write_row(formatter, &format!("matches hit by {} pauses", self.pause_count))?;
+        for (kind, summary) in self.by_kind.iter().filter(|_| self.by_kind.len() > 1) {
+            let label = format!("{} ({} times)", kind.get_label(), summary.failure_count);
+            summary.affected.write_row(formatter, &label)?;
+            summary.unaffected.write_row(formatter, "  unaffected")?;
+        }
         if (2..=MAX_LISTED_FAILURE_COUNT).contains(&self.failures.len()) {
             for failure in &self.failures {
                 failure.affected.write_row(formatter, &format!("{:.41}", failure.description))?;
@@ -265,14 +321,15 @@ impl fmt::Display for FreezeReport {
                 failure.unaffected.write_row(formatter, &label)?;
             }
         }
+        if self.unprotected.count > 0 {
+            writeln!(
+                formatter,
+                "  excess of the control's p99 over {QUIET_CONTROL_MILLISECONDS} ms, added to the limits of T2 to T5: {:.1} ms",
+                self.get_control_excess()
+            )?;
+        }
         for (cause, breakdown) in &self.breakdown {
-            let title =
-                format!("Stages in ms, {cause} ({:.1} MiB seeded)", breakdown.mean_seeded_mib);
-            Distribution::write_heading(formatter, &title)?;
-            breakdown.detection.write_row(formatter, "detection")?;
-            breakdown.seeding.write_row(formatter, "seeding, after detection")?;
-            breakdown.claim.write_row(formatter, "claim")?;
-            breakdown.resumption.write_row(formatter, "first output")?;
+            breakdown.write_table(formatter, cause)?;
         }
         Distribution::write_heading(formatter, "Play in ms")?;
         self.input_latency.write_row(formatter, "input to update")?;

@@ -7,8 +7,10 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
+use super::declared::EARLY_TOLERANCE;
+use super::stages::collect_successor_epochs;
 use super::staging::compute_restaging_time;
-use crate::recording::{AffectedMatch, FaultRecord, MatchRecording, Recording};
+use crate::recording::{AffectedMatch, FailureKind, FaultRecord, MatchRecording, Recording};
 
 /// Losses of members that are at most this far apart belong to one failure.
 const FAILURE_SEPARATION: Duration = Duration::from_secs(1);
@@ -36,6 +38,7 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
                 started_at.0 as f64 / 1e9,
                 (last_loss_at - started_at).as_millis()
             ),
+            kind: Some(FailureKind::Host),
             started_at,
             ended_at: last_loss_at + MAX_FAILURE_WINDOW,
             affected_matches: burst.iter().map(|(_, affected)| affected.clone()).collect(),
@@ -46,6 +49,28 @@ pub fn infer_faults(recording: &Recording) -> Vec<FaultRecord> {
         fault.restaging_time = compute_restaging_time(recording, fault);
     }
     faults
+}
+
+/// Finds the affected matches of each second death: those that lost a member in its window, which
+/// the first death does not explain. A listing between the deaths would delay the second.
+pub fn attribute_second_deaths(recording: &mut Recording) {
+    let explained_epochs = collect_successor_epochs(&recording.faults);
+    let mut losses = Vec::new();
+    for recorded in &recording.matches {
+        for (epoch, lost_at) in find_member_losses(recorded) {
+            if !explained_epochs.contains(&(recorded.name.as_str(), epoch.get_next().0)) {
+                losses.push((lost_at, AffectedMatch { name: recorded.name.clone(), epoch }));
+            }
+        }
+    }
+    for fault in recording.faults.iter_mut().filter(|it| it.kind == Some(FailureKind::SecondDeath))
+    {
+        let is_in_window = |lost_at: WallTime| {
+            fault.started_at - lost_at <= EARLY_TOLERANCE && lost_at < fault.ended_at
+        };
+        let caused = losses.iter().filter(|(lost_at, _)| is_in_window(*lost_at));
+        fault.affected_matches = caused.map(|(_, affected)| affected.clone()).collect();
+    }
 }
 
 /// Returns the time at which each epoch of the match lost a member. The players' clock is used

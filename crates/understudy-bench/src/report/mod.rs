@@ -1,5 +1,6 @@
 //! The result of a benchmark, as text, JSON and SVG plots.
 
+pub mod balance;
 pub mod declared;
 pub mod distribution;
 pub mod freeze;
@@ -9,7 +10,10 @@ pub mod operations;
 pub mod overhead;
 pub mod plot;
 pub mod promises;
+pub mod stages;
 pub mod staging;
+pub mod sweep;
+mod targets;
 
 #[cfg(test)]
 mod tests;
@@ -21,11 +25,14 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::recording::Recording;
-use freeze::FreezeReport;
+use balance::BalanceSample;
+use distribution::Distribution;
+use freeze::{FreezeReport, collect_unprotected_samples};
 use memory::ResourceSample;
 use operations::OperationReport;
 use overhead::{LatencyReport, UsageRow};
 use promises::Verdict;
+use sweep::SweepReport;
 
 const REPORT_FORMAT_VERSION: u32 = 1;
 
@@ -54,6 +61,10 @@ pub struct Report {
     pub verdict: Verdict,
     /// The freeze.
     pub freeze: Option<FreezeReport>,
+    /// The freeze as a function of one parameter.
+    pub sweep: Option<SweepReport>,
+    /// The load of the hosts before, in and after a storm of pauses.
+    pub balance: Vec<BalanceSample>,
     /// The starts and stops of matches.
     pub operations: OperationReport,
     /// The added latency.
@@ -81,6 +92,8 @@ impl Default for Report {
             core_count: crate::count_cores(),
             verdict: Verdict::default(),
             freeze: None,
+            sweep: None,
+            balance: Vec::new(),
             operations: OperationReport::default(),
             latency: None,
             usage: Vec::new(),
@@ -109,6 +122,15 @@ impl Report {
         self.freeze.insert(freeze).clone()
     }
 
+    /// Adds the freeze in `control`, a recording of the unprotected binary, in windows as long as
+    /// those of the faults of [`Report::add_recording`].
+    pub fn add_control(&mut self, control: &Recording) {
+        if let Some((freeze, recording)) = self.freeze.as_mut().zip(self.recording.as_ref()) {
+            let samples = collect_unprotected_samples(control, recording.list_window_lengths());
+            freeze.unprotected = Distribution::summarize_samples(samples);
+        }
+    }
+
     /// Adds a figure that should be at most `limit`.
     pub fn add_target(&mut self, name: &str, value: f64, limit: f64) {
         self.targets.push(TargetResult { name: name.into(), value, limit, is_met: value <= limit });
@@ -133,6 +155,12 @@ impl Report {
                     plot::draw_failures(recording, directory)?;
                 }
             }
+            if let Some(sweep) = &self.sweep {
+                plot::draw_sweep(sweep, &directory.join("sweep.svg"))?;
+                for point in &sweep.points {
+                    point.report.write_files(&directory.join(&point.directory_name))?;
+                }
+            }
             if let Some(latency) = &self.latency {
                 plot::draw_latencies(latency, directory)?;
             }
@@ -149,6 +177,12 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(freeze) = &self.freeze {
             freeze.fmt(formatter)?;
+        }
+        if let Some(sweep) = &self.sweep {
+            sweep.fmt(formatter)?;
+        }
+        if !self.balance.is_empty() {
+            balance::write_balance_table(formatter, &self.balance)?;
         }
         self.operations.fmt(formatter)?;
         if let Some(latency) = &self.latency {

@@ -12,6 +12,7 @@ use super::freeze::FreezeSamples;
 use super::memory::{Figure, ResourceSample};
 use super::overhead::LatencyReport;
 use super::staging::{count_unstaged, list_freezes};
+use super::sweep::{SweepPoint, SweepReport};
 use crate::history::latency::{LatencyHistogram, Measurements};
 use crate::recording::Recording;
 
@@ -41,7 +42,7 @@ struct Plot<'a> {
     title: &'a str,
     x_label: &'a str,
     y_label: &'a str,
-    format_x: fn(&f64) -> String,
+    format_x: &'a dyn Fn(&f64) -> String,
     series: Vec<Series>,
 }
 
@@ -66,7 +67,7 @@ impl Plot<'_> {
             .max_light_lines(0)
             .x_desc(self.x_label)
             .y_desc(self.y_label)
-            .x_label_formatter(&self.format_x)
+            .x_label_formatter(self.format_x)
             .label_style(("sans-serif", 15))
             .draw()?;
         for (series, &color) in self.series.iter().zip(COLORS.iter().cycle()) {
@@ -98,12 +99,7 @@ fn format_number(value: &f64) -> String {
 
 /// Draws the distribution of the freeze, pooled over the faults of `recording`.
 pub fn draw_freezes(recording: &Recording, path: &Path) -> Result<()> {
-    let mut pooled = FreezeSamples::default();
-    for fault in &recording.faults {
-        let samples = FreezeSamples::collect_samples(recording, fault);
-        pooled.affected.extend(samples.affected);
-        pooled.unaffected.extend(samples.unaffected);
-    }
+    let pooled = FreezeSamples::pool_samples(recording, &recording.faults);
     let groups = [("unaffected matches", pooled.unaffected), ("affected matches", pooled.affected)];
     let series = groups.map(|(label, mut samples)| {
         samples.sort_by(f64::total_cmp);
@@ -119,7 +115,7 @@ pub fn draw_freezes(recording: &Recording, path: &Path) -> Result<()> {
         title,
         x_label: "percentile of matches",
         y_label: "longest gap (ms)",
-        format_x: format_number,
+        format_x: &format_number,
         series: series.into(),
     }
     .draw_file(path)
@@ -160,7 +156,7 @@ pub fn draw_gaps(recording: &Recording, path: &Path) -> Result<()> {
         title: "Gaps between updates",
         x_label: "time (s)",
         y_label: "gap (ms)",
-        format_x: format_number,
+        format_x: &format_number,
         series,
     }
     .draw_file(path)
@@ -205,13 +201,52 @@ pub fn draw_failures(recording: &Recording, directory: &Path) -> Result<()> {
                 title: &format!("Failure {number}: {} lost members", fault.affected_matches.len()),
                 x_label: "time since the failure (s)",
                 y_label: "matches",
-                format_x: format_number,
+                format_x: &format_number,
                 series: counters.iter().map(collect_series).collect(),
             }
             .draw_file(&directory.join(format!("failure-{number}{suffix}.svg")))?;
         }
     }
     Ok(())
+}
+
+/// Draws the freeze at each value of a sweep, from its worst run. The values are evenly spaced.
+pub fn draw_sweep(sweep: &SweepReport, path: &Path) -> Result<()> {
+    let mut values: Vec<f64> = sweep.points.iter().map(|point| point.value).collect();
+    values.sort_by(f64::total_cmp);
+    values.dedup();
+    type Statistic = fn(&SweepPoint) -> Option<f64>;
+    let get_p99: Statistic = |point| Some(point.summary.as_ref()?.affected.p99_ms.0);
+    let get_p50: Statistic = |point| Some(point.summary.as_ref()?.affected.p50_ms.0);
+    let get_control: Statistic =
+        |point| (point.unprotected.count > 0).then_some(point.unprotected.p99_ms.0);
+    let collect_series = |(label, build, get_statistic): (&str, &str, Statistic)| {
+        let find_worst = |(index, &value): (usize, &f64)| {
+            let runs = sweep.points.iter().filter(|it| it.value == value && it.build == build);
+            Some((index as f64, runs.filter_map(get_statistic).reduce(f64::max)?))
+        };
+        let points = values.iter().enumerate().filter_map(find_worst).collect();
+        Series { label: label.into(), points, is_line: true }
+    };
+    let series = [
+        ("p99", "current", get_p99),
+        ("p50", "current", get_p50),
+        ("unprotected control, p99", "current", get_control),
+        ("baseline, p99", "baseline", get_p99),
+        ("baseline, p50", "baseline", get_p50),
+    ];
+    let format_x = |x: &f64| {
+        let value = values.get(x.round() as usize).filter(|_| (x - x.round()).abs() < 1e-6);
+        value.map(format_number).unwrap_or_default()
+    };
+    Plot {
+        title: "Freeze of the affected matches",
+        x_label: sweep.parameter,
+        y_label: "longest gap (ms)",
+        format_x: &format_x,
+        series: series.into_iter().map(collect_series).filter(|it| !it.points.is_empty()).collect(),
+    }
+    .draw_file(path)
 }
 
 /// Draws `update-latency.svg` and `reply-latency.svg` in `directory`.
@@ -235,7 +270,7 @@ pub fn draw_latencies(report: &LatencyReport, directory: &Path) -> Result<()> {
             title,
             x_label: "percentile",
             y_label: "latency (ms)",
-            format_x,
+            format_x: &format_x,
             series: series.collect(),
         }
         .draw_file(&directory.join(file_name))?;
@@ -260,7 +295,7 @@ pub fn draw_memory(samples: &[ResourceSample], directory: &Path) -> Result<()> {
     ];
     for (file_name, title, series) in charts {
         let y_label = "proportional set size (MiB)";
-        Plot { title, x_label: "time (s)", y_label, format_x: format_number, series }
+        Plot { title, x_label: "time (s)", y_label, format_x: &format_number, series }
             .draw_file(&directory.join(file_name))?;
     }
     Ok(())

@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
+use understudy_operator::api::Failover;
 use understudy_protocol::ids::Epoch;
+use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
 use super::Report;
+use super::balance::{BalanceSample, HostLoad};
 use super::declared::{DeclaredFault, attribute_losses};
 use super::distribution::Distribution;
-use super::inference::infer_faults;
+use super::inference::{attribute_second_deaths, infer_faults};
 use crate::history::timeline::Stall;
 use crate::history::violation::ViolationKind;
 use crate::recording::{
-    AffectedMatch, FaultRecord, HostRecording, MatchRecording, Members, Recording, StagingSample,
+    AffectedMatch, FailureKind, FaultRecord, HostRecording, MatchRecording, Members, Recording,
+    StagingSample,
 };
 
 fn get_time(milliseconds: u64) -> WallTime {
@@ -229,8 +233,9 @@ fn declared_faults_explain_only_the_losses_on_their_hosts() {
         let samples = (0..60).map(create_sample).collect();
         recording.hosts.insert(host.into(), HostRecording { rack: rack.into(), samples });
     }
-    let declare_fault =
-        |time, name: &str| [DeclaredFault { started_at: get_time(time), names: vec![name.into()] }];
+    let declare_fault = |time, name: &str| {
+        [DeclaredFault { started_at: get_time(time), names: vec![name.into()], kind: None }]
+    };
 
     let notes = attribute_losses(
         &mut recording,
@@ -246,4 +251,100 @@ fn declared_faults_explain_only_the_losses_on_their_hosts() {
 
     attribute_losses(&mut recording, &declare_fault(40_000, "rack-1"), &[]).unwrap();
     assert_eq!(recording.problems, ["no match lost a member at the failure 40.0 rack-1"]);
+}
+
+fn list_targets(report: &Report) -> Vec<(&str, f64, f64)> {
+    report.targets.iter().map(|it| (it.name.as_str(), it.value.round(), it.limit)).collect()
+}
+
+#[test]
+fn each_kind_of_failure_has_its_targets_with_the_excess_of_the_control() {
+    let evaluate_freeze = |control_gap: u64| {
+        let matches = vec![
+            create_match("a", &[(10_000, Some(10_110))]),
+            create_match("b", &[(30_000, Some(30_300))]),
+        ];
+        let faults = vec![
+            FaultRecord { kind: Some(FailureKind::Host), ..create_fault(10_010, "a") },
+            FaultRecord { kind: Some(FailureKind::EtcdLeader), ..create_fault(30_010, "b") },
+        ];
+        // The second gap is after the two windows of 10 s.
+        let control_gaps = [(15_000, Some(15_000 + control_gap)), (25_000, Some(25_900))];
+        let mut report = Report::default();
+        report.add_recording(create_recording(matches, faults));
+        report.add_control(&create_recording(vec![create_match("a", &control_gaps)], Vec::new()));
+        report.add_freeze_targets(None, |_| true);
+        report
+    };
+    assert_eq!(
+        list_targets(&evaluate_freeze(55)),
+        [
+            ("T2 host: freeze p99 (ms)", 110.0, 115.0),
+            ("T2 host: freeze max (ms)", 110.0, 215.0),
+            ("T5 host: unaffected p99 (ms)", 36.0, 85.0),
+            ("T4 etcd leader: freeze p99 (ms)", 300.0, 365.0),
+            ("T4 etcd leader: freeze max (ms)", 300.0, 1015.0),
+            ("T5 etcd leader: unaffected p99 (ms)", 36.0, 85.0),
+        ]
+    );
+    let first_target = &evaluate_freeze(38).targets[0];
+    assert_eq!((first_target.limit, first_target.is_met), (100.0, false));
+}
+
+#[test]
+fn time_after_detection_lasts_until_the_players_have_an_update() {
+    let mut recorded = create_match("a", &[(10_000, Some(10_100))]);
+    recorded.reconfigurations.push(Failover {
+        epoch: 2,
+        cause: ReconfigurationCause::PrimaryLost,
+        primary: "host-2".into(),
+        backup: "host-3".into(),
+        completed_at: std::time::UNIX_EPOCH + Duration::from_millis(10_080),
+        detected_seconds: 0.05,
+        seeded_seconds: 0.052,
+        claimed_seconds: 0.059,
+        resumed_seconds: 0.06,
+        freeze_seconds: 0.06,
+        seeded_bytes: 1 << 19,
+        drift_step: None,
+    });
+    let recording = create_recording(vec![recorded], vec![create_fault(10_020, "a")]);
+    let breakdown = &Report::default().add_recording(recording).breakdown["primary lost"];
+    let stages = [breakdown.claim, breakdown.delivery, breakdown.after_detection];
+    assert_eq!(stages.map(|stage| stage.max_ms.0.round()), [7.0, 20.0, 30.0]);
+    assert_eq!(breakdown.max_seeded_mib, 0.5);
+}
+
+#[test]
+fn second_death_affects_the_matches_whose_loss_the_first_does_not_explain() {
+    let matches = vec![
+        create_match("both", &[(9990, Some(10_100)), (10_290, Some(11_000))]),
+        create_match("first", &[(9990, Some(10_100))]),
+        create_match("later", &[(40_000, Some(40_100))]),
+    ];
+    let mut first = create_fault(10_000, "both");
+    first.affected_matches.push(AffectedMatch { name: "first".into(), epoch: Epoch(1) });
+    let second = FaultRecord {
+        kind: Some(FailureKind::SecondDeath),
+        affected_matches: Vec::new(),
+        ..create_fault(10_300, "")
+    };
+    let mut recording = create_recording(matches, vec![first, second]);
+    attribute_second_deaths(&mut recording);
+    let expected = AffectedMatch { name: "both".into(), epoch: Epoch(2) };
+    assert_eq!(recording.faults[1].affected_matches, [expected]);
+}
+
+#[test]
+fn imbalance_is_the_largest_distance_from_the_mean() {
+    let compute_imbalance = |counts: [usize; 4]| {
+        let create_host = |(index, primary_count): (usize, usize)| {
+            (index.to_string(), HostLoad { primary_count, member_count: 2 * primary_count })
+        };
+        let hosts = counts.into_iter().enumerate().map(create_host).collect();
+        BalanceSample { label: String::new(), hosts }.compute_imbalance()
+    };
+    assert_eq!(compute_imbalance([5, 5, 5, 5]), 0.0);
+    assert_eq!(compute_imbalance([0, 4, 4, 4]), 100.0);
+    assert_eq!(compute_imbalance([10, 10, 8, 12]), 20.0);
 }

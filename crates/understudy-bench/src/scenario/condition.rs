@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
+use futures_util::TryFutureExt;
 use rustix::process::{Signal, kill_process_group};
 use tokio::time::sleep;
 
@@ -143,7 +144,7 @@ async fn measure_loss(
     Ok(measurements)
 }
 
-/// Cordons hosts of spares in turn, so that their spares are staged anew on other hosts.
+/// Drains hosts of spares in turn, so that their spares are staged anew on other hosts.
 async fn measure_staging(
     experiment: &mut Experiment<'_>,
     trial: &Trial<'_>,
@@ -157,25 +158,27 @@ async fn measure_staging(
         let host = experiment.matches.iter().find_map(|info| info.spare.clone());
         let host = host.context("no match has a spare")?;
         let mut staged_bytes = meter.read_staged_bytes().await?;
-        client.set_cordoned(&host, true).await?;
-        let cordoned_at = Instant::now();
-        loop {
-            sleep(STAGING_SAMPLE_INTERVAL).await;
-            let samples = experiment.load.take_measurements().await?;
-            let previous_bytes =
-                std::mem::replace(&mut staged_bytes, meter.read_staged_bytes().await?);
-            if staged_bytes > previous_bytes {
-                measurements.merge_measurements(&samples);
-            } else if (client.list_matches().await?.iter())
-                .all(|info| info.spare.as_ref().is_some_and(|spare| *spare != host))
-            {
-                break;
+        let drained_at = Instant::now();
+        let sample_staging = async {
+            loop {
+                sleep(STAGING_SAMPLE_INTERVAL).await;
+                let samples = experiment.load.take_measurements().await?;
+                let previous_bytes =
+                    std::mem::replace(&mut staged_bytes, meter.read_staged_bytes().await?);
+                if staged_bytes > previous_bytes {
+                    measurements.merge_measurements(&samples);
+                } else if (client.list_matches().await?.iter())
+                    .all(|info| info.spare.as_ref().is_some_and(|spare| *spare != host))
+                {
+                    return Ok(());
+                }
+                ensure!(
+                    drained_at.elapsed() < SETTLE_TIMEOUT,
+                    "the spares of {host} were not staged elsewhere within {SETTLE_TIMEOUT:?}"
+                );
             }
-            ensure!(
-                cordoned_at.elapsed() < SETTLE_TIMEOUT,
-                "the spares of {host} were not staged elsewhere within {SETTLE_TIMEOUT:?}"
-            );
-        }
+        };
+        tokio::try_join!(client.drain_host(&host).err_into(), sample_staging)?;
         client.set_cordoned(&host, false).await?;
     }
     Ok(measurements)

@@ -3,22 +3,24 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use arena::profile::Profile;
+use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep};
 
+use super::control::ControlOptions;
 use super::{ClusterArguments, Environment, get_default_match_count, parse_seconds};
 use crate::experiment::Experiment;
 use crate::faults::fail_with_etcd_leader;
 use crate::load::plan::{LoadOptions, MatchPlan};
-use crate::recording::Recording;
+use crate::recording::{FailureKind, Recording};
 use crate::report::Report;
-use crate::report::freeze::FreezeReport;
+use crate::report::inference::attribute_second_deaths;
 use crate::testbed::{ArbiterKind, DiskContent, Testbed};
 
 /// The host that holds a member of every match of a concentrated load.
 const VICTIM_INDEX: usize = 0;
 const CONCENTRATED_HOST_COUNT: usize = 25;
+/// Two deaths leave a choice of hosts for the three copies of a match.
+const SECOND_DEATH_HOST_COUNT: usize = 6;
 
 /// The options of the failover benchmark.
 #[derive(Debug, Clone, clap::Args)]
@@ -29,6 +31,9 @@ pub struct FailoverArguments {
     /// The load.
     #[command(flatten)]
     pub load: LoadOptions,
+    /// The control.
+    #[command(flatten)]
+    pub control: ControlOptions,
     /// The number of failures, one after another
     #[arg(long = "failures", value_name = "N", default_value = "5")]
     pub failure_count: NonZeroUsize,
@@ -38,6 +43,12 @@ pub struct FailoverArguments {
     /// Fail the etcd leader at the same time
     #[arg(long = "with-etcd-leader", requires = "arbiter")]
     pub fails_etcd_leader: bool,
+    /// Pause each host for this long instead of failing it
+    #[arg(long = "pause", value_name = "SECONDS", value_parser = parse_seconds, conflicts_with_all = ["fails_racks", "fails_etcd_leader"])]
+    pub pause_duration: Option<Duration>,
+    /// Let the host that shares the most matches with the failed one die this much later
+    #[arg(long = "second-death", value_name = "SECONDS", value_parser = parse_seconds, conflicts_with_all = ["fails_racks", "fails_etcd_leader", "pause_duration"])]
+    pub second_death_delay: Option<Duration>,
     /// Before each failure start new matches, half with their primary on the failing host and half with their backup
     #[arg(long = "concentrate", conflicts_with = "fails_racks")]
     pub is_concentrated: bool,
@@ -59,17 +70,31 @@ pub struct FailoverArguments {
 
 impl FailoverArguments {
     /// Returns the defaults for five host failures.
-    pub fn new(cluster: ClusterArguments, load: LoadOptions) -> Self {
+    pub fn new(cluster: ClusterArguments, load: LoadOptions, control: ControlOptions) -> Self {
         Self {
             cluster,
             load,
+            control,
             failure_count: const { NonZeroUsize::new(5).unwrap() },
             fails_racks: false,
             fails_etcd_leader: false,
+            pause_duration: None,
+            second_death_delay: None,
             is_concentrated: false,
             bystander_count: 0,
             match_age: Duration::from_secs(2),
             interval: Duration::from_secs(2),
+        }
+    }
+
+    /// Returns the kind of the failures that these options measure.
+    pub fn get_failure_kind(&self) -> FailureKind {
+        match self {
+            Self { second_death_delay: Some(_), .. } => FailureKind::SecondDeath,
+            Self { pause_duration: Some(_), .. } => FailureKind::Pause,
+            Self { fails_etcd_leader: true, .. } => FailureKind::EtcdLeader,
+            Self { fails_racks: true, .. } => FailureKind::Rack,
+            _ => FailureKind::Host,
         }
     }
 
@@ -83,15 +108,53 @@ impl FailoverArguments {
         } else {
             vec![host_index]
         };
-        if self.fails_etcd_leader {
-            fail_with_etcd_leader(experiment, &host_indexes).await?;
+        if let Some(delay) = self.second_death_delay {
+            fail_two_hosts(experiment, host_index, delay).await?;
+        } else if let Some(duration) = self.pause_duration {
+            experiment.refresh_matches().await?;
+            experiment.pause_host(host_index, duration).await?;
+            experiment.await_recovery().await?;
         } else {
-            experiment.fail_hosts(&host_indexes, DiskContent::Empty).await?;
+            let outcome = if self.fails_etcd_leader {
+                fail_with_etcd_leader(experiment, &host_indexes).await
+            } else {
+                experiment.fail_hosts(&host_indexes, DiskContent::Empty).await
+            };
+            // A failure from which the cluster did not recover counts too.
+            if let Ok(fault) = experiment.get_fault() {
+                fault.kind = Some(self.get_failure_kind());
+            }
+            outcome?;
         }
         let fault = experiment.get_fault()?;
-        eprintln!("Recovered {} matches from {}", fault.affected_matches.len(), fault.description);
+        eprintln!("Recovered from {}", fault.description);
         Ok(())
     }
+}
+
+/// Lets the host `first_index` die, and after `delay` the host that shared the most matches with it.
+async fn fail_two_hosts(
+    experiment: &mut Experiment<'_>,
+    first_index: usize,
+    delay: Duration,
+) -> Result<()> {
+    experiment.refresh_matches().await?;
+    let affected_matches = experiment.list_affected_matches(&[first_index]);
+    let count_shared_matches = |&index: &usize| {
+        let matches = experiment.list_affected_matches(&[index]);
+        matches.iter().filter(|affected| affected_matches.contains(affected)).count()
+    };
+    let other_indexes = (0..experiment.testbed.list_hosts().len()).filter(|&it| it != first_index);
+    let second_index =
+        other_indexes.max_by_key(count_shared_matches).context("the cluster has one host")?;
+    experiment.stop_hosts("silent death", &[first_index])?;
+    experiment.get_fault()?.kind = Some(FailureKind::Host);
+    sleep(delay).await;
+    experiment.testbed.stop_host(second_index)?;
+    let name = &experiment.testbed.list_hosts()[second_index].name;
+    experiment.record_fault(format!("second death: {name}"), Vec::new()).kind =
+        Some(FailureKind::SecondDeath);
+    experiment.replace_hosts(&[first_index, second_index], DiskContent::Empty).await
 }
 
 /// Measures the freeze when hosts or racks die silently and come back empty.
@@ -100,7 +163,11 @@ pub async fn run_failover(
     arguments: &FailoverArguments,
     report: &mut Report,
 ) -> Result<()> {
-    let default_host_count = if arguments.is_concentrated { CONCENTRATED_HOST_COUNT } else { 4 };
+    let default_host_count = match arguments {
+        FailoverArguments { is_concentrated: true, .. } => CONCENTRATED_HOST_COUNT,
+        FailoverArguments { second_death_delay: Some(_), .. } => SECOND_DEATH_HOST_COUNT,
+        _ => 4,
+    };
     let options =
         arguments.cluster.create_options(environment, default_host_count, ArbiterKind::Builtin)?;
     ensure!(
@@ -109,7 +176,7 @@ pub async fn run_failover(
     );
     let mut testbed = environment.start_testbed(options).await?;
 
-    let recording = if arguments.is_concentrated {
+    let (mut recording, plans) = if arguments.is_concentrated {
         let rounds = Rounds {
             cluster: &arguments.cluster,
             load: &arguments.load,
@@ -117,11 +184,12 @@ pub async fn run_failover(
             bystander_count: arguments.bystander_count,
             match_age: arguments.match_age,
         };
-        rounds
+        let recording = rounds
             .run_rounds(&mut testbed, async |experiment| {
                 arguments.inject_failure(experiment, VICTIM_INDEX).await
             })
-            .await?
+            .await?;
+        (recording, rounds.plan_round(&testbed, 0))
     } else {
         let plans = arguments.load.plan_matches("match", get_default_match_count());
         eprintln!("Starting {} matches", plans.len());
@@ -136,45 +204,12 @@ pub async fn run_failover(
             Ok(())
         };
         let outcome = inject_failures.await;
-        experiment.load.finish_load(outcome).await?
+        (experiment.load.finish_load(outcome).await?, plans)
     };
-    let freeze = report.add_recording(recording);
-    add_freeze_targets(report, &freeze, arguments.load.profile, arguments.fails_racks);
-    Ok(())
-}
-
-/// Compares `freeze` with the targets for failures of hosts or of racks.
-pub fn add_freeze_targets(
-    report: &mut Report,
-    freeze: &FreezeReport,
-    profile: Option<Profile>,
-    fails_racks: bool,
-) {
-    let (name, p99_limit, max_limit) = match profile {
-        _ if fails_racks => ("T4", 1000.0, Some(3000.0)),
-        Some(Profile::Large | Profile::Skewed) => ("T3", 500.0, None),
-        _ => ("T2", 300.0, Some(500.0)),
-    };
-    if freeze.affected.count > 0 {
-        report.add_target(&format!("{name} freeze p99 (ms)"), freeze.affected.p99_ms.0, p99_limit);
-        if let Some(limit) = max_limit {
-            report.add_target(&format!("{name} freeze max (ms)"), freeze.affected.max_ms.0, limit);
-        }
-    }
-    if freeze.unaffected.count > 0 {
-        report.add_target(
-            "T5 freeze of unaffected matches p99 (ms)",
-            freeze.unaffected.p99_ms.0,
-            100.0,
-        );
-    }
-    if let Some(restaging) = freeze.get_longest_restaging() {
-        report.add_target(
-            "T6 time until staged again (s)",
-            restaging.0 / 1e3,
-            if fails_racks { 120.0 } else { 30.0 },
-        );
-    }
+    drop(testbed);
+    attribute_second_deaths(&mut recording);
+    report.add_recording(recording);
+    arguments.control.evaluate_freeze(environment, &arguments.load, &plans, report).await
 }
 
 /// The options of the drain benchmark.
@@ -185,6 +220,8 @@ pub struct DrainArguments {
     pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
+    #[command(flatten)]
+    control: ControlOptions,
     /// The number of drains, each with new matches
     #[arg(long = "drains", value_name = "N", default_value = "3")]
     drain_count: NonZeroUsize,
@@ -203,7 +240,7 @@ pub async fn run_drain(
     let mut longest_drain = Duration::ZERO;
     let drain_victim = async |experiment: &mut Experiment<'_>| {
         experiment.refresh_matches().await?;
-        experiment.record_host_fault("drain", &[VICTIM_INDEX]);
+        experiment.record_host_fault("drain", &[VICTIM_INDEX]).kind = Some(FailureKind::Drain);
         let (client, started_at) = (experiment.testbed.get_client().clone(), Instant::now());
         client.drain_host(&name).await?;
         longest_drain = longest_drain.max(started_at.elapsed());
@@ -220,9 +257,11 @@ pub async fn run_drain(
         bystander_count: 0,
         match_age: Duration::from_secs(2),
     };
-    let freeze = report.add_recording(rounds.run_rounds(&mut testbed, drain_victim).await?);
+    report.add_recording(rounds.run_rounds(&mut testbed, drain_victim).await?);
+    let plans = rounds.plan_round(&testbed, 0);
+    drop(testbed);
     if report.problems.is_empty() {
-        report.add_target("T5 freeze during a drain p99 (ms)", freeze.affected.p99_ms.0, 100.0);
+        arguments.control.evaluate_freeze(environment, &arguments.load, &plans, report).await?;
         report.add_target("longest drain (s)", longest_drain.as_secs_f64(), 20.0);
     }
     Ok(())

@@ -5,7 +5,6 @@ use std::future::pending;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 use std::pin::pin;
-use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -16,8 +15,9 @@ use understudy_operator::api::{HostInfo, HostState};
 use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_protocol::time::WallTime;
 
+use super::share::Share;
 use super::{get_default_match_count, parse_seconds, parse_unix_time};
-use crate::clock::read_wall_time;
+use crate::clock::{read_wall_time, sleep_until_time};
 use crate::load::Load;
 use crate::load::churn::run_churn;
 use crate::load::operations::OperationLog;
@@ -34,39 +34,6 @@ use crate::testbed::Executables;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 const START_FILE_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// One of several equal parts of the matches, written `INDEX/COUNT`.
-#[derive(Debug, Clone, Copy)]
-struct Share {
-    index: usize,
-    count: usize,
-}
-
-impl Share {
-    /// Returns the items that belong to this share.
-    fn select_items<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
-        items.into_iter().skip(self.index).step_by(self.count)
-    }
-
-    /// Returns the times of this share, if all shares together have `rate` per second from `origin` on.
-    fn schedule_times(self, origin: WallTime, rate: f64) -> impl Iterator<Item = WallTime> {
-        self.select_items(0u32..)
-            .map(move |index| origin + Duration::from_secs_f64(f64::from(index) / rate))
-    }
-}
-
-impl FromStr for Share {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_share = |(index, count): (&str, &str)| {
-            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
-        };
-        let share =
-            text.split_once('/').and_then(parse_share).filter(|share| share.index < share.count);
-        share.ok_or("expected INDEX/COUNT, with INDEX from 0 to COUNT - 1")
-    }
-}
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {
     let rate = text.parse().ok().filter(|rate| (0.01..=1e6).contains(rate));
@@ -137,10 +104,6 @@ struct ShareRun<'a> {
     /// The hosts that this share samples.
     hosts: Vec<HostInfo>,
     log: OperationLog,
-}
-
-async fn sleep_until_time(time: WallTime) {
-    sleep(time - read_wall_time()).await;
 }
 
 impl ShareRun<'_> {

@@ -22,7 +22,7 @@ use crate::testbed::usage::CpuMeter;
 use crate::testbed::{ArbiterKind, SETTLE_TIMEOUT};
 use crate::wait::wait_until;
 
-const DEFAULT_PING_RATE: u32 = 60;
+const DEFAULT_PING_RATE: f32 = 60.0;
 /// Lets the joins and the first staging pass end before the measurement.
 pub(super) const WARM_UP_TIME: Duration = Duration::from_secs(2);
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -216,9 +216,9 @@ async fn wait_for_match_clocks(experiment: &mut Experiment<'_>) -> Result<()> {
 
 fn add_latency_targets(report: &mut Report, latency: &LatencyReport) {
     let normal = &latency.protected[0];
-    report.add_target("T7 added to tick updates p99 (ms)", normal.added_update.p99_ms.0, 2.0);
+    report.add_target("T7 added to tick updates p99 (ms)", normal.added_update.p99_ms.0, 1.0);
     if normal.reply.count > 0 {
-        report.add_target("T7 added to replies p99 (ms)", normal.added_reply.p99_ms.0, 5.0);
+        report.add_target("T7 added to replies p99 (ms)", normal.added_reply.p99_ms.0, 4.0);
     }
     for row in latency.protected.iter().filter(|row| row.injected_stall.count > 0) {
         let label = row.condition.trim_start_matches("protected, ");

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use arena::profile::Profile;
 use understudy_protocol::time::WallTime;
 
-use super::failover::add_freeze_targets;
 use super::parse_unix_time;
-use crate::recording::Recording;
+use crate::recording::{FailureKind, Recording};
 use crate::report::Report;
 use crate::report::declared::{DeclaredFault, attribute_losses};
 use crate::report::inference::infer_faults;
@@ -15,7 +15,7 @@ use crate::report::inference::infer_faults;
 fn parse_fault(text: &str) -> Result<DeclaredFault, &'static str> {
     let (time, names) = text.split_once('@').unwrap_or((text, ""));
     let names = names.split_terminator(',').map(str::to_owned).collect();
-    Ok(DeclaredFault { started_at: parse_unix_time(time)?, names })
+    Ok(DeclaredFault { started_at: parse_unix_time(time)?, names, kind: None })
 }
 
 /// The options of a merge.
@@ -27,22 +27,31 @@ pub struct MergeArguments {
     /// A failure, optionally with its hosts or racks [default: every burst of lost members]
     #[arg(long = "failure-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
     failures: Vec<DeclaredFault>,
+    /// The same for a failure in which the etcd leader died too
+    #[arg(long = "failure-with-etcd-leader-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
+    leader_failures: Vec<DeclaredFault>,
     /// A pause, optionally with its hosts or racks; pauses are reported apart from the failures
     #[arg(long = "pause-at", value_name = "UNIX_SECONDS[@NAME,...]", value_parser = parse_fault)]
     pauses: Vec<DeclaredFault>,
     /// An interval in which the conditions of P5 did not hold, such as a partition
     #[arg(long = "blocked", num_args = 2, value_names = ["START", "END"], value_parser = parse_unix_time)]
     blocked_times: Vec<WallTime>,
-    /// Compare with the targets for a rack instead of those for a host
+    /// The recordings of `bench control`
+    #[arg(long = "control", value_name = "FILE", num_args = 1..)]
+    control_files: Vec<PathBuf>,
+    /// The profile of the load, which selects the targets [default: full]
+    #[arg(long, value_enum)]
+    profile: Option<Profile>,
+    /// Count every failure of a host as one of a rack, also if it names no rack
     #[arg(long = "rack")]
     fails_racks: bool,
 }
 
-/// Merges recordings into one report. A file that cannot be read becomes a problem of the report.
-pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> {
+/// Merges the recordings at `paths`. A file that cannot be read becomes a problem of `report`.
+fn merge_files(paths: &[PathBuf], report: &mut Report) -> Result<Recording> {
     let mut recording = Recording::default();
     let mut errors = Vec::new();
-    for path in &arguments.files {
+    for path in paths {
         match Recording::read_file(path) {
             Ok(share) => recording
                 .merge_recording(share)
@@ -50,20 +59,38 @@ pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> 
             Err(error) => errors.push(error),
         }
     }
-    if errors.len() == arguments.files.len() {
+    if errors.len() == paths.len() {
         return Err(errors.swap_remove(0));
     }
     report.problems.extend(errors.iter().map(|error| format!("{error:#}")));
-    if !arguments.failures.is_empty() || !arguments.pauses.is_empty() {
-        let notes = attribute_losses(&mut recording, &arguments.failures, &arguments.pauses)?;
-        report.notes.extend(notes);
+    Ok(recording)
+}
+
+/// Merges recordings into one report.
+pub fn run_merge(arguments: &MergeArguments, report: &mut Report) -> Result<()> {
+    let mut recording = merge_files(&arguments.files, report)?;
+    let leader_failures = (arguments.leader_failures.iter().cloned())
+        .map(|failure| DeclaredFault { kind: Some(FailureKind::EtcdLeader), ..failure });
+    let failures: Vec<_> = arguments.failures.iter().cloned().chain(leader_failures).collect();
+    if !failures.is_empty() || !arguments.pauses.is_empty() {
+        report.notes.extend(attribute_losses(&mut recording, &failures, &arguments.pauses)?);
     } else if recording.faults.is_empty() {
         recording.faults = infer_faults(&recording);
+    }
+    for fault in &mut recording.faults {
+        if arguments.fails_racks && fault.kind.is_none_or(|kind| kind == FailureKind::Host) {
+            fault.kind = Some(FailureKind::Rack);
+        }
+        fault.kind.get_or_insert(FailureKind::Host);
     }
     recording
         .blocked_intervals
         .extend(arguments.blocked_times.as_chunks().0.iter().map(|&[start, end]| (start, end)));
-    let freeze = report.add_recording(recording);
-    add_freeze_targets(report, &freeze, None, arguments.fails_racks);
+    report.add_recording(recording);
+    if !arguments.control_files.is_empty() {
+        let control = merge_files(&arguments.control_files, report)?;
+        report.add_control(&control);
+    }
+    report.add_freeze_targets(arguments.profile, |_| true);
     Ok(())
 }

@@ -1,13 +1,17 @@
 //! The benchmarks. Each one adds its results to a [`Report`](crate::report::Report).
 
 mod condition;
+pub mod control;
 pub mod demo;
 pub mod failover;
 pub mod fleet;
 pub mod latency;
 pub mod merge;
 mod resource_meter;
+mod share;
 pub mod soak;
+pub mod storm;
+pub mod sweep;
 pub mod usage;
 
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -46,7 +50,7 @@ impl Environment {
 /// The shape of the cluster.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct ClusterArguments {
-    /// The number of hosts [default: 4; 6 for faults; 25 with --concentrate]
+    /// The number of hosts [default: 4; 6 for faults and a second death; 8 for storm; 25 with --concentrate]
     #[arg(long = "hosts", value_name = "N")]
     pub host_count: Option<usize>,
     /// The number of racks [default: one for each host]
@@ -61,6 +65,9 @@ pub struct ClusterArguments {
     /// The least silence after which a peer counts as failed [default: that of the agent]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub failure_timeout: Option<Duration>,
+    /// The `understudy` command that runs the agents, the arbiter and the proxy [default: this one]
+    #[arg(long = "understudy", value_name = "PATH")]
+    pub understudy_path: Option<PathBuf>,
     /// Cap the link of each host, in each direction; the whole benchmark then runs in a private network
     #[arg(long, value_name = "MBIT_PER_SECOND")]
     pub link_rate: Option<NonZeroU32>,

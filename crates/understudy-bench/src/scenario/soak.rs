@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{Instant, sleep};
 
-use super::failover::add_freeze_targets;
+use super::control::ControlOptions;
 use super::resource_meter::ResourceMeter;
 use super::{ClusterArguments, Environment, get_default_match_count, parse_seconds};
 use crate::experiment::Experiment;
 use crate::load::plan::LoadOptions;
+use crate::recording::FailureKind;
 use crate::report::Report;
 use crate::report::memory::{ResourceSample, compute_growth, compute_original_replica_growth};
 use crate::testbed::cpu_load::CpuLoad;
@@ -47,6 +48,8 @@ pub struct SoakArguments {
     pub cluster: ClusterArguments,
     #[command(flatten)]
     load: LoadOptions,
+    #[command(flatten)]
+    control: ControlOptions,
     /// The length of the run
     #[arg(long, value_name = "SECONDS", default_value = "3600", value_parser = parse_seconds)]
     duration: Duration,
@@ -80,7 +83,9 @@ pub async fn run_soak(
         failure_interval: arguments.interval,
         cpu_percent: None,
     };
-    schedule.run_schedule(environment, &arguments.cluster, &arguments.load, report).await
+    schedule.run_schedule(environment, &arguments.cluster, &arguments.load, report).await?;
+    let plans = arguments.load.plan_matches("match", get_default_match_count());
+    arguments.control.evaluate_freeze(environment, &arguments.load, &plans, report).await
 }
 
 /// Adds the growth from the second quarter of the run to the last, with `replica_count` primaries
@@ -127,7 +132,6 @@ impl Schedule {
         let outcome = self.play_matches(&mut experiment, &mut report.resources).await;
         let freeze = report.add_recording(experiment.load.finish_load(outcome).await?);
 
-        add_freeze_targets(report, &freeze, load.profile, false);
         report.add_target(
             "T10 reconfigurations without a fault",
             freeze.unexplained_reconfiguration_count as f64,
@@ -166,6 +170,7 @@ impl Schedule {
             if failed_at.elapsed() >= self.failure_interval {
                 let host_index = experiment.load.faults.len() % surviving_host_index;
                 experiment.fail_hosts(&[host_index], DiskContent::Empty).await?;
+                experiment.get_fault()?.kind = Some(FailureKind::Host);
                 failed_at = Instant::now();
                 eprintln!(
                     "Recovered from failure {} after {:.0?}",

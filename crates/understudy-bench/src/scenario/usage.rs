@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use arena::IoStyle;
+use arena::profile::Profile;
 use tokio::time::sleep;
 
 use super::latency::{RunArguments, WARM_UP_TIME};
@@ -23,6 +24,8 @@ use crate::testbed::usage::{CpuMeter, measure_footprint};
 const COPY_COUNT: f64 = 3.0;
 /// The primary and the backup.
 const REPLICA_COUNT: f64 = 2.0;
+/// A full host runs as many replicas as this number of matches has.
+const HOST_MATCH_COUNT: f64 = 150.0;
 
 /// The options of the CPU and memory benchmark.
 #[derive(Debug, Clone, clap::Args)]
@@ -58,7 +61,7 @@ pub async fn run_usage(
             rows.push(measure_pair(environment, arguments, io_style, report).await?);
         }
         let worst_ratio = rows.iter().map(|row| row.cpu_ratio).fold(0.0, f64::max);
-        let limit = if io_style == IoStyle::Wake { 1.5 } else { 2.2 };
+        let limit = if io_style == IoStyle::Wake { 1.5 } else { 2.0 };
         report.add_target(
             &format!("T9 CPU ratio, --io {style_name}, worst run"),
             worst_ratio,
@@ -66,10 +69,27 @@ pub async fn run_usage(
         );
         report.usage.extend(rows);
     }
+    if arguments.load.profile.is_none_or(|profile| profile == Profile::Full) {
+        let match_count = arguments.load.plan_matches("match", get_default_match_count()).len();
+        add_host_targets(report, HOST_MATCH_COUNT / match_count as f64);
+    }
     let worst_overhead =
         report.usage.iter().map(|row| row.overhead_mib_per_replica).fold(f64::MIN, f64::max);
     report.add_target("T11 memory per replica, worst run (MiB)", worst_overhead, 2.0);
     Ok(())
+}
+
+/// Adds the cores of a full host and of its proxy, whose load is `scale` times the measured one.
+fn add_host_targets(report: &mut Report, scale: f64) {
+    let rows = report.usage.iter();
+    let host_cores = rows.clone().map(|row| row.agent_cores + row.replica_cores).reduce(f64::max);
+    let proxy_cores = rows.filter_map(|row| row.proxy_cores).reduce(f64::max);
+    for (subject, cores, limit) in [("cores", host_cores, 5.0), ("proxy cores", proxy_cores, 2.5)] {
+        if let Some(cores) = cores {
+            let name = format!("T9 {subject} per {HOST_MATCH_COUNT} matches, worst run");
+            report.add_target(&name, cores * scale, limit);
+        }
+    }
 }
 
 /// Runs the unprotected binary, then the protected one on a new cluster, whose memory no earlier

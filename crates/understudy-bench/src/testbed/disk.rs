@@ -1,7 +1,9 @@
-//! The state directory of a host, as a disk that can be emptied, rolled back or filled.
+//! The state directory of a host, as a disk that can be emptied, rolled back, filled or hung.
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -68,6 +70,39 @@ impl Disk {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(file),
                 Err(error) => return Err(error.into()),
             }
+        }
+    }
+
+    /// Blocks every access to a path in the directory until the returned value is dropped. Files that
+    /// are already open keep working.
+    pub fn hang_disk(&self) -> Result<DiskHang> {
+        ensure!(self.is_mounted, "{} is not a file system of its own", self.path.display());
+        let device = File::options().read(true).write(true).open("/dev/fuse");
+        let device = device.context("open /dev/fuse, which a hung disk needs")?;
+        let options = format!("fd={},rootmode=40700,user_id=0,group_id=0", device.as_raw_fd());
+        rustix::mount::mount(
+            "hung",
+            &self.path,
+            "fuse",
+            MountFlags::empty(),
+            &*CString::new(options)?,
+        )
+        .with_context(|| format!("mount a FUSE file system on {}", self.path.display()))?;
+        Ok(DiskHang { path: self.path.clone(), _device: device })
+    }
+}
+
+/// A FUSE file system that covers a state directory and answers no request. When it is dropped, the
+/// blocked calls fail, as after the reset of a device, and the directory works again.
+pub struct DiskHang {
+    path: PathBuf,
+    _device: File,
+}
+
+impl Drop for DiskHang {
+    fn drop(&mut self) {
+        if let Err(error) = rustix::mount::unmount(&self.path, UnmountFlags::DETACH) {
+            eprintln!("cannot end the hang of {}: {error}", self.path.display());
         }
     }
 }

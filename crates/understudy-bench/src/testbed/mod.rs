@@ -51,6 +51,12 @@ impl Executables {
         );
         Ok(Self { understudy, arena })
     }
+
+    /// Returns the same game with the `understudy` command of another build, at `path`.
+    pub fn replace_command(&self, path: &Path) -> Result<Self> {
+        let understudy = path.canonicalize().with_context(|| format!("find {}", path.display()))?;
+        Ok(Self { understudy, ..self.clone() })
+    }
 }
 
 /// The store that decides the members of each match.

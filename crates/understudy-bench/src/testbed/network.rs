@@ -50,6 +50,8 @@ impl Isolation {
 pub enum Endpoint {
     /// The host with this index.
     Host(usize),
+    /// One TCP port of the host with this index.
+    TcpPort(usize, u16),
     /// Every host.
     AllHosts,
     /// The UDP traffic of the bots.
@@ -143,7 +145,7 @@ impl Network {
         let mut statements = String::new();
         for rule in rules {
             let (source, destination) =
-                (format_selector(rule.source, "saddr"), format_selector(rule.destination, "daddr"));
+                (format_selector(rule.source, 's'), format_selector(rule.destination, 'd'));
             let threshold = rule.loss_percent - 1;
             writeln!(
                 statements,
@@ -161,6 +163,18 @@ impl Network {
     }
 }
 
+impl Drop for Network {
+    /// The kernel removes a namespace only after a delay, and the next network needs the names of the links.
+    fn drop(&mut self) {
+        let script: String = (0..self.namespace_files.len())
+            .map(|index| format!("link delete host{index}\n"))
+            .collect();
+        if let Err(error) = run_script(&["ip", "-batch", "-"], &script) {
+            eprintln!("cannot delete the links of the hosts: {error}");
+        }
+    }
+}
+
 fn get_host_ip(index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_HOST_IP.to_bits() + index as u32)
 }
@@ -173,9 +187,14 @@ fn format_rate_limit(device: &str, link_rate: NonZeroU32) -> String {
     )
 }
 
-fn format_selector(endpoint: Endpoint, field: &str) -> String {
+/// `direction` is `s` for the source and `d` for the destination.
+fn format_selector(endpoint: Endpoint, direction: char) -> String {
+    let field = format!("{direction}addr");
     match endpoint {
         Endpoint::Host(index) => format!("ip {field} {}", get_host_ip(index)),
+        Endpoint::TcpPort(index, port) => {
+            format!("ip {field} {} tcp {direction}port {port}", get_host_ip(index))
+        }
         Endpoint::AllHosts => format!("ip {field} {HOST_SUBNET}"),
         Endpoint::Players => format!("ip {field} {ROUTER_IP} ip protocol udp"),
         Endpoint::Control => format!("ip {field} {ROUTER_IP} ip protocol tcp"),

@@ -7,6 +7,9 @@ use anyhow::{Context, Result, anyhow};
 use tokio::signal::unix::{SignalKind, signal};
 use understudy_bench::faults::{FaultArguments, run_faults};
 use understudy_bench::report::Report;
+use understudy_bench::scenario::control::{
+    ControlArguments, ControlOptions, ServeArguments, run_control, serve_control,
+};
 use understudy_bench::scenario::failover::{
     DrainArguments, FailoverArguments, run_drain, run_failover,
 };
@@ -14,6 +17,8 @@ use understudy_bench::scenario::fleet::{LoadArguments, run_load};
 use understudy_bench::scenario::latency::{Disturbance, LatencyArguments, run_latency};
 use understudy_bench::scenario::merge::{MergeArguments, run_merge};
 use understudy_bench::scenario::soak::{SoakArguments, SteadyArguments, run_soak, run_steady};
+use understudy_bench::scenario::storm::{StormArguments, run_storm};
+use understudy_bench::scenario::sweep::{SweepArguments, run_sweep};
 use understudy_bench::scenario::usage::{UsageArguments, run_usage};
 use understudy_bench::scenario::{ClusterArguments, Environment};
 use understudy_bench::testbed::Executables;
@@ -26,7 +31,7 @@ use crate::output::{print_json, print_line};
 #[derive(clap::Args)]
 pub struct BenchArguments {
     #[command(subcommand)]
-    scenario: Scenario,
+    command: BenchCommand,
     /// Print the report as JSON
     #[arg(long, global = true)]
     json: bool,
@@ -36,11 +41,26 @@ pub struct BenchArguments {
 }
 
 #[derive(clap::Subcommand)]
+enum BenchCommand {
+    #[command(flatten)]
+    Scenario(Scenario),
+    /// Run one host's share of the unprotected matches for `control`, until a signal
+    Serve(ServeArguments),
+    /// Play a share of the unprotected matches of `serve`, and record what happens
+    Control(ControlArguments),
+}
+
+/// The commands that print a report.
+#[derive(clap::Subcommand)]
 enum Scenario {
     /// Freeze, added latency, CPU and memory, against the unprotected binary
     All(UsageArguments),
     /// The freeze when hosts or racks die silently
     Failover(FailoverArguments),
+    /// The same freeze by match memory, link rate, failure timeout or the time to a second death
+    Sweep(SweepArguments),
+    /// The freeze and the balance of the hosts under constant pauses
+    Storm(StormArguments),
     /// The added latency, in normal play and with stalls, staging, loss and the failure of another host
     Latency(LatencyArguments),
     /// The added CPU and memory
@@ -61,12 +81,19 @@ enum Scenario {
 
 /// Runs a benchmark. The exit code is 0 if the promises held, whether or not the targets were met.
 pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
+    let scenario = match &arguments.command {
+        BenchCommand::Scenario(scenario) => scenario,
+        BenchCommand::Serve(arguments) => return run_async(serve_until_signal(arguments)),
+        BenchCommand::Control(arguments) => {
+            return run_until_signal(run_control(arguments)).map(|()| ExitCode::SUCCESS);
+        }
+    };
     if let Some(directory) = &arguments.output_dir {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("create {}", directory.display()))?;
     }
     let mut report = Report::default();
-    match run_scenario(arguments, &mut report) {
+    match run_scenario(arguments, scenario, &mut report) {
         // What was measured before the error is still worth a report.
         Err(error) if report.verdict.update_count > 0 => report.problems.push(format!("{error:#}")),
         result => result?,
@@ -83,27 +110,43 @@ pub fn run_command(arguments: &BenchArguments) -> Result<ExitCode> {
 }
 
 /// The namespaces of a private network are entered before the runtime starts any thread.
-fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
-    let create_environment = |needs_isolation: bool| {
+fn run_scenario(
+    arguments: &BenchArguments,
+    scenario: &Scenario,
+    report: &mut Report,
+) -> Result<()> {
+    let create_environment = |cluster: &ClusterArguments, needs_isolation: bool| {
+        let mut executables = Executables::find_installed()?;
+        if let Some(path) = &cluster.understudy_path {
+            executables = executables.replace_command(path)?;
+        }
+        let is_isolated = needs_isolation || cluster.link_rate.is_some();
         anyhow::Ok(Environment {
-            executables: Executables::find_installed()?,
+            executables,
             log_directory: arguments.output_dir.as_ref().map(|directory| directory.join("logs")),
-            isolation: needs_isolation.then(Isolation::isolate_process).transpose()?,
+            isolation: is_isolated.then(Isolation::isolate_process).transpose()?,
         })
     };
-    let prepare_cluster =
-        |cluster: &ClusterArguments| create_environment(cluster.link_rate.is_some());
-    match &arguments.scenario {
+    let prepare_cluster = |cluster| create_environment(cluster, false);
+    match scenario {
         Scenario::All(arguments) => {
             run_until_signal(run_all(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
         Scenario::Failover(arguments) => {
             run_until_signal(run_failover(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
+        Scenario::Sweep(arguments) => {
+            let environment =
+                create_environment(&arguments.failover.cluster, arguments.needs_isolation())?;
+            run_until_signal(run_sweep(&environment, arguments, report))
+        }
+        Scenario::Storm(arguments) => {
+            run_until_signal(run_storm(&prepare_cluster(&arguments.cluster)?, arguments, report))
+        }
         Scenario::Latency(arguments) => {
-            let needs_isolation =
-                arguments.loss_percent.is_some() || arguments.cluster.link_rate.is_some();
-            run_until_signal(run_latency(&create_environment(needs_isolation)?, arguments, report))
+            let environment =
+                create_environment(&arguments.cluster, arguments.loss_percent.is_some())?;
+            run_until_signal(run_latency(&environment, arguments, report))
         }
         Scenario::Cpu(arguments) => {
             run_until_signal(run_usage(&prepare_cluster(&arguments.cluster)?, arguments, report))
@@ -117,14 +160,26 @@ fn run_scenario(arguments: &BenchArguments, report: &mut Report) -> Result<()> {
         Scenario::Soak(arguments) => {
             run_until_signal(run_soak(&prepare_cluster(&arguments.cluster)?, arguments, report))
         }
-        Scenario::Faults(arguments) => {
-            run_until_signal(run_faults(&create_environment(true)?, arguments, report))
-        }
+        Scenario::Faults(arguments) => run_until_signal(run_faults(
+            &create_environment(&arguments.cluster, true)?,
+            arguments,
+            report,
+        )),
         Scenario::Load(arguments) => {
             run_async(async { run_load(arguments, report, watch_signals()?).await })
         }
         Scenario::Merge(arguments) => run_merge(arguments, report),
     }
+}
+
+async fn serve_until_signal(arguments: &ServeArguments) -> Result<ExitCode> {
+    let mut wait_for_signal = watch_signals()?;
+    let arena = Executables::find_installed()?.arena;
+    tokio::select! {
+        result = serve_control(&arena, arguments) => result?,
+        _ = wait_for_signal() => {}
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn run_all(
@@ -133,8 +188,9 @@ async fn run_all(
     report: &mut Report,
 ) -> Result<()> {
     let UsageArguments { cluster, load, runs } = arguments.clone();
-    run_failover(environment, &FailoverArguments::new(cluster.clone(), load.clone()), report)
-        .await?;
+    let control = ControlOptions { control_duration: runs.duration };
+    let failover = FailoverArguments::new(cluster.clone(), load.clone(), control);
+    run_failover(environment, &failover, report).await?;
     run_latency(
         environment,
         &LatencyArguments {

@@ -1,11 +1,13 @@
 //! `understudy demo` and `understudy bench`, run as a user runs them.
 
 use std::io::{BufRead, BufReader};
+use std::net::Ipv4Addr;
 use std::process::Stdio;
 
 use arena::profile::Profile;
 use understudy_bench::load::plan::LoadOptions;
 use understudy_bench::load::unprotected::UnprotectedLoad;
+use understudy_bench::testbed::child::ChildProcess;
 use understudy_bench::wait::wait_until;
 use understudy_testing::assert_success;
 
@@ -40,6 +42,7 @@ fn one_command_reports_freeze_latency_and_cpu() {
         context.run_benchmark("all --matches 2 --io wake --runs 1 --duration 1 --via proxy");
 
     assert!(report["freeze"]["affected"]["count"].as_u64().unwrap() > 0);
+    assert!(report["freeze"]["unprotected"]["count"].as_u64().unwrap() > 0);
     assert!(
         report["latency"]["protected"][2]["injected_stall"]["p50_ms"].as_f64().unwrap() >= 50.0
     );
@@ -54,9 +57,54 @@ fn one_command_reports_freeze_latency_and_cpu() {
 
 #[test]
 fn drain_moves_every_match_without_a_violation() {
-    let report =
-        TestContext::acquire_context("bench-drain").run_benchmark("drain --matches 4 --drains 1");
+    let report = TestContext::acquire_context("bench-drain")
+        .run_benchmark("drain --matches 4 --drains 1 --control-duration 0");
     assert_eq!(report["freeze"]["affected"]["count"], 4);
+}
+
+#[test]
+fn sweep_runs_each_value_on_a_new_private_network_and_measures_a_second_death() {
+    let context = TestContext::acquire_context("bench-sweep");
+    let report = context.run_benchmark(
+        "sweep link-rate --values 100,1000 --hosts 5 --matches 4 --profile small --memory 2 \
+         --failures 1 --match-age 0 --second-death 1 --control-duration 0",
+    );
+    let points = report["sweep"]["points"].as_array().unwrap();
+    assert_eq!(points.iter().map(|point| &point["value"]).collect::<Vec<_>>(), [100.0, 1000.0]);
+    for point in points {
+        assert!(point["summary"]["affected"]["count"].as_u64().unwrap() > 0, "{point:#}");
+    }
+    for name in ["sweep.svg", "link-rate-100-current-1/report.txt"] {
+        assert!(context.output_directory.join(name).is_file(), "{name} is missing");
+    }
+}
+
+#[test]
+fn storm_reports_the_freeze_of_its_pauses_and_the_balance() {
+    let report = TestContext::acquire_context("bench-storm").run_benchmark(
+        "storm --hosts 4 --matches 8 --profile small --duration 2 --pause 0.8 --interval 1.2 \
+         --rest 0 --control-duration 0 --seed 1",
+    );
+    let pauses = &report["freeze"]["by_kind"]["pause"];
+    assert!(pauses["affected"]["count"].as_u64().unwrap() > 0, "{pauses:#}");
+    let hosts = report["balance"][3]["hosts"].as_object().unwrap().values();
+    assert_eq!(hosts.map(|host| host["member_count"].as_u64().unwrap()).sum::<u64>(), 16);
+}
+
+/// Plays six unprotected matches on two hosts into `control.gz`.
+async fn record_control(context: &TestContext) {
+    // Loopback addresses of their own keep other sockets from taking the ports.
+    let ips = [(); 2].map(|()| Ipv4Addr::from(fastrand::u32(0x7f01_0000..0x7fff_0000)));
+    let load = "--matches 6 --profile small";
+    let mut servers = Vec::new();
+    for (index, ip) in ips.iter().enumerate() {
+        let arguments = format!("bench serve {load} --share {index}/2 --address {ip}");
+        let mut command = context.create_command(&arguments).into();
+        servers.push(ChildProcess::start_server(&mut command, "ready").await.unwrap());
+    }
+    let servers = format!("--servers {},{}", ips[0], ips[1]);
+    let arguments = format!("bench control {load} {servers} --duration 1 --output control.gz");
+    assert_success(context.create_command(&arguments).output().unwrap());
 }
 
 #[tokio::test]
@@ -82,7 +130,9 @@ async fn merged_loads_find_a_failure_that_they_did_not_inject() {
         assert_success(load.wait_with_output().unwrap());
     }
 
-    let report = context.run_benchmark("merge share-0.json share-1.json");
+    record_control(&context).await;
+    let report = context.run_benchmark("merge share-0.json share-1.json --control control.gz");
+    assert_eq!(report["freeze"]["unprotected"]["count"], 6);
     let failure = &report["freeze"]["failures"][0];
     assert_eq!(
         (failure["affected"]["count"].as_u64(), failure["unaffected"]["count"].as_u64()),
@@ -95,7 +145,7 @@ async fn merged_loads_find_a_failure_that_they_did_not_inject() {
 #[tokio::test]
 async fn bots_find_no_fault_in_the_unprotected_game() {
     let context = TestContext::acquire_context("unprotected");
-    let options = LoadOptions { ping_rate: Some(60), ..LoadOptions::new(2, Profile::Skewed) };
+    let options = LoadOptions { ping_rate: Some(60.0), ..LoadOptions::new(2, Profile::Skewed) };
     let plans = [2, 3].map(|index| options.plan_match("match", index));
     let mut load =
         UnprotectedLoad::start_load(&context.environment.executables.arena, &options, &plans)
@@ -134,6 +184,9 @@ fn bad_options_get_a_clear_error() {
         ("failover --hosts 2", "at least 3 racks"),
         ("failover --match-age=-1", "expected seconds"),
         ("failover --arbiter builtin --with-etcd-leader", "needs --arbiter etcd"),
+        ("failover --understudy missing-build", "missing-build"),
+        ("sweep memory --values 1,0.5", "value 0.5: expected whole MiB"),
+        ("storm --pause 4", "at most --interval"),
         ("load --config none --share 2/2 --duration 1 --output out", "INDEX/COUNT"),
         ("merge missing.json", "missing.json"),
         ("merge foreign.json", "format version is 99"),

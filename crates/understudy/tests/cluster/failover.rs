@@ -8,7 +8,7 @@ use crate::harness::TestContext;
 fn fail_five_hosts(arbiter: &str) {
     let context = TestContext::acquire_context(&format!("failover-{arbiter}"));
     let report = context.run_benchmark(&format!(
-        "failover --hosts 4 --failures 5 --interval 0.5 --seed 1 --arbiter {arbiter}"
+        "failover --hosts 4 --failures 5 --interval 0.5 --seed 1 --arbiter {arbiter} --control-duration 0"
     ));
 
     let freeze = &report["freeze"];

@@ -1,0 +1,60 @@
+//! Faults in which one part of a live host hangs, and another host then dies.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::time::sleep;
+
+use super::Fault;
+use crate::experiment::Experiment;
+use crate::recording::FailureKind;
+use crate::testbed::DiskContent;
+use crate::testbed::network::{DropRule, Endpoint};
+
+/// The longest time from the start of a hang to the death.
+const MAX_LEAD_MILLISECONDS: u64 = 1500;
+
+/// Returns the hosts of the primary and of the spare of a random match.
+fn choose_hosts(experiment: &Experiment<'_>, fault: &mut Fault) -> Result<[usize; 2]> {
+    let info = fault.random.choice(&experiment.matches).context("no match is running")?;
+    let find_host = |name: &Option<String>| experiment.testbed.find_host(name.as_deref());
+    Ok([find_host(&info.primary)?, find_host(&info.spare)?])
+}
+
+/// Lets the host `dying_index` die during `hang`, and waits until the matches are protected again.
+async fn fail_host_during_hang(
+    experiment: &mut Experiment<'_>,
+    fault: &mut Fault,
+    hang: String,
+    dying_index: usize,
+) -> Result<()> {
+    experiment.record_fault(hang.clone(), Vec::new()).kind = Some(FailureKind::Hang);
+    sleep(Duration::from_millis(fault.random.u64(..MAX_LEAD_MILLISECONDS))).await;
+    experiment.matches = experiment.testbed.get_client().list_matches().await?;
+    experiment.stop_hosts(&format!("{hang}, death"), &[dying_index])?;
+    experiment.get_fault()?.kind = Some(FailureKind::Hang);
+    experiment.testbed.wait_until_protected().await.map(drop)
+}
+
+/// Hangs the disk of the host of a spare, which then has to become a backup or be passed over.
+pub async fn hang_disk(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+    let [dying_index, hung_index] = choose_hosts(experiment, fault)?;
+    let hang = experiment.testbed.get_disk(hung_index).hang_disk()?;
+    let description = format!("disk of {} hung", experiment.testbed.list_hosts()[hung_index].name);
+    fail_host_during_hang(experiment, fault, description, dying_index).await?;
+    drop(hang);
+    experiment.replace_hosts(&[dying_index], DiskContent::Empty).await
+}
+
+/// Drops the TCP packets to the peer port of the host of a spare. Its heartbeats and logs pass.
+pub async fn stall_transfers(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+    let [dying_index, stalled_index] = choose_hosts(experiment, fault)?;
+    let host = &experiment.testbed.list_hosts()[stalled_index];
+    let destination = Endpoint::TcpPort(stalled_index, host.peer_address.port());
+    let description = format!("transfers to {} stalled", host.name);
+    let rule = DropRule { source: Endpoint::AllHosts, destination, loss_percent: 100 };
+    experiment.testbed.get_network()?.set_rules(&[rule])?;
+    fail_host_during_hang(experiment, fault, description, dying_index).await?;
+    experiment.testbed.get_network()?.set_rules(&[])?;
+    experiment.replace_hosts(&[dying_index], DiskContent::Empty).await
+}
