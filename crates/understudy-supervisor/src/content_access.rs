@@ -61,7 +61,7 @@ impl ContentAccess {
     pub fn try_open_content(&self, hash: &ContentHash) -> Option<io::Result<StoredContent>> {
         match self.find_entry(hash) {
             Ok(entry) => {
-                self.cache.try_open_content(&entry).map(|file| Ok(wrap_file(hash, &entry, file)))
+                self.cache.find_open_content(&entry).map(|file| Ok(wrap_file(hash, &entry, file)))
             }
             Err(error) => Some(Err(error)),
         }

@@ -20,9 +20,6 @@ pub(super) const REPLICA_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// The time for which a follower may fetch file content.
 pub(super) const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The time for which a primary retries a file request that its host cannot answer.
-const FILE_FAULT_TIMEOUT: Duration = Duration::from_millis(500);
-
 /// The time that a member leaves to the other, which has sealed, before it competes with it.
 const SEALED_PEER_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -185,11 +182,9 @@ impl Replica {
 
     /// Returns whether the backup has long finished the step that the local process still runs, or the
     /// process does not deliver its snapshot. No step follows a snapshot, so the backup cannot notice that.
-    /// A primary whose host cannot provide a file has stalled too.
+    /// A member whose host cannot provide a file has stalled too.
     fn is_stalled<E>(&self, turn: &mut Turn<'_, E>) -> bool {
-        if let Some((failed_at, _)) = self.sequencer.file_fault
-            && turn.is_due(failed_at + FILE_FAULT_TIMEOUT)
-        {
+        if self.has_file_fault() {
             return true;
         }
         let candidate = self.reconfiguration.candidate.as_ref();

@@ -49,7 +49,7 @@ impl Replica {
         let facts = &self.execution.facts;
         let failure = if let Some(reason) = &self.process_failure {
             StartFailure::ProcessFailed(reason.clone())
-        } else if let Some((_, reason)) = &self.sequencer.file_fault {
+        } else if let Some(reason) = &self.sequencer.files.fault {
             StartFailure::HostFault(reason.clone())
         } else if let Some(status) = &facts.status.exit_status {
             StartFailure::ProgramEnded {
@@ -66,7 +66,8 @@ impl Replica {
                 (_, Some(_)) => return,
             }
         } else if !facts.unopened_ports.is_empty()
-            && (turn.is_due(self.epoch_started_at + LISTEN_TIMEOUT)
+            && ((self.sequencer.files.get_program_start(self.epoch_started_at))
+                .is_some_and(|started_at| turn.is_due(started_at + LISTEN_TIMEOUT))
                 || self.execution.get_held_byte_count() >= MAX_HELD_BYTES)
         {
             StartFailure::NotListening {

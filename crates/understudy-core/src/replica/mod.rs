@@ -13,6 +13,7 @@ mod console_quota;
 mod environment;
 mod execution;
 mod failure;
+mod file_lookup;
 mod follower;
 mod lifecycle;
 mod log_stream;
@@ -323,8 +324,9 @@ impl Replica {
     pub fn handle_event(&mut self, now: HostTime, event: ReplicaEvent) {
         match event {
             ReplicaEvent::ArbiterReply(reply) => self.arbiter.reply = Some(reply),
-            ReplicaEvent::FileResolved(result) => self.sequencer.handle_file_result(now, result),
+            ReplicaEvent::FileResolved(result) => self.sequencer.files.handle_result(now, result),
             ReplicaEvent::ContentFetched { is_present } => {
+                self.record_content_fetch(is_present);
                 self.handle_content_fetched(now, is_present)
             }
             ReplicaEvent::Seeding(candidate, progress) => {

@@ -135,6 +135,7 @@ impl Replica {
 
     /// Acknowledges a finished batch of steps, a probe or a gap.
     pub(super) fn send_acknowledgement<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let has_file_fault = self.has_file_fault();
         let Some(upstream) = self.upstream.as_mut().filter(|_| self.sealed_step.is_none()) else {
             return;
         };
@@ -152,7 +153,9 @@ impl Replica {
             memory_digest: self.execution.memory_digests.back().copied(),
             lease: upstream.lease,
             response_delay: turn.now - upstream.lease_received_at,
-            is_fetching_content: matches!(upstream.content_fetch, ContentFetch::Running(_)),
+            // Repeated attempts are no progress.
+            is_fetching_content: !has_file_fault
+                && matches!(upstream.content_fetch, ContentFetch::Running(_)),
             was_preempted: upstream.was_preempted,
             known_spare: self.spare.get_summary(),
         };

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use understudy_protocol::files::FileResult;
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime};
 
-use super::environment::{Action, Environment};
+use super::environment::Environment;
 use super::execution::StepSummary;
+use super::file_lookup::FileLookup;
 use super::signals::SignalQueue;
 use super::tick_phase::{TickAligner, TickPhase};
 use super::turn::Turn;
@@ -65,8 +65,6 @@ pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(12);
 /// The longest time for which events that nothing waits for stay out of the log.
 const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
 
-const FILE_RETRY_DELAY: Duration = Duration::from_millis(200);
-
 const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The same for a match with a tick phase. It is so light that a digest costs as much as several ticks.
@@ -98,22 +96,11 @@ enum Trigger {
     Other,
 }
 
-#[derive(Debug, Default)]
-enum FileLookup {
-    #[default]
-    Idle,
-    Running,
-    Resolved(FileResult),
-    RetryAt(HostTime),
-}
-
 #[derive(Debug)]
 pub(super) struct Sequencer {
     /// The seed, until step 1 is appended.
     pub start_seed: Option<[u8; 32]>,
-    file_lookup: FileLookup,
-    /// Since when, and why, this host cannot answer the file request.
-    pub file_fault: Option<(HostTime, String)>,
+    pub files: FileLookup,
     pub signals: SignalQueue,
     appended_at: HostTime,
     input_step_at: HostTime,
@@ -140,8 +127,7 @@ impl Sequencer {
     pub fn new(now: HostTime, ports: &[Port]) -> Self {
         Self {
             start_seed: None,
-            file_lookup: FileLookup::Idle,
-            file_fault: None,
+            files: FileLookup::default(),
             signals: SignalQueue::default(),
             appended_at: now,
             input_step_at: now,
@@ -161,19 +147,6 @@ impl Sequencer {
 
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
-    }
-
-    pub fn handle_file_result(&mut self, now: HostTime, result: Result<FileResult, String>) {
-        self.file_lookup = match result {
-            Ok(result) => {
-                self.file_fault = None;
-                FileLookup::Resolved(result)
-            }
-            Err(reason) => {
-                self.file_fault.get_or_insert((now, reason));
-                FileLookup::RetryAt(now + FILE_RETRY_DELAY)
-            }
-        };
     }
 
     pub fn record_step_result(&mut self, summary: &StepSummary, status: &StepStatus) {
@@ -274,12 +247,7 @@ impl Replica {
         if let Some(seed) = sequencer.start_seed.take() {
             writer.write_event(&Event::Start { program: Box::new((*facts.program).clone()), seed });
         } else {
-            if let FileLookup::Resolved(result) = std::mem::take(&mut sequencer.file_lookup) {
-                if let FileResult::Content(content) = &result {
-                    facts.insert_content(content.clone());
-                }
-                writer.write_event(&Event::FileResult(result));
-            }
+            sequencer.files.write_result(facts, &mut writer);
             if !facts.unopened_ports.is_empty() {
                 writer.write_event(&Event::StartUp);
             }
@@ -405,22 +373,8 @@ impl Replica {
 
     fn find_trigger<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> Option<Trigger> {
         let (sequencer, facts) = (&mut self.sequencer, &self.execution.facts);
-        if let Some(request) = &facts.status.file_request {
-            let should_resolve = match sequencer.file_lookup {
-                FileLookup::Idle => true,
-                FileLookup::RetryAt(retry_at) => turn.is_due(retry_at),
-                FileLookup::Running | FileLookup::Resolved(_) => false,
-            };
-            if should_resolve {
-                sequencer.file_lookup = FileLookup::Running;
-                let action = Action::ResolveFile {
-                    program: facts.program.clone(),
-                    request: request.clone(),
-                };
-                turn.environment.perform_action(action);
-            }
-            return matches!(sequencer.file_lookup, FileLookup::Resolved(_))
-                .then_some(Trigger::Other);
+        if facts.status.file_request.is_some() {
+            return sequencer.files.poll_result(turn, facts).then_some(Trigger::Other);
         }
         let timer_due_at = facts.status.next_timer.map(|timer| self.clock.get_due_time(timer));
         if timer_due_at.is_some_and(|due_at| turn.is_due(due_at)) {

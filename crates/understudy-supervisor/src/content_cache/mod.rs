@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::process::{Resource, getrlimit};
 use tempfile::NamedTempFile;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
@@ -24,9 +24,15 @@ pub use self::tree::TreePart;
 
 const TEMPORARY_PREFIX: &str = "partial-";
 
+/// The bound on entries that are kept open. They also take at most a quarter of the descriptor limit.
+/// Further entries are opened on each request.
+const MAX_OPEN_ENTRY_COUNT: u64 = 4096;
+
 #[derive(Debug, Default)]
 struct Entries {
     last_used: HashMap<ContentHash, Instant>,
+    /// Read-only descriptors, so that a process gets its content without a wait for the disk.
+    open_files: HashMap<ContentHash, File>,
     /// The complete trees, by the hash of their index.
     trees: HashMap<ContentHash, Arc<CachedTree>>,
 }
@@ -99,12 +105,10 @@ impl ContentCache {
         File::open(self.get_entry_path(hash))
     }
 
-    /// Like [`Self::open_content`], but only if Linux can resolve the path without I/O.
-    pub(crate) fn try_open_content(&self, hash: &ContentHash) -> Option<File> {
-        let (path, flags) = (self.get_entry_path(hash), OFlags::RDONLY | OFlags::CLOEXEC);
-        rustix::fs::openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)
-            .ok()
-            .map(File::from)
+    /// Returns the content with `hash` if it is kept open. It does no I/O. The file offset is shared, so
+    /// the caller reads at explicit offsets.
+    pub fn find_open_content(&self, hash: &ContentHash) -> Option<File> {
+        self.lock_entries().open_files.get(hash)?.try_clone().ok()
     }
 
     /// Fails unless the disk has room for `required_bytes`, so that a copy does not fill it in vain.
@@ -139,7 +143,8 @@ impl ContentCache {
         loop {
             let directory_guard = self.lock_directory();
             let Some(hash) = self.lock_entries().take_unused(is_unused) else { break };
-            let _file = self.open_content(&hash);
+            let file = self.lock_entries().open_files.remove(&hash);
+            let _file = file.or_else(|| self.open_content(&hash).ok());
             let result = fs::remove_file(self.get_entry_path(&hash));
             drop(directory_guard);
             result?;
@@ -158,8 +163,14 @@ impl ContentCache {
         let _guard = self.lock_directory();
         // An existing entry stays, so that all processes share its page cache.
         if !self.contains_hash(&hash) {
+            let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+            let open_count = self.lock_entries().open_files.len() as u64;
+            let has_room = open_count < MAX_OPEN_ENTRY_COUNT.min(descriptor_limit / 4);
+            let file = has_room.then(|| File::open(partial.file.path())).transpose()?;
             partial.file.persist(self.get_entry_path(&hash))?;
-            self.lock_entries().last_used.insert(hash, Instant::now());
+            let mut entries = self.lock_entries();
+            entries.last_used.insert(hash, Instant::now());
+            entries.open_files.extend(file.map(|file| (hash, file)));
         }
         Ok(())
     }

@@ -1,0 +1,95 @@
+//! The file requests of a primary, and the faults that keep a host from providing a file.
+
+use std::time::Duration;
+
+use understudy_protocol::files::FileResult;
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::time::HostTime;
+
+use super::environment::{Action, Environment};
+use super::execution::MatchFacts;
+use super::turn::Turn;
+use super::{Replica, Role};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default)]
+enum LookupState {
+    #[default]
+    Idle,
+    Running,
+    Resolved(FileResult),
+    RetryAt(HostTime),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct FileLookup {
+    state: LookupState,
+    /// Why this host cannot answer the request.
+    pub fault: Option<String>,
+    /// When the first request was answered. In a new match that includes capturing the declared paths.
+    first_answered_at: Option<HostTime>,
+    /// The epoch in which this follower has failed to fetch the content that it waits for.
+    failed_fetch_epoch: Option<Epoch>,
+}
+
+impl FileLookup {
+    /// Starts or repeats the lookup for the request in `facts`, and returns whether it has a result.
+    pub fn poll_result<E: Environment>(
+        &mut self,
+        turn: &mut Turn<'_, E>,
+        facts: &MatchFacts,
+    ) -> bool {
+        let is_due = match self.state {
+            LookupState::Idle => true,
+            LookupState::RetryAt(retry_at) => turn.is_due(retry_at),
+            LookupState::Running => false,
+            LookupState::Resolved(_) => return true,
+        };
+        if let Some(request) = facts.status.file_request.as_ref().filter(|_| is_due) {
+            self.state = LookupState::Running;
+            let (program, request) = (facts.program.clone(), request.clone());
+            turn.environment.perform_action(Action::ResolveFile { program, request });
+        }
+        false
+    }
+
+    pub fn handle_result(&mut self, now: HostTime, result: Result<FileResult, String>) {
+        self.fault = result.as_ref().err().cloned();
+        self.first_answered_at.get_or_insert(now);
+        self.state = result.map_or(LookupState::RetryAt(now + RETRY_DELAY), LookupState::Resolved);
+    }
+
+    /// Writes the result, if there is one. It must be the first event of its record.
+    pub fn write_result(&mut self, facts: &mut MatchFacts, writer: &mut RecordWriter<'_>) {
+        if let LookupState::Resolved(result) = std::mem::take(&mut self.state) {
+            if let Some(content) = result.get_content() {
+                facts.insert_content(content.clone());
+            }
+            writer.write_event(&Event::FileResult(result));
+        }
+    }
+
+    /// Returns since when the program of a match that began at `started_at` has been able to run, or
+    /// `None` while its declared paths are captured. That has a progress deadline of its own.
+    pub fn get_program_start(&self, started_at: HostTime) -> Option<HostTime> {
+        let is_capturing = matches!(self.state, LookupState::Running);
+        self.first_answered_at.or((!is_capturing).then_some(started_at))
+    }
+}
+
+impl Replica {
+    pub(super) fn record_content_fetch(&mut self, is_present: bool) {
+        self.sequencer.files.failed_fetch_epoch = (!is_present).then_some(self.epoch);
+    }
+
+    /// Returns whether the next step of this replica needs a file that its host has failed to provide.
+    pub(super) fn has_file_fault(&self) -> bool {
+        let files = &self.sequencer.files;
+        match self.role {
+            Role::Primary => files.fault.is_some(),
+            _ => files.failed_fetch_epoch == Some(self.epoch),
+        }
+    }
+}
