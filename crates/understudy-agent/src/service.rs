@@ -19,15 +19,18 @@ use understudy_protocol::records::HostLiveness;
 use crate::api::ApiState;
 use crate::heap::configure_allocator;
 use crate::metrics::Metrics;
-use crate::node::Node;
+use crate::node::{Node, ReplicaRole};
 
 /// After this time, an address or a state directory that is in use is an error.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
-/// Fails if the agent cannot start, or if it still holds replicas when the drain is cut short.
+/// Fails if the agent cannot start, or if the drain is cut short. Only a second signal ends it while
+/// this host holds a replica, since the match could not be repaired without a host to move to.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
@@ -65,15 +68,14 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
 
     signals.receive_signal().await;
     let drain_timeout = config.limits.get_drain_timeout();
-    tracing::info!(?drain_timeout, "draining before exit; a second signal exits at once");
+    tracing::info!("draining before exit; a second signal exits at once");
     api.begin_shutdown();
     tokio::select! {
         () = node.drain_host() => {}
         never = node.report_drain_progress() => match never {},
         () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
-        () = tokio::time::sleep(drain_timeout) => {
-            let replica_count = node.list_replicas().await.len();
-            bail!("{replica_count} replicas remain after the drain_timeout of {drain_timeout:?}");
+        () = wait_until_unneeded(&node, drain_timeout) => {
+            bail!("the drain is incomplete {drain_timeout:?} after the last replica has left");
         }
     }
     if let Err(error) = arbiter.delete_record::<HostLiveness>(&config.name, None).await {
@@ -81,6 +83,19 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     }
     tracing::info!("agent is drained");
     Ok(())
+}
+
+/// Returns once this host has held nothing but spares for `duration`.
+async fn wait_until_unneeded(node: &Node, duration: Duration) {
+    let mut needed_at = Instant::now();
+    loop {
+        tokio::time::sleep(REPLICA_POLL_INTERVAL).await;
+        if node.list_replicas().await.iter().any(|replica| replica.role != ReplicaRole::Spare) {
+            needed_at = Instant::now();
+        } else if needed_at.elapsed() >= duration {
+            return;
+        }
+    }
 }
 
 /// Waits until the addresses and the state directory are free, or for `PREDECESSOR_TIMEOUT`. A killed

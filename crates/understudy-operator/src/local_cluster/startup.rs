@@ -78,7 +78,7 @@ impl<'a> Startup<'a> {
             .map_err(|error| SetupError::reject_file(&admin_config_path, error))?;
 
         // Only once all have registered can each be asked whether it knows all others.
-        for path in ["/readyz", "/readyz?converged=true"] {
+        for path in ["/healthz", "/readyz?converged=true"] {
             let probe = ApiRequest::new(Method::GET, path);
             self.start_until_answered(&credentials, &transport, &probe).await?;
         }
