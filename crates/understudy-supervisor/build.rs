@@ -67,14 +67,11 @@ fn main() -> io::Result<()> {
     let executable = target_directory.join(TARGET).join("release").join(PACKAGE);
     fs::copy(&executable, output_directory.join(PACKAGE))?;
 
-    let mut source_hasher = blake3::Hasher::new();
     for path in read_source_paths(&executable)? {
         println!("cargo::rerun-if-changed={}", path.display());
-        source_hasher.update(&fs::read(path)?);
     }
     for name in ["Cargo.lock", "Cargo.toml", "crates/understudy-runtime/Cargo.toml"] {
         println!("cargo::rerun-if-changed={}", workspace_directory.join(name).display());
     }
-    println!("cargo::rustc-env=RUNTIME_SOURCE_HASH={}", &source_hasher.finalize().to_hex()[..16]);
     Ok(())
 }

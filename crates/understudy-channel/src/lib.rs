@@ -13,6 +13,7 @@
 pub mod agent;
 pub mod content;
 pub mod control;
+pub mod cpu_features;
 mod descriptors;
 mod frames;
 pub mod manifest;
@@ -22,3 +23,7 @@ mod shared_memory;
 mod tests;
 
 pub use frames::FrameError;
+
+/// The version of all that an agent and a runtime of different releases must agree on: this channel,
+/// the descriptors of a new process, log records and step outputs. It is part of the compatibility class.
+pub const RUNTIME_INTERFACE_VERSION: u32 = 1;

@@ -6,23 +6,28 @@ use std::arch::x86_64::{
 };
 use std::hint::black_box;
 
+use understudy_channel::RUNTIME_INTERFACE_VERSION;
+use understudy_channel::cpu_features::CpuFeatures;
+use understudy_protocol::codec::encode_value;
+
 const ARCH_SET_CPUID: libc::c_long = 0x1012;
-/// HTT in leaf 1, which a VM sets if it has more than one CPU.
-const LEAF_1_EDX_TOPOLOGY: u32 = 1 << 28;
-/// CmpLegacy and TopologyExtensions in leaf 8000_0001h.
-const EXTENDED_LEAF_1_ECX_TOPOLOGY: u32 = (1 << 1) | (1 << 22);
 
 /// Returns a string that is equal on two hosts only if their replicas may be paired.
 ///
-/// It covers the sources of the runtime, which determine its snapshot format and behaviour, the
-/// CPU features, and the results of the instructions that differ between CPU designs.
+/// It covers the version of the interface to the runtime, the CPU features that a program can see, and the results
+/// of the instructions that differ between CPU designs. It does not cover the runtime executable,
+/// which a match takes with it.
 pub fn get_compatibility_class() -> String {
-    let features = list_cpu_features(__cpuid_count, has_cpuid_faulting());
+    let has_xsave = is_x86_feature_detected!("xsave");
+    // SAFETY: `xgetbv` runs only if the operating system has enabled XSAVE.
+    let xcr0 = if has_xsave { unsafe { _xgetbv(0) } } else { 0 };
     let mut hasher = blake3::Hasher::new();
-    for word in features.into_iter().chain(sample_approximate_instructions()) {
+    hasher.update(&encode_visible_features(__cpuid_count, xcr0, has_cpuid_faulting()));
+    for word in sample_approximate_instructions() {
         hasher.update(&word.to_le_bytes());
     }
-    format!("runtime-{}-cpu-{}", env!("RUNTIME_SOURCE_HASH"), &hasher.finalize().to_hex()[..16])
+    let cpu_hash = &hasher.finalize().to_hex()[..16];
+    format!("runtime{RUNTIME_INTERFACE_VERSION}-cpu-{cpu_hash}")
 }
 
 /// Returns whether this host can trap `cpuid`.
@@ -32,32 +37,26 @@ pub fn has_cpuid_faulting() -> bool {
     unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 }
 }
 
-fn list_cpu_features(
+/// Encodes all that a program can learn from `cpuid` and from `xgetbv`, which never traps.
+fn encode_visible_features(
     read_cpuid: impl Fn(u32, u32) -> CpuidResult,
+    xcr0: u64,
     has_cpuid_faulting: bool,
-) -> Vec<u64> {
-    let [mut basic, structured, mut extended] = [1, 7, 0x8000_0001].map(|leaf| read_cpuid(leaf, 0));
-    if has_cpuid_faulting {
-        // The program reads the topology of the virtual CPU, and no instruction depends on these.
-        basic.edx &= !LEAF_1_EDX_TOPOLOGY;
-        extended.ecx &= !EXTENDED_LEAF_1_ECX_TOPOLOGY;
-    }
-    let has_xsave = is_x86_feature_detected!("xsave");
-    // SAFETY: `xgetbv` runs only if the operating system has enabled XSAVE.
-    let enabled_state = if has_xsave { unsafe { _xgetbv(0) } } else { 0 };
-    let mut words = vec![
-        enabled_state as u32,
-        basic.ecx,
-        basic.edx,
-        structured.ebx,
-        read_cpuid(0xd, 0).ebx,
-        extended.ecx,
-    ];
-    if !has_cpuid_faulting {
-        // The program then reads the real model and all features.
-        words.extend([basic.eax, structured.ecx, structured.edx]);
-    }
-    words.into_iter().map(u64::from).collect()
+) -> Vec<u8> {
+    // Without faulting, generated code reads the real model and all features.
+    let real_features = (!has_cpuid_faulting).then(|| {
+        let [basic, structured, extended] = [1, 7, 0x8000_0001].map(|leaf| read_cpuid(leaf, 0));
+        [
+            basic.eax,
+            basic.ecx,
+            basic.edx,
+            structured.ebx,
+            structured.ecx,
+            structured.edx,
+            extended.ecx,
+        ]
+    });
+    encode_value(&(CpuFeatures::select_features(read_cpuid, xcr0), xcr0, real_features))
 }
 
 /// Returns results of `rsqrtss`, `rcpss` and `fsin`, whose low bits are implementation-defined.
@@ -88,21 +87,49 @@ fn sample_approximate_instructions() -> impl Iterator<Item = u64> {
 mod tests {
     use super::*;
 
-    /// Returns whether the features change if the bits `edx_mask` of leaf 1 are inverted.
-    fn is_part_of_class(edx_mask: u32, has_cpuid_faulting: bool) -> bool {
-        let read_other_cpuid = |leaf, subleaf| {
-            let result = __cpuid_count(leaf, subleaf);
-            if leaf == 1 { CpuidResult { edx: result.edx ^ edx_mask, ..result } } else { result }
+    /// Returns whether the class changes if `invert_bit` is applied to the result of `leaf`.
+    fn is_part_of_class(leaf: u32, invert_bit: fn(&mut CpuidResult), has_faulting: bool) -> bool {
+        let read_other_cpuid = |requested_leaf, subleaf| {
+            let mut result = __cpuid_count(requested_leaf, subleaf);
+            if requested_leaf == leaf {
+                invert_bit(&mut result);
+            }
+            result
         };
-        list_cpu_features(read_other_cpuid, has_cpuid_faulting)
-            != list_cpu_features(__cpuid_count, has_cpuid_faulting)
+        encode_visible_features(read_other_cpuid, 7, has_faulting)
+            != encode_visible_features(__cpuid_count, 7, has_faulting)
+    }
+
+    type Feature = (&'static str, u32, fn(&mut CpuidResult));
+
+    #[test]
+    fn ignores_features_that_a_program_cannot_read() {
+        let features: [Feature; _] = [
+            ("VMX", 1, |it| it.ecx ^= 1 << 5),
+            ("x2APIC", 1, |it| it.ecx ^= 1 << 21),
+            ("hypervisor", 1, |it| it.ecx ^= 1 << 31),
+            ("HTT", 1, |it| it.edx ^= 1 << 28),
+            ("RTM", 7, |it| it.ebx ^= 1 << 11),
+            ("SVM", 0x8000_0001, |it| it.ecx ^= 1 << 2),
+        ];
+        for (name, leaf, invert_bit) in features {
+            assert!(!is_part_of_class(leaf, invert_bit, true), "{name}");
+            assert!(is_part_of_class(leaf, invert_bit, false), "{name} without faulting");
+        }
     }
 
     #[test]
-    fn ignores_the_cpu_count_only_if_the_program_cannot_read_it() {
-        let (htt_mask, sse2_mask) = (1 << 28, 1 << 26);
-        assert!(!is_part_of_class(htt_mask, true));
-        assert!(is_part_of_class(htt_mask, false));
-        assert!(is_part_of_class(sse2_mask, true));
+    fn covers_features_that_a_program_can_read() {
+        let features: [Feature; _] = [
+            ("FMA", 1, |it| it.ecx ^= 1 << 12),
+            ("AVX2", 7, |it| it.ebx ^= 1 << 5),
+            ("XSAVE length", 0xd, |it| it.ebx += 64),
+            ("LZCNT", 0x8000_0001, |it| it.ecx ^= 1 << 5),
+        ];
+        for (name, leaf, invert_bit) in features {
+            assert!(is_part_of_class(leaf, invert_bit, true), "{name}");
+        }
+        let encode_with_xcr0 = |xcr0| encode_visible_features(__cpuid_count, xcr0, true);
+        assert_ne!(encode_with_xcr0(7), encode_with_xcr0(7 | 1 << 9), "PKRU");
     }
 }

@@ -1,23 +1,15 @@
 //! Starting match processes.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::io;
 use std::sync::Arc;
 
-use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::process::{Resource, Rlimit};
 use understudy_channel::agent::create_channel;
 
 use crate::content_access::{ContentAccess, ContentPolicy};
 use crate::scheduling::lower_priority;
 use crate::services::Services;
-use crate::{ContentCache, SnapshotPort, StepChannel};
-
-const RUNTIME_NAME: &str = "understudy-runtime";
-static RUNTIME_EXECUTABLE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/understudy-runtime"));
+use crate::{ContentCache, RuntimeExecutable, RuntimeTable, SnapshotPort, StepChannel};
 
 /// Linux maps the runtime below a gap of the size of the stack limit. A huge limit would put it
 /// among the addresses of the program.
@@ -31,9 +23,9 @@ pub struct MatchProcess {
     pub snapshots: SnapshotPort,
 }
 
-/// Starts match processes from the embedded runtime executable.
+/// Starts match processes.
 pub struct Launcher {
-    executable: File,
+    runtimes: RuntimeTable,
     cache: Arc<ContentCache>,
     content_policy: ContentPolicy,
     services: &'static Services,
@@ -49,17 +41,13 @@ impl Launcher {
             let limit = Rlimit { current: Some(MAX_STACK_LIMIT_BYTES), ..limit };
             rustix::process::setrlimit(Resource::Stack, limit)?;
         }
-        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING | MemfdFlags::EXEC;
-        let executable = rustix::fs::memfd_create(RUNTIME_NAME, flags).map_err(|error| {
-            io::Error::other(format!(
-                "cannot create an executable memfd (needs Linux 6.7 and vm.memfd_noexec < 2): {error}"
-            ))
-        })?;
-        let mut executable = File::from(executable);
-        executable.write_all(RUNTIME_EXECUTABLE)?;
-        let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
-        rustix::fs::fcntl_add_seals(&executable, seals)?;
-        Ok(Self { executable, cache, content_policy, services: Services::get_instance()? })
+        let runtimes = RuntimeTable::new()?;
+        Ok(Self { runtimes, cache, content_policy, services: Services::get_instance()? })
+    }
+
+    /// Returns the runtimes that this launcher holds.
+    pub fn get_runtimes(&self) -> &RuntimeTable {
+        &self.runtimes
     }
 
     /// Returns the cache that the processes read from.
@@ -67,13 +55,16 @@ impl Launcher {
         &self.cache
     }
 
-    /// Starts a process in the process group of this process. It dies when this process does.
+    /// Starts a process with the runtime of this release.
     pub fn spawn_process(&self) -> io::Result<MatchProcess> {
+        self.spawn_with_runtime(self.runtimes.get_embedded_runtime().clone())
+    }
+
+    /// Starts a process in the process group of this process. It dies when this process does.
+    pub fn spawn_with_runtime(&self, runtime: Arc<RuntimeExecutable>) -> io::Result<MatchProcess> {
         let (agent_end, descriptors) = create_channel()?;
-        let mut command = Command::new(format!("/proc/self/fd/{}", self.executable.as_raw_fd()));
+        let mut command = runtime.create_command();
         command
-            .arg0(RUNTIME_NAME)
-            .env_clear()
             .stdin(descriptors.control)
             .stdout(descriptors.notification.try_clone()?)
             .stderr(descriptors.notification);
@@ -81,7 +72,7 @@ impl Launcher {
         self.services.serve_content(agent_end.content, content_access.clone())?;
         let child = self.services.spawn_child(command)?;
         lower_priority(child.get_id());
-        let snapshots = SnapshotPort::new(agent_end.control, child.clone());
+        let snapshots = SnapshotPort::new(agent_end.control, child.clone(), runtime);
         Ok(MatchProcess {
             steps: StepChannel::new(agent_end.steps, child, content_access, self.services),
             snapshots,

@@ -21,7 +21,7 @@ use crate::export::FileExporter;
 use crate::memory_monitor::read_private_bytes;
 use crate::services::ChildHandle;
 use crate::snapshot::PendingChunk;
-use crate::{Snapshot, SnapshotError, StagingPass, process_memory};
+use crate::{RuntimeExecutable, Snapshot, SnapshotError, StagingPass, process_memory};
 
 /// The bytes that are written to a loading process before it hashes them. A usual delta is below it.
 const MAX_UNINDEXED_BYTES: usize = 4 << 20;
@@ -36,6 +36,7 @@ const UNCHECKED_REPLY_BYTES: usize = 64 << 20;
 pub struct SnapshotPort {
     control: Arc<Mutex<Control>>,
     child: Arc<ChildHandle>,
+    runtime: Arc<RuntimeExecutable>,
 }
 
 struct Control {
@@ -53,8 +54,17 @@ struct UnindexedPages {
 }
 
 impl SnapshotPort {
-    pub(crate) fn new(end: ControlEnd, child: Arc<ChildHandle>) -> Self {
-        Self { control: Arc::new(Mutex::new(Control { end, unindexed: None })), child }
+    pub(crate) fn new(
+        end: ControlEnd,
+        child: Arc<ChildHandle>,
+        runtime: Arc<RuntimeExecutable>,
+    ) -> Self {
+        Self { control: Arc::new(Mutex::new(Control { end, unindexed: None })), child, runtime }
+    }
+
+    /// Returns the runtime of the process. Only a process with the same one can load its snapshots.
+    pub fn get_runtime(&self) -> &RuntimeExecutable {
+        &self.runtime
     }
 
     /// Makes the process a spare, and returns the manifest of the pages that it holds.

@@ -1,24 +1,14 @@
 //! The CPU that the guest sees, and the facts about the host CPU that bound it.
 
 use std::arch::x86_64::{__cpuid_count, _xgetbv};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
+use understudy_channel::cpu_features::{CpuFeatures, combine_bits};
 
-/// The XSAVE components of a context: x87, SSE, AVX and the three of AVX-512. The table hides
-/// AVX-512, but a program may use it without asking, and the runtime's own C library does.
-const SAVED_COMPONENTS: u64 = 0xe7;
-
-/// SSE3, PCLMULQDQ, SSSE3, FMA, CMPXCHG16B, SSE4.1, SSE4.2, MOVBE, POPCNT, AES, XSAVE, OSXSAVE, AVX
-/// and F16C. RDRAND is absent.
-const LEAF_1_ECX: u32 = combine_bits(&[0, 1, 9, 12, 13, 19, 20, 22, 23, 25, 26, 27, 28, 29]);
 /// FPU, TSC, CMPXCHG8B, CMOV, CLFLUSH, MMX, FXSR, SSE and SSE2.
 pub const LEAF_1_EDX: u32 = combine_bits(&[0, 4, 8, 15, 19, 23, 24, 25, 26]);
-/// FSGSBASE, BMI1, AVX2, BMI2, ERMS, ADX and SHA. RDSEED, TSX and AVX-512 are absent.
-const LEAF_7_EBX: u32 = combine_bits(&[0, 3, 5, 8, 9, 19, 29]);
-/// LAHF, LZCNT and PREFETCHW.
-const EXTENDED_LEAF_1_ECX: u32 = combine_bits(&[0, 5, 8]);
 /// SYSCALL, NX, RDTSCP and long mode.
 const EXTENDED_LEAF_1_EDX: u32 = combine_bits(&[11, 20, 27, 29]);
 
@@ -29,25 +19,16 @@ const VENDOR: [u32; 3] =
 const BRAND: [u8; 48] =
     *b"Understudy virtual CPU\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
 
-const fn combine_bits(indexes: &[u32]) -> u32 {
-    match indexes {
-        [] => 0,
-        [index, rest @ ..] => (1 << *index) | combine_bits(rest),
-    }
-}
-
 /// The part of the guest's CPU that depends on the host. Replicas of a match must agree on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HostCpu {
-    leaf_1_ecx: u32,
-    leaf_7_ebx: u32,
-    extended_leaf_1_ecx: u32,
-    /// The saved components that XCR0 enables.
-    pub(super) components: u64,
-    /// The length that XSAVE writes for all of XCR0, which the guest can read without a trap.
-    xsave_bytes: u32,
-    /// The length and offset of each XSAVE component after x87 and SSE.
-    component_layouts: [(u32, u32); 8],
+pub struct HostCpu(CpuFeatures);
+
+impl Deref for HostCpu {
+    type Target = CpuFeatures;
+
+    fn deref(&self) -> &CpuFeatures {
+        &self.0
+    }
 }
 
 /// Returns the host CPU. The first call executes `cpuid`, so it must precede the trap.
@@ -57,19 +38,7 @@ pub fn get_host_cpu() -> &'static HostCpu {
         assert!(is_x86_feature_detected!("xsaveopt"), "the CPU lacks XSAVEOPT");
         assert!(is_x86_feature_detected!("avx"), "the CPU lacks AVX");
         // SAFETY: XSAVEOPT is usable, so the kernel has enabled XGETBV.
-        let components = unsafe { _xgetbv(0) } & SAVED_COMPONENTS;
-        HostCpu {
-            leaf_1_ecx: __cpuid_count(1, 0).ecx & LEAF_1_ECX,
-            leaf_7_ebx: __cpuid_count(7, 0).ebx & LEAF_7_EBX,
-            extended_leaf_1_ecx: __cpuid_count(0x8000_0001, 0).ecx & EXTENDED_LEAF_1_ECX,
-            components,
-            xsave_bytes: __cpuid_count(0xd, 0).ebx,
-            component_layouts: std::array::from_fn(|index| {
-                let layout = __cpuid_count(0xd, index as u32);
-                let is_saved = index >= 2 && components & (1 << index) != 0;
-                if is_saved { (layout.eax, layout.ebx) } else { (0, 0) }
-            }),
-        }
+        HostCpu(CpuFeatures::select_features(__cpuid_count, unsafe { _xgetbv(0) }))
     })
 }
 
