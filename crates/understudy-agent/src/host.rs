@@ -15,7 +15,8 @@ use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
 
 use crate::load::LoadTracker;
 use crate::match_store::MatchStore;
-use crate::membership::Membership;
+use crate::membership::host_check::HostChecker;
+use crate::membership::{FaultSource, Membership};
 use crate::metrics::Metrics;
 use crate::shard::Mailbox;
 use crate::spare_pool::SparePool;
@@ -33,6 +34,7 @@ pub(crate) struct Host {
     pub metrics: Arc<Metrics>,
     pub links: LinkPool,
     pub launcher: Launcher,
+    pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,
     pub store: MatchStore,
     pub load: Arc<LoadTracker>,
@@ -47,8 +49,8 @@ impl Host {
         &self.mailboxes[get_shard_index(match_id, self.mailboxes.len())]
     }
 
-    pub fn is_cordoned(&self) -> bool {
-        self.membership.is_cordoned(self.identity.agent)
+    pub fn is_draining(&self) -> bool {
+        self.membership.is_draining(self.identity.agent)
     }
 
     pub fn create_replica_context(&self) -> ReplicaContext<'_> {
@@ -59,9 +61,13 @@ impl Host {
         }
     }
 
+    /// A failure makes the host unusable until its next successful check.
     pub async fn spawn_process(self: &Arc<Self>) -> anyhow::Result<MatchProcess> {
         let host = self.clone();
-        run_blocking(move || host.launcher.spawn_process()).await
+        run_blocking(move || host.launcher.spawn_process()).await.inspect_err(|error| {
+            let reason = format!("cannot start a match process: {error:#}");
+            self.membership.set_fault(FaultSource::Processes, Some(reason));
+        })
     }
 }
 

@@ -192,7 +192,8 @@ impl SpareWriter {
         kind: TransferKind,
         should_wait: bool,
     ) -> anyhow::Result<Option<Self>> {
-        ensure!(!host.is_cordoned(), "the host is cordoned");
+        // A draining host is the last resort of a repair.
+        ensure!(kind == TransferKind::Seeding || !host.is_draining(), "the host is draining");
         if !host.spares.has_spare(descriptor.id) {
             let reservation = host
                 .load

@@ -14,8 +14,20 @@ use crate::time::HostTime;
 pub struct HostStatus {
     /// The current use.
     pub load: HostLoad,
-    /// Whether the host refuses new replicas and spares.
+    /// See [`HostRecord::is_cordoned`].
     pub is_cordoned: bool,
+    /// See [`HostRecord::is_draining`].
+    pub is_draining: bool,
+    /// Whether [`HostRecord::fault`] is set.
+    pub is_unusable: bool,
+}
+
+impl HostStatus {
+    /// Returns the status of the host in `record` at `load`.
+    pub fn new(record: &HostRecord, load: HostLoad) -> Self {
+        let HostRecord { is_cordoned, is_draining, .. } = *record;
+        Self { load, is_cordoned, is_draining, is_unusable: record.fault.is_some() }
+    }
 }
 
 /// One heartbeat. The datagram header names the sender and versions the format.

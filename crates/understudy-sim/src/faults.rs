@@ -254,7 +254,10 @@ impl World {
 
     fn update_cordon(&mut self, host: usize) {
         let Some(agent) = &mut self.hosts[host].agent else { return };
-        agent.detector.set_cordoned(self.now < agent.cordoned_until);
+        match self.now < agent.cordoned_until {
+            true => agent.detector.start_drain(),
+            false => agent.detector.set_cordoned(false),
+        }
         let record = Arc::new(agent.detector.get_local_record().clone());
         self.call_arbiter(host, [Call::RegisterHost(record)]);
     }

@@ -105,10 +105,10 @@ impl Agent {
 
     pub fn is_cordoned(&self, agent: AgentId) -> bool {
         if agent == self.identity.agent {
-            return self.detector.get_local_record().is_cordoned;
+            return self.detector.get_local_record().is_draining;
         }
         self.detector.list_reports().any(|(peer, report)| {
-            peer == agent && report.status.is_some_and(|status| status.is_cordoned)
+            peer == agent && report.status.is_some_and(|status| status.is_draining)
         })
     }
 
@@ -166,6 +166,8 @@ impl World {
             replica_capacity: REPLICA_CAPACITY,
             memory_capacity_bytes: MEMORY_CAPACITY_BYTES,
             is_cordoned: false,
+            is_draining: false,
+            fault: None,
         };
         let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
         let now = clock.get_host_time(self.now);

@@ -330,7 +330,7 @@ impl World {
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
         let agent = self.get_agent_mut(host);
-        if now < agent.cordoned_until {
+        if now < agent.cordoned_until && !transfer.is_seeding() {
             return self.fail_transfer(transfer, 0);
         }
         let delay =

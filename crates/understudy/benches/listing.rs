@@ -313,6 +313,8 @@ fn generate_host(index: usize) -> HostRecord {
         replica_capacity: 400,
         memory_capacity_bytes: 16 << 30,
         is_cordoned: false,
+        is_draining: false,
+        fault: None,
     }
 }
 

@@ -39,10 +39,11 @@ pub(super) struct HostEntry {
 
 impl HostEntry {
     pub(super) fn get_state(&self) -> HostState {
-        match (self.condition, self.record.value.is_cordoned) {
-            (AgentCondition::Live, false) => HostState::Up,
-            (AgentCondition::Live, true) => HostState::Cordoned,
-            _ => HostState::Down,
+        match &self.record.value {
+            _ if self.condition != AgentCondition::Live => HostState::Down,
+            HostRecord { fault: Some(_), .. } => HostState::Unusable,
+            HostRecord { is_cordoned: true, .. } => HostState::Cordoned,
+            _ => HostState::Up,
         }
     }
 
@@ -52,6 +53,7 @@ impl HostEntry {
             name: record.identity.name.clone(),
             rack: record.identity.rack.clone(),
             state: self.get_state(),
+            fault: record.fault.clone().filter(|_| self.condition == AgentCondition::Live),
             agent_id: record.identity.agent.to_string(),
             primary_count: self.load.primary_count,
             backup_count: self.load.backup_count,
@@ -82,8 +84,10 @@ impl HostTable {
         }
     }
 
-    pub(super) fn is_host_up(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|entry| entry.get_state() == HostState::Up)
+    pub(super) fn can_hold_spare(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|entry| {
+            entry.condition == AgentCondition::Live && !entry.record.value.is_draining
+        })
     }
 }
 
@@ -174,9 +178,11 @@ impl ApiState {
         let code = match entry.get_state() {
             HostState::Up => return Ok(entry.record.value),
             HostState::Cordoned => ErrorCode::Conflict,
-            HostState::Down => ErrorCode::HostUnavailable,
+            HostState::Unusable | HostState::Down => ErrorCode::HostUnavailable,
         };
-        Err(RequestError::new(code, format!("host {name} is {}", entry.get_state())))
+        let HostInfo { state, fault, .. } = entry.describe_host();
+        let reason = fault.map(|fault| format!(": {fault}")).unwrap_or_default();
+        Err(RequestError::new(code, format!("host {name} is {state}{reason}")))
     }
 
     async fn find_host(&self, name: &str) -> ApiResult<Option<HostEntry>> {

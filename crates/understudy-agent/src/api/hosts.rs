@@ -27,10 +27,12 @@ use crate::node::ReplicaRole;
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ApiState {
-    /// Returns the number of racks that have a running host that is not cordoned.
+    /// Returns the number of racks that have a running host that accepts spares.
     pub(super) fn count_open_racks(&self) -> usize {
         let hosts = self.node.get_membership().list_hosts().into_iter();
-        let hosts = hosts.filter(|it| it.health != PeerHealth::Failed && !it.record.is_cordoned);
+        let hosts = hosts.filter(|it| {
+            it.health != PeerHealth::Failed && !it.record.is_draining && it.record.fault.is_none()
+        });
         hosts.map(|host| host.record.identity.rack).collect::<BTreeSet<_>>().len()
     }
 
@@ -169,7 +171,7 @@ pub(super) async fn drain_host(
     if target_count < 2 && !state.node.list_replicas().await.is_empty() {
         let message = format!(
             "cannot drain host {name}: a match needs 2 hosts, but the number of other running, \
-             uncordoned hosts of its compatibility class is {target_count}"
+             undrained hosts of its compatibility class is {target_count}"
         );
         return Err(RequestError::new(ErrorCode::NoCapacity, message));
     }
@@ -182,7 +184,9 @@ pub(super) async fn drain_host(
     state.wait_for_cordon_record().await
 }
 
-/// Make a host refuse new replicas and spares.
+/// Keep new matches off a host.
+///
+/// It keeps its replicas and spares, and takes others only if no uncordoned host can.
 #[utoipa::path(
     post, path = "/v1/hosts/{name}/cordon", params(("name" = String, Path)),
     responses((status = NO_CONTENT, description = "The host is cordoned")),

@@ -87,7 +87,7 @@ impl MatchScan {
         }
         let spare_host = stored.status.as_ref().and_then(|status| status.spare_host.as_ref());
         rank_members(record, hosts) == [AgentCondition::Live; 2]
-            && spare_host.is_none_or(|name| hosts.is_host_up(name))
+            && spare_host.is_none_or(|name| hosts.can_hold_spare(name))
     }
 
     async fn settle_orphans(

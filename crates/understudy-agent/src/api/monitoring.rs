@@ -47,7 +47,7 @@ pub(super) async fn check_health(
     Ok("ok\n")
 }
 
-/// Check that the agent reaches the arbiter and is not shutting down.
+/// Check that the agent can run matches, reaches the arbiter and is not shutting down.
 #[utoipa::path(
     get, path = "/readyz", params(ReadinessQuery), security(()),
     responses((status = OK, description = "It is ready")),
@@ -59,6 +59,9 @@ pub(super) async fn check_readiness(
     let refuse = |message| Err(RequestError::new(ErrorCode::HostUnavailable, message));
     if state.is_shutting_down() {
         return refuse("the agent is shutting down");
+    }
+    if state.node.get_membership().get_local_record().fault.is_some() {
+        return refuse("the host cannot run matches; `understudy host list` gives the reason");
     }
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");

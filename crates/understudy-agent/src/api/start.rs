@@ -273,6 +273,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
             None => (ErrorCode::NameTaken, ""),
         },
         StartError::NoCapacity(_) => (ErrorCode::NoCapacity, ""),
+        StartError::HostUnusable(_) => (ErrorCode::HostUnavailable, ""),
         StartError::ArbiterUnavailable => (ErrorCode::ArbiterUnavailable, ""),
         StartError::ProgramEnded { console_tail, .. }
         | StartError::NotListening { console_tail, .. } => {

@@ -53,11 +53,11 @@ pub(super) fn summarize_match(
         let may_exist = hosts.get_condition(&member.host) <= AgentCondition::Silent;
         (is_running && may_exist).then(|| member.host.name.clone())
     };
-    // A primary abandons a spare on a cordoned host, but its status says so only later.
+    // A primary abandons a spare on a draining host, but its status says so only later.
     let spare = status
         .filter(|status| is_running && status.epoch == record.epoch)
         .and_then(|status| status.spare_host.clone())
-        .filter(|name| hosts.is_host_up(name));
+        .filter(|name| hosts.can_hold_spare(name));
     MatchInfo {
         name: record.descriptor.name.clone(),
         state,

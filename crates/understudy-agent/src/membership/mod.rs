@@ -1,8 +1,10 @@
 //! The other hosts: registration, the host list, failure detection and placement.
 
 mod heartbeats;
+pub(crate) mod host_check;
 mod registry;
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -34,6 +36,18 @@ const PARTNER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Links are maintained at every tenth pass, which limits retries to an unreachable port.
 const PASSES_PER_LINK_MAINTENANCE: u32 = 10;
+
+/// The length to which a fault is cut, so that a heartbeat with the host record fits one packet.
+const MAX_FAULT_BYTES: usize = 300;
+
+/// The part of a host that has failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultSource {
+    /// The state directory does not answer, or returns errors.
+    Disk,
+    /// A match process cannot be started, run or restored.
+    Processes,
+}
 
 /// The inputs of [`Membership::join_cluster`].
 pub struct MembershipConfig {
@@ -69,6 +83,8 @@ struct Shared {
     detector: Mutex<Detector>,
     /// Locked before `detector`, and never by the heartbeat thread.
     placement: Mutex<Placement>,
+    /// The current faults of this host. Locked before `detector`.
+    faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
     link_pool: LinkPool,
     /// Requests a write of the host record.
     record_changed: Notify,
@@ -152,6 +168,7 @@ impl Membership {
         let shared = Arc::new(Shared {
             detector: Mutex::new(Detector::new(now, record.clone(), failure_timeout)),
             placement: Mutex::new(Placement::new(now, Arc::new(record), seed)),
+            faults: parking_lot::Mutex::default(),
             link_pool,
             record_changed: Notify::new(),
             registration_lost: Notify::new(),
@@ -199,22 +216,52 @@ impl Membership {
         self.work.shared.lock_detector().set_load(load);
     }
 
-    /// Sets whether this host is excluded from placement. Partners learn it from the next heartbeat,
-    /// and the host record is rewritten in the background.
+    /// Sets whether this host refuses new matches; `false` also ends a drain. Partners learn it from
+    /// the next heartbeat, and the host record is rewritten in the background.
     pub fn set_cordoned(&self, is_cordoned: bool) {
         self.work.shared.lock_detector().set_cordoned(is_cordoned);
         self.work.shared.record_changed.notify_one();
     }
 
-    /// Returns whether `agent` is this host or a monitored one, and is cordoned.
-    pub fn is_cordoned(&self, agent: AgentId) -> bool {
+    /// Cordons this host, and makes the primaries replace their spares on it.
+    pub fn start_drain(&self) {
+        self.work.shared.lock_detector().start_drain();
+        self.work.shared.record_changed.notify_one();
+    }
+
+    /// Sets or clears the fault of `source`. A host with any fault is listed as unusable, with the
+    /// reason, and receives no replicas or spares. It keeps those that it has.
+    pub fn set_fault(&self, source: FaultSource, reason: Option<String>) {
+        let shared = &self.work.shared;
+        let mut faults = shared.faults.lock();
+        match reason {
+            Some(reason) if !faults.contains_key(&source) => {
+                tracing::error!(?source, "this host cannot run matches: {reason}");
+                faults.insert(source, reason[..reason.floor_char_boundary(MAX_FAULT_BYTES)].into());
+            }
+            None if faults.remove(&source).is_some() => {
+                tracing::info!(?source, "the fault is over")
+            }
+            _ => return,
+        }
+        shared.lock_detector().set_fault(faults.values().next().cloned());
+        shared.record_changed.notify_one();
+    }
+
+    /// Returns whether `source` has a fault on this host.
+    pub fn has_fault(&self, source: FaultSource) -> bool {
+        self.work.shared.faults.lock().contains_key(&source)
+    }
+
+    /// Returns whether `agent` is this host or a monitored one, and is draining or drained.
+    pub fn is_draining(&self, agent: AgentId) -> bool {
         let detector = self.work.shared.lock_detector();
         let local = detector.get_local_record();
         if local.identity.agent == agent {
-            return local.is_cordoned;
+            return local.is_draining;
         }
         detector.list_reports().any(|(peer, report)| {
-            peer == agent && report.status.is_some_and(|status| status.is_cordoned)
+            peer == agent && report.status.is_some_and(|status| status.is_draining)
         })
     }
 
@@ -272,6 +319,11 @@ impl Membership {
     /// Returns whether the liveness record of `agent` has been missing since several renewals ago.
     pub fn has_earlier_expiry(&self, agent: AgentId) -> bool {
         self.work.shared.lock_placement().has_earlier_expiry(read_host_time(), agent)
+    }
+
+    /// Returns the index of the cell of this host, and the number of cells of its compatibility class.
+    pub fn get_cell_position(&self) -> (usize, usize) {
+        self.work.shared.lock_placement().get_cell_position()
     }
 
     /// Returns whether `agent` is this host or one of its partners.

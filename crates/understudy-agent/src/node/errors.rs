@@ -13,6 +13,9 @@ pub enum StartError {
     /// No host has room for the primary or for the backup.
     #[error("no capacity: {0}")]
     NoCapacity(String),
+    /// This host cannot run matches, for this reason.
+    #[error("the host is unusable: {0}")]
+    HostUnusable(String),
     /// The arbiter did not answer.
     #[error("the arbiter is unavailable")]
     ArbiterUnavailable,

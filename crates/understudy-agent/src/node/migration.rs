@@ -33,6 +33,10 @@ const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(1);
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The time in which heartbeats tell the members on other hosts of a drain. Until then a migration
+/// could still choose this host, which accepts seedings for the sake of repairs.
+const DRAIN_ANNOUNCEMENT_TIME: Duration = Duration::from_millis(250);
+
 const REBALANCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -152,13 +156,14 @@ impl Node {
     /// as no other host has room, unless the host is uncordoned.
     pub async fn drain_host(&self) {
         let host = &self.host;
-        host.membership.set_cordoned(true);
-        let is_cordoned = || host.is_cordoned();
-        while is_cordoned() {
+        host.membership.start_drain();
+        let announced_at = read_host_time() + DRAIN_ANNOUNCEMENT_TIME;
+        let is_draining = || host.is_draining();
+        while is_draining() {
             let match_ids =
                 collect_from_replicas(host, |slot| slot.replica.get_descriptor().id).await;
             pace_moves(match_ids.clone(), host.drain_timeout)
-                .take_while(|_| std::future::ready(is_cordoned()))
+                .take_while(|_| std::future::ready(is_draining()))
                 .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
                     if let Err(error @ CommandError::MigrationTimeout) =
                         self.migrate_replica(id, None).await
@@ -167,9 +172,12 @@ impl Node {
                     }
                 })
                 .await;
-            // The primaries have seen the cordon in the heartbeats, and stage other spares.
+            // The primaries have seen the drain in the heartbeats, and stage other spares.
             host.spares.clear_spares();
-            if match_ids.is_empty() && host.spares.list_spares().is_empty() {
+            if match_ids.is_empty()
+                && host.spares.list_spares().is_empty()
+                && read_host_time() >= announced_at
+            {
                 return;
             }
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;

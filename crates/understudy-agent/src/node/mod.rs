@@ -117,19 +117,38 @@ impl Node {
         backup_host: Option<String>,
     ) -> Result<(MatchRecord, MatchStatus), StartError> {
         let host = &self.host;
+        if let Some(fault) = host.membership.get_local_record().fault {
+            return Err(StartError::HostUnusable(fault));
+        }
+        let result = self.start_primary(descriptor, program, backup_host).await;
+        // A broken host can look like a broken program, and only the former is worth another host.
+        if let Err(StartError::ProgramEnded { .. } | StartError::ProcessFailed(_)) = result
+            && let Some(fault) = host.checker.check_host().await
+        {
+            return Err(StartError::HostUnusable(fault));
+        }
+        result
+    }
+
+    async fn start_primary(
+        &self,
+        descriptor: MatchDescriptor,
+        program: ProgramSpec,
+        backup_host: Option<String>,
+    ) -> Result<(MatchRecord, MatchStatus), StartError> {
+        let host = &self.host;
         let refuse =
             |reason| StartError::NoCapacity(format!("host {:?} is {reason}", host.identity.name));
-        if host.is_cordoned() {
+        if host.membership.get_local_record().is_cordoned {
             return Err(refuse("cordoned"));
         }
         let reservation = host
             .load
             .reserve_process(Usage::Primary, descriptor.memory_request_bytes)
             .ok_or_else(|| refuse("full"))?;
-        let process = host
-            .spawn_process()
-            .await
-            .map_err(|error| StartError::ProcessFailed(format!("{error:#}")))?;
+        let process = host.spawn_process().await.map_err(|error| {
+            StartError::HostUnusable(format!("cannot start a match process: {error:#}"))
+        })?;
         let mailbox = host.get_mailbox(descriptor.id);
         let request =
             StartRequest { descriptor, program, seed: generate_random_bytes(), backup_host };

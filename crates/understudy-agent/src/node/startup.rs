@@ -23,6 +23,7 @@ use crate::host::Host;
 use crate::load::LoadTracker;
 use crate::locator::{MAX_QUEUED_REQUEST_COUNT, run_locator};
 use crate::match_store::MatchStore;
+use crate::membership::host_check::{HostChecker, run_test_program};
 use crate::membership::{Membership, MembershipConfig};
 use crate::metrics::Metrics;
 use crate::retention::run_retention;
@@ -72,6 +73,9 @@ impl Node {
         );
         let launcher = Launcher::new(content_cache.clone(), ContentPolicy::Isolated)
             .context("cannot prepare the match runtime")?;
+        run_test_program(state_directory)
+            .await
+            .context("this host cannot run matches (see `understudy doctor`)")?;
         let peer_sockets = bind_peer_sockets(config.peer_address, shard_count)
             .with_context(|| format!("cannot bind peer_address {}", config.peer_address))?;
         let player_sockets = bind_steered_sockets(config.player_address, shard_count)
@@ -95,6 +99,8 @@ impl Node {
             replica_capacity: limits.get_replica_capacity(),
             memory_capacity_bytes: limits.get_memory_capacity_bytes(),
             is_cordoned: false,
+            is_draining: false,
+            fault: None,
         };
         let (mailboxes, command_queues): (Vec<_>, Vec<_>) =
             (0..shard_count).map(|_| Mailbox::new()).collect::<std::io::Result<_>>()?;
@@ -128,6 +134,7 @@ impl Node {
             drain_timeout: config.limits.get_drain_timeout(),
             runtime: tokio::runtime::Handle::current(),
             arbiter: arbiter.clone(),
+            checker: HostChecker::new(state_directory.clone(), membership.clone()),
             membership,
             metrics,
             links,
@@ -156,6 +163,8 @@ impl Node {
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));
         tokio::spawn(run_spare_expiry(host.clone()));
         tokio::spawn(run_heap_trimming());
+        let checked_host = host.clone();
+        tokio::spawn(async move { checked_host.checker.run_periodic_checks().await });
         let node = Self { host };
         tokio::spawn(node.clone().run_rebalancer());
         tokio::spawn(node.clone().verify_records_after_removal());

@@ -14,7 +14,7 @@ use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::HostIdentity;
-use understudy_protocol::sink::PacketSink;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::StepChannel;
 
@@ -46,7 +46,7 @@ impl Outbox {
     }
 }
 
-/// The verdicts of the detector and the cordon states that this shard has asked for lately. It keeps
+/// The verdicts of the detector and the drain states that this shard has asked for lately. It keeps
 /// the per-packet path away from the lock that the heartbeat thread needs.
 #[derive(Default)]
 pub(super) struct HostStateCache(RefCell<HashMap<AgentId, (PeerHealth, bool)>>);
@@ -61,7 +61,7 @@ impl HostStateCache {
             .0
             .borrow_mut()
             .entry(agent)
-            .or_insert_with(|| (membership.get_health(agent), membership.is_cordoned(agent)))
+            .or_insert_with(|| (membership.get_health(agent), membership.is_draining(agent)))
     }
 }
 
@@ -79,6 +79,10 @@ pub(super) struct ShardEnvironment<'a> {
 impl PacketSink for ShardEnvironment<'_> {
     fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
         self.outbox.players.send_packet(destination, packet);
+    }
+
+    fn send_on_path(&mut self, path: UdpPath, packet: &[u8]) {
+        self.outbox.players.send_on_path(path, packet);
     }
 }
 

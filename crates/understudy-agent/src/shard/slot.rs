@@ -329,7 +329,7 @@ impl Slot {
                 }
             }
             Completion::Retired => {
-                let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_cordoned();
+                let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_draining();
                 if let Some(hosted) = self.hosted.take().filter(|_| is_reusable) {
                     host.spares.insert_retired(&self.replica, hosted);
                 }

@@ -86,6 +86,8 @@ impl Cluster {
                 replica_capacity: 100,
                 memory_capacity_bytes: 1 << 30,
                 is_cordoned: false,
+                is_draining: false,
+                fault: None,
             },
             cluster_key: self.cluster_key.clone(),
             heartbeat_socket: sockets.heartbeat_socket,

@@ -6,6 +6,7 @@ use std::future::ready;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
+use understudy_agent::membership::FaultSource;
 use understudy_agent::membership::MembershipError;
 use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, PeerHealth};
 use understudy_core::placement::{PlacementRequest, Purpose};
@@ -92,17 +93,26 @@ async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
 }
 
 #[tokio::test]
-async fn publishes_load_and_cordon_state() {
+async fn publishes_load_drain_and_faults() {
     let cluster = Cluster::start_arbiter().await;
     let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
     let load = HostLoad { primary_count: 3, backup_count: 4, spare_count: 5, memory_bytes: 6 };
     hosts[1].membership.set_load(load);
     wait_until_async(async || hosts[0].membership.list_hosts()[1].load == load, TIMEOUT).await;
 
-    hosts[1].membership.set_cordoned(true);
-    wait_until_async(async || choose_backup(&hosts[0]).is_none(), TIMEOUT).await;
+    hosts[1].membership.start_drain();
+    let agent = hosts[1].membership.get_local_record().identity.agent;
+    wait_until_async(async || hosts[0].membership.is_draining(agent), TIMEOUT).await;
     wait_for_host_record(&cluster, "host-1", |record| record.is_cordoned).await;
     hosts[1].membership.set_cordoned(false);
+    wait_until_async(async || !hosts[0].membership.is_draining(agent), TIMEOUT).await;
+
+    hosts[1].membership.set_fault(FaultSource::Processes, Some("€".repeat(1000)));
+    hosts[1].membership.set_fault(FaultSource::Disk, Some("the disk is full".into()));
+    wait_until_async(async || choose_backup(&hosts[0]).is_none(), TIMEOUT).await;
+    hosts[1].membership.set_fault(FaultSource::Disk, None);
+    wait_for_host_record(&cluster, "host-1", |record| record.fault == Some("€".repeat(100))).await;
+    hosts[1].membership.set_fault(FaultSource::Processes, None);
     wait_until_async(async || choose_backup(&hosts[0]).is_some(), TIMEOUT).await;
 }
 

@@ -225,6 +225,8 @@ fn create_host_record(index: usize) -> HostRecord {
         replica_capacity: 400,
         memory_capacity_bytes: 64 << 30,
         is_cordoned: false,
+        is_draining: false,
+        fault: None,
     }
 }
 

@@ -100,9 +100,21 @@ impl Detector {
         self.local_load = load;
     }
 
-    /// Sets the cordon state that heartbeats announce.
+    /// Sets the cordon state that heartbeats announce. An uncordon also ends a drain.
     pub fn set_cordoned(&mut self, is_cordoned: bool) {
         self.local_record.is_cordoned = is_cordoned;
+        self.local_record.is_draining &= is_cordoned;
+    }
+
+    /// Announces a cordon and a drain, until the next uncordon.
+    pub fn start_drain(&mut self) {
+        self.local_record.is_cordoned = true;
+        self.local_record.is_draining = true;
+    }
+
+    /// Sets the reason why this host cannot run matches.
+    pub fn set_fault(&mut self, fault: Option<String>) {
+        self.local_record.fault = fault;
     }
 
     /// Returns the registration of this host, with its current cordon state.
@@ -112,7 +124,7 @@ impl Detector {
 
     /// Returns the status that heartbeats announce.
     pub fn get_local_status(&self) -> HostStatus {
-        HostStatus { load: self.local_load, is_cordoned: self.local_record.is_cordoned }
+        HostStatus::new(&self.local_record, self.local_load)
     }
 
     /// Monitors `host` until as many calls of [`Self::unwatch_host`] have followed.

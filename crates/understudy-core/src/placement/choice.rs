@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::Placement;
+use super::admission::admits_match;
 use super::cell_choice::{CellKey, CellLoad};
-use super::host::{Host, count_replicas};
+use super::host::Host;
 use super::sampling::{sample_for_balance, sample_for_burst};
 use crate::detector::PeerHealth;
 
@@ -19,11 +20,37 @@ pub enum Purpose {
     /// A new match. It is refused if it would use the room that is reserved for the loss of a rack.
     /// A host of another cell is only a delegate, which calls [`Placement::choose_cell_primary`].
     Primary,
-    /// A backup of a replica on this host. It is in another rack whenever one has a live host that
-    /// is neither cordoned nor excluded, and may use the reserve.
+    /// The backup of a new match on this host. It is never on a cordoned host, and is in another
+    /// rack whenever one has a live host that is neither cordoned nor excluded.
+    FirstBackup,
+    /// The same for a migration, which uses a cordoned host if no other has room.
+    MigratedBackup,
+    /// The backup for a repair, which holds the output of its match until it has a host. Its last
+    /// resorts are a cordoned host, then the rack of this host, then a draining host.
     Backup,
-    /// A spare of a replica on this host.
+    /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
     Spare,
+}
+
+impl Purpose {
+    /// Returns the purpose of the new backup in a reconfiguration with this `cause`.
+    pub fn for_backup(cause: ReconfigurationCause) -> Self {
+        match cause {
+            ReconfigurationCause::Start => Self::FirstBackup,
+            ReconfigurationCause::Migration => Self::MigratedBackup,
+            _ => Self::Backup,
+        }
+    }
+
+    /// Returns whether `host` may be chosen at all.
+    fn allows_host(self, host: &Host) -> bool {
+        !host.is_unusable()
+            && match self {
+                Self::Primary | Self::FirstBackup => !host.is_cordoned(),
+                Self::MigratedBackup | Self::Spare => !host.is_draining(),
+                Self::Backup => true,
+            }
+    }
 }
 
 /// The constraints on one choice.
@@ -51,7 +78,7 @@ impl Placement {
         }
         let mut random = self.random.fork();
         let candidates = self.list_replica_candidates(now, request);
-        let host = if request.purpose == Purpose::Backup && now >= self.repairs_end_at {
+        let host = if request.purpose != Purpose::Spare && now >= self.repairs_end_at {
             sample_for_balance(&mut random, &candidates, request.purpose)
         } else {
             sample_for_burst(&mut random, &candidates, request.purpose)
@@ -67,8 +94,8 @@ impl Placement {
     ) -> Option<HostIdentity> {
         let mut random = self.random.fork();
         let hosts =
-            self.list_available_hosts(self.list_partner_hosts().chain([self.get_local_host()]));
-        let candidates = select_primary_hosts(now, request, &hosts);
+            self.list_running_hosts(self.list_partner_hosts().chain([self.get_local_host()]));
+        let candidates = self.select_primary_hosts(now, request, &hosts);
         let host = sample_for_balance(&mut random, &candidates, request.purpose)?;
         self.record_choice(now, request, host.record.identity.agent)
     }
@@ -81,7 +108,7 @@ impl Placement {
         let mut random = self.random.fork();
         let mut cell_chooser = std::mem::take(&mut self.cell_chooser);
         let hosts = self.list_admitting_hosts(request.memory_bytes);
-        let mut candidates = select_primary_hosts(now, request, &hosts);
+        let mut candidates = self.select_primary_hosts(now, request, &hosts);
         let cells = sum_cell_loads(&hosts, &candidates);
         let local_cell = self.get_local_host().get_cell_key();
         let cell = cell_chooser.choose_cell(&mut random, &cells, local_cell);
@@ -111,19 +138,28 @@ impl Placement {
         Some(host.record.identity.clone())
     }
 
-    /// Returns the available hosts of the classes that admit one more match.
+    /// Returns the hosts that may take a new match, of the classes that admit one.
     fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
         let mut classes: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-        for (host, health) in self.list_available_hosts(self.hosts.values()) {
+        for (host, health) in self.list_running_hosts(self.hosts.values()) {
             classes.entry(host.class_key).or_default().push((host, health));
         }
-        classes.into_values().filter(|hosts| admits_match(hosts, memory_bytes)).flatten().collect()
+        let mut admitting_hosts = Vec::new();
+        for mut class in classes.into_values() {
+            let running_hosts: Vec<_> = class.iter().map(|&(host, _)| host).collect();
+            class.retain(|(host, _)| Purpose::Primary.allows_host(host));
+            if has_room_for_pair(&class, memory_bytes) && admits_match(&running_hosts, memory_bytes)
+            {
+                admitting_hosts.extend(class);
+            }
+        }
+        admitting_hosts
     }
 
     /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.
     fn list_replica_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
         let partners = self.select_replica_hosts(now, request, self.list_partner_hosts());
-        if partners.first().is_some_and(|host| self.list_drawbacks(host, request) == [false; _]) {
+        if partners.first().is_some_and(|host| self.is_ideal_host(host, request)) {
             return partners;
         }
         self.select_replica_hosts(now, request, self.list_compatible_hosts())
@@ -137,25 +173,41 @@ impl Placement {
     ) -> Vec<&'a Host> {
         let PlacementRequest { purpose, memory_bytes, .. } = *request;
         let local_rack = self.get_local_host().rack_key;
-        let mut hosts = self.list_available_hosts(hosts);
+        let mut hosts = self.list_running_hosts(hosts);
         hosts.retain(|(host, _)| {
             let agent = host.record.identity.agent;
-            agent != self.local_agent && !request.exclude_agents.contains(&agent)
+            agent != self.local_agent
+                && !request.exclude_agents.contains(&agent)
+                && purpose.allows_host(host)
         });
-        if purpose == Purpose::Backup && hosts.iter().any(|(host, _)| host.rack_key != local_rack) {
+        let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
+        if is_planned && hosts.iter().any(|(host, _)| host.rack_key != local_rack) {
             hosts.retain(|(host, _)| host.rack_key != local_rack);
         }
-        let candidates = hosts.into_iter().filter(|&(host, health)| {
-            health == PeerHealth::Alive
-                && host.has_room(host.get_reported_load(), purpose, memory_bytes)
-        });
-        select_best_tier(candidates.map(|(host, _)| host), |host| {
-            (self.list_drawbacks(host, request), !host.is_partner, host.is_avoided(now))
+        hosts.retain(|(host, _)| host.has_room(host.get_reported_load(), purpose, memory_bytes));
+        // A suspicion ends within the failure timeout, so it does not justify a last resort.
+        let hosts = select_best_tier(hosts, |(host, _)| self.list_last_resorts(host, purpose));
+        let hosts = hosts.into_iter().filter(|&(_, health)| health == PeerHealth::Alive);
+        let ignores_avoidance = self.is_avoidance_general(now);
+        select_best_tier(hosts.map(|(host, _)| host), |host| {
+            let is_avoided = host.is_avoided(now) && !ignores_avoidance;
+            (self.list_drawbacks(host, request), !host.is_partner, is_avoided)
         })
     }
 
-    /// Returns the reasons to prefer even a host outside the cell, most serious first. A repair must
-    /// not wait for abandoned choices to expire, so they never exclude a host.
+    fn is_ideal_host(&self, host: &Host, request: &PlacementRequest) -> bool {
+        self.list_last_resorts(host, request.purpose) == [false; _]
+            && self.list_drawbacks(host, request) == [false; _]
+    }
+
+    /// Returns the reasons to use `host` only if no other has room, most serious first.
+    fn list_last_resorts(&self, host: &Host, purpose: Purpose) -> [bool; 3] {
+        let shares_rack = host.rack_key == self.get_local_host().rack_key;
+        [host.is_draining(), shares_rack && purpose != Purpose::Spare, host.is_cordoned()]
+    }
+
+    /// Returns the lesser reasons to prefer even a host outside the cell, most serious first. A repair
+    /// must not wait for abandoned choices to expire, so they never exclude a host.
     fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> [bool; 3] {
         [
             !host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes),
@@ -164,11 +216,20 @@ impl Placement {
         ]
     }
 
-    /// Returns those of `hosts` that are neither cordoned nor failed, with their health.
+    /// Returns whether so many partners are avoided that the others would be overloaded if they
+    /// received every choice. That follows the start of this agent, its packet loss, or many pauses.
+    pub(super) fn is_avoidance_general(&self, now: HostTime) -> bool {
+        let partners = (self.list_partner_hosts())
+            .filter(|host| host.report.is_none_or(|report| report.health != PeerHealth::Failed));
+        let (avoided, others): (Vec<_>, Vec<_>) = partners.partition(|host| host.is_avoided(now));
+        avoided.len() > others.len()
+    }
+
+    /// Returns those of `hosts` that have not failed, with their health.
     ///
     /// Liveness records outlast a failure by seconds. Until then, a host that is not watched is
     /// presumed to be as healthy as the healthiest watched host of its rack.
-    fn list_available_hosts<'a>(
+    fn list_running_hosts<'a>(
         &'a self,
         hosts: impl Iterator<Item = &'a Host>,
     ) -> Vec<(&'a Host, PeerHealth)> {
@@ -186,30 +247,38 @@ impl Placement {
         };
         hosts
             .map(|host| (host, get_health(host)))
-            .filter(|&(host, health)| health != PeerHealth::Failed && !host.is_cordoned())
+            .filter(|&(_, health)| health != PeerHealth::Failed)
             .collect()
+    }
+
+    fn select_primary_hosts<'a>(
+        &self,
+        now: HostTime,
+        request: &PlacementRequest,
+        hosts: &[(&'a Host, PeerHealth)],
+    ) -> Vec<&'a Host> {
+        let candidates = hosts.iter().filter(|&&(host, health)| {
+            health == PeerHealth::Alive
+                && Purpose::Primary.allows_host(host)
+                && !request.exclude_agents.contains(&host.record.identity.agent)
+                && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+        });
+        let ignores_avoidance = self.is_avoidance_general(now);
+        select_best_tier(candidates.map(|&(host, _)| host), |host| {
+            let is_avoided = host.is_avoided(now) && !ignores_avoidance;
+            (request.avoid_racks.contains(&host.record.identity.rack), is_avoided)
+        })
     }
 }
 
-fn select_primary_hosts<'a>(
-    now: HostTime,
-    request: &PlacementRequest,
-    hosts: &[(&'a Host, PeerHealth)],
-) -> Vec<&'a Host> {
-    let candidates = hosts.iter().filter(|&&(host, health)| {
-        health == PeerHealth::Alive
-            && !request.exclude_agents.contains(&host.record.identity.agent)
-            && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
-    });
-    // The local host is never avoided. After its own start or packet loss it would avoid all its
-    // partners, and take every new match.
-    let partners = candidates.clone().filter(|(host, _)| host.is_partner);
-    let avoided_count = partners.clone().filter(|(host, _)| host.is_avoided(now)).count();
-    let ignores_avoidance = avoided_count * 2 > partners.count();
-    select_best_tier(candidates.map(|&(host, _)| host), |host| {
-        let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-        (request.avoid_racks.contains(&host.record.identity.rack), is_avoided)
-    })
+/// Returns whether two of `hosts` have room for a member, in different racks unless there is only one.
+fn has_room_for_pair(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
+    let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.rack_key == pair[1].0.rack_key);
+    let mut hosts = (hosts.iter().map(|&(host, _)| host))
+        .filter(|host| host.has_room(host.get_expected_load(), Purpose::Primary, memory_bytes));
+    hosts
+        .next()
+        .is_some_and(|first| hosts.any(|host| has_one_rack || host.rack_key != first.rack_key))
 }
 
 /// Returns the totals of `hosts` for each cell that contains one of `candidates`.
@@ -225,58 +294,12 @@ fn sum_cell_loads(
     cells
 }
 
-/// The size of a set of hosts.
-#[derive(Debug, Clone, Copy, Default)]
-struct Capacity {
-    host_count: usize,
-    replica_count: u64,
-    memory_bytes: u128,
-}
-
-impl Capacity {
-    fn add_host(&mut self, host: &Host) {
-        self.host_count += 1;
-        self.replica_count += u64::from(host.record.replica_capacity);
-        self.memory_bytes += u128::from(host.record.memory_capacity_bytes);
-    }
-}
-
-/// Returns whether `hosts` hold their matches and one more, also after the loss of any one rack, or
-/// of any one host if there is only one rack. Nothing is reserved for a loss that leaves fewer than
-/// two hosts, since no match can be repaired then.
-fn admits_match(hosts: &[(&Host, PeerHealth)], memory_bytes: u64) -> bool {
-    let has_one_rack = hosts.windows(2).all(|pair| pair[0].0.rack_key == pair[1].0.rack_key);
-    let mut total = Capacity::default();
-    let mut failure_domains: BTreeMap<u64, Capacity> = BTreeMap::new();
-    let (mut primary_count, mut replica_count) = (1, 2);
-    let mut used_bytes = u128::from(memory_bytes) * hosts.len().min(3) as u128;
-    for (host, _) in hosts {
-        let domain = if has_one_rack { host.record.identity.agent.0 } else { host.rack_key };
-        failure_domains.entry(domain).or_default().add_host(host);
-        total.add_host(host);
-        let load = host.get_expected_load();
-        primary_count += u64::from(load.primary_count);
-        replica_count += count_replicas(load);
-        used_bytes += u128::from(load.memory_bytes);
-    }
-    // A match that is starting or under repair is about to have a backup.
-    let replica_count = replica_count.max(primary_count * 2);
-    total.host_count >= 2
-        && (failure_domains.into_values())
-            .filter(|lost| total.host_count - lost.host_count >= 2)
-            .chain([Capacity::default()])
-            .all(|lost| {
-                replica_count <= total.replica_count - lost.replica_count
-                    && used_bytes <= total.memory_bytes - lost.memory_bytes
-            })
-}
-
-/// Returns the hosts for which `get_tier` is smallest.
-fn select_best_tier<'a, Tier: Ord + Copy>(
-    hosts: impl Iterator<Item = &'a Host>,
-    get_tier: impl Fn(&Host) -> Tier,
-) -> Vec<&'a Host> {
-    let tiers: Vec<_> = hosts.map(|host| (get_tier(host), host)).collect();
+/// Returns the items for which `get_tier` is smallest.
+fn select_best_tier<Item: Copy, Tier: Ord + Copy>(
+    items: impl IntoIterator<Item = Item>,
+    get_tier: impl Fn(Item) -> Tier,
+) -> Vec<Item> {
+    let tiers: Vec<_> = items.into_iter().map(|item| (get_tier(item), item)).collect();
     let best_tier = tiers.iter().map(|&(tier, _)| tier).min();
-    tiers.into_iter().filter(|&(tier, _)| Some(tier) == best_tier).map(|(_, host)| host).collect()
+    tiers.into_iter().filter(|&(tier, _)| Some(tier) == best_tier).map(|(_, item)| item).collect()
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use twox_hash::XxHash3_64;
+use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
@@ -55,7 +56,7 @@ impl Purpose {
     fn select_count(self, load: &mut HostLoad) -> &mut u32 {
         match self {
             Self::Primary => &mut load.primary_count,
-            Self::Backup => &mut load.backup_count,
+            Self::FirstBackup | Self::MigratedBackup | Self::Backup => &mut load.backup_count,
             Self::Spare => &mut load.spare_count,
         }
     }
@@ -71,6 +72,10 @@ impl Choice {
 
 pub(super) fn count_replicas(load: HostLoad) -> u64 {
     u64::from(load.primary_count) + u64::from(load.backup_count)
+}
+
+pub(super) fn count_processes(load: HostLoad) -> u64 {
+    count_replicas(load) + u64::from(load.spare_count)
 }
 
 impl Host {
@@ -130,9 +135,13 @@ impl Host {
         self.expected_load
     }
 
-    /// Returns the registration, with the latest known cordon state.
+    /// Returns the registration, with the latest known cordon, drain and fault. The text of a fault
+    /// is empty while only heartbeats have reported it.
     pub(super) fn get_current_record(&self) -> HostRecord {
-        HostRecord { is_cordoned: self.is_cordoned(), ..HostRecord::clone(&self.record) }
+        let record = HostRecord::clone(&self.record);
+        let HostStatus { is_cordoned, is_draining, is_unusable, .. } = self.get_status();
+        let fault = is_unusable.then(|| record.fault.unwrap_or_default());
+        HostRecord { is_cordoned, is_draining, fault, ..record }
     }
 
     pub(super) fn get_cell_key(&self) -> CellKey {
@@ -158,9 +167,21 @@ impl Host {
             .is_some_and(|report| report.health == PeerHealth::Alive && report.status.is_some())
     }
 
-    pub(super) fn is_cordoned(&self) -> bool {
+    fn get_status(&self) -> HostStatus {
         let status = self.report.and_then(|report| report.status);
-        status.map_or(self.record.is_cordoned, |status| status.is_cordoned)
+        status.unwrap_or_else(|| HostStatus::new(&self.record, self.reported_load))
+    }
+
+    pub(super) fn is_cordoned(&self) -> bool {
+        self.get_status().is_cordoned
+    }
+
+    pub(super) fn is_draining(&self) -> bool {
+        self.get_status().is_draining
+    }
+
+    pub(super) fn is_unusable(&self) -> bool {
+        self.get_status().is_unusable
     }
 
     /// Returns whether the host should be chosen only when there is no other.
@@ -184,7 +205,9 @@ impl Host {
         let load = self.expected_load;
         let count = match purpose {
             Purpose::Primary => u64::from(load.primary_count) * 2,
-            Purpose::Backup => count_replicas(load),
+            Purpose::FirstBackup | Purpose::MigratedBackup | Purpose::Backup => {
+                count_replicas(load)
+            }
             Purpose::Spare => u64::from(load.spare_count) * 2,
         };
         let memory_share =

@@ -3,6 +3,7 @@
 //! The driver passes on what it reads from the arbiter, and calls [`Placement::synchronize_detector`]
 //! periodically and before each choice.
 
+mod admission;
 mod cell_choice;
 pub mod cells;
 mod choice;
@@ -45,7 +46,7 @@ const REPAIR_DURATION: Duration = Duration::from_secs(3);
 /// One host as this agent sees it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HostSummary {
-    /// The registration, with the latest known cordon state.
+    /// The registration, with the latest known cordon, drain and fault.
     pub record: HostRecord,
     /// The verdict of the detector. A host that is not watched has failed if its liveness record
     /// has expired.
@@ -283,6 +284,12 @@ impl Placement {
         self.hosts.get(&agent).is_some_and(|host| host.has_earlier_expiry(now))
     }
 
+    /// Returns the index of the cell of this host, and the number of cells of its compatibility class.
+    pub fn get_cell_position(&self) -> (usize, usize) {
+        let last_index = self.list_compatible_hosts().filter_map(|host| host.cell_index).max();
+        (self.get_local_host().cell_index.unwrap_or(0), last_index.unwrap_or(0) + 1)
+    }
+
     /// Returns whether `agent` is this host or one of its partners.
     pub fn is_in_cell(&self, agent: AgentId) -> bool {
         agent == self.local_agent || self.partners.contains(&agent)
@@ -310,7 +317,7 @@ impl Placement {
         summaries
     }
 
-    /// Returns the registration of `agent`, with the latest known cordon state.
+    /// Returns the registration of `agent`, with the latest known cordon, drain and fault.
     pub fn find_host(&self, agent: AgentId) -> Option<HostRecord> {
         self.hosts.get(&agent).map(Host::get_current_record)
     }

@@ -85,7 +85,12 @@ impl Placement {
     pub fn advise_rebalance(&mut self, now: HostTime) -> Option<RebalanceAdvice> {
         let local_host = &self.hosts[&self.local_agent];
         let partners: Vec<_> = (self.partners.iter().filter_map(|agent| self.hosts.get(agent)))
-            .filter(|host| host.is_heard() && !host.is_cordoned() && !host.is_avoided(now))
+            .filter(|host| {
+                host.is_heard()
+                    && !host.is_cordoned()
+                    && !host.is_unusable()
+                    && !host.is_avoided(now)
+            })
             .collect();
         let mut random = self.random.fork();
         let [successors, mut targets] = [&mut self.primary_imbalance, &mut self.replica_imbalance]

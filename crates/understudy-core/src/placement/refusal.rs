@@ -12,8 +12,10 @@ use super::host::count_replicas;
 pub enum RefusalReason {
     /// Its compatibility class differs from that of the sender.
     OtherClass,
-    /// It is cordoned.
-    Cordoned,
+    /// It cannot run matches.
+    Unusable,
+    /// It is being drained, or has been.
+    Draining,
     /// Its primaries and backups have reached `replica_capacity`.
     ReplicaCapacity,
     /// Its reservations would exceed `memory_capacity`.
@@ -24,14 +26,15 @@ impl fmt::Display for RefusalReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::OtherClass => "in another compatibility class",
-            Self::Cordoned => "cordoned",
+            Self::Unusable => "unusable",
+            Self::Draining => "draining",
             Self::ReplicaCapacity => "at replica_capacity",
             Self::MemoryCapacity => "at memory_capacity",
         })
     }
 }
 
-/// Returns why `target`, at `target_load`, refuses even a backup of one byte from `source`.
+/// Returns why `target`, at `target_load`, refuses even a migration of one byte from `source`.
 pub fn find_refusal_reason(
     source: &HostRecord,
     target: &HostRecord,
@@ -39,8 +42,10 @@ pub fn find_refusal_reason(
 ) -> Option<RefusalReason> {
     if target.compatibility_class != source.compatibility_class {
         Some(RefusalReason::OtherClass)
-    } else if target.is_cordoned {
-        Some(RefusalReason::Cordoned)
+    } else if target.fault.is_some() {
+        Some(RefusalReason::Unusable)
+    } else if target.is_draining {
+        Some(RefusalReason::Draining)
     } else {
         find_exceeded_capacity(target, target_load, Purpose::Backup, 1)
     }

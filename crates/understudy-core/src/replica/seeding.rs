@@ -404,7 +404,7 @@ impl Replica {
             return None;
         }
         let mut request = PlacementRequest {
-            purpose: Purpose::Backup,
+            purpose: Purpose::for_backup(verdict.cause),
             memory_bytes: self.descriptor.memory_request_bytes,
             avoid_racks: vec![own_host.rack.clone()],
             exclude_agents: excluded_agents.iter().copied().chain([own_host.agent]).collect(),

@@ -79,10 +79,7 @@ impl Fleet {
     pub fn exchange_heartbeats(&mut self, elapsed: Duration) {
         self.now = self.now + elapsed;
         let loads = self.compute_loads();
-        let get_status = |host: usize| HostStatus {
-            load: loads[host],
-            is_cordoned: self.records[host].is_cordoned,
-        };
+        let get_status = |host: usize| HostStatus::new(&self.records[host], loads[host]);
         for (host, placement) in self.placements.iter_mut().enumerate() {
             let build_report = |partner: usize| PeerReport {
                 health: self.health[partner],
@@ -103,11 +100,23 @@ impl Fleet {
         purpose: Purpose,
         members: &[usize],
     ) -> Option<usize> {
+        self.choose_other_host(host, purpose, members, &[])
+    }
+
+    /// Does the same after `refusing_hosts` have refused.
+    pub fn choose_other_host(
+        &mut self,
+        host: usize,
+        purpose: Purpose,
+        members: &[usize],
+        refusing_hosts: &[usize],
+    ) -> Option<usize> {
+        let excluded_hosts = members.iter().chain(refusing_hosts);
         let request = PlacementRequest {
             purpose,
             memory_bytes: MATCH_MEMORY_BYTES,
             avoid_racks: members.iter().map(|&member| self.get_rack(member).to_owned()).collect(),
-            exclude_agents: members.iter().map(|&member| AgentId(member as u64)).collect(),
+            exclude_agents: excluded_hosts.map(|&host| AgentId(host as u64)).collect(),
         };
         let mut agent = self.placements[host].choose_host(self.now, &request)?.agent;
         if purpose == Purpose::Primary && !self.placements[host].is_in_cell(agent) {
@@ -122,7 +131,7 @@ impl Fleet {
         let Some(primary) = self.choose_host(entry_host, Purpose::Primary, &[]) else {
             return false;
         };
-        let backup = self.choose_host(primary, Purpose::Backup, &[primary]).unwrap();
+        let backup = self.choose_host(primary, Purpose::FirstBackup, &[primary]).unwrap();
         let spare = self.choose_host(primary, Purpose::Spare, &[primary, backup]);
         self.matches.push(Match { primary, backup, spare });
         true
@@ -151,12 +160,64 @@ impl Fleet {
         }
     }
 
-    /// Fails `hosts`, and repairs all their matches in one burst, onto the spare if there is one.
+    /// Chooses hosts from the first of `members` until one accepts, and adds to its entry in `loads`.
+    fn reserve_process(
+        &mut self,
+        loads: &mut [HostLoad],
+        purpose: Purpose,
+        members: &[usize],
+    ) -> Option<usize> {
+        let mut refusing_hosts = Vec::new();
+        loop {
+            let host = self.choose_other_host(members[0], purpose, members, &refusing_hosts)?;
+            let load = &mut loads[host];
+            if load.memory_bytes + MATCH_MEMORY_BYTES <= self.records[host].memory_capacity_bytes
+                && (purpose == Purpose::Spare || self.has_replica_room(host, *load))
+            {
+                load.memory_bytes += MATCH_MEMORY_BYTES;
+                load.backup_count += u32::from(purpose != Purpose::Spare);
+                return Some(host);
+            }
+            refusing_hosts.push(host);
+        }
+    }
+
+    fn has_replica_room(&self, host: usize, load: HostLoad) -> bool {
+        load.primary_count + load.backup_count < self.records[host].replica_capacity
+    }
+
+    /// Gives `primary` a new backup as a replica does: its spare, unless that shares its rack and
+    /// another rack has room.
+    fn repair_match(
+        &mut self,
+        loads: &mut [HostLoad],
+        primary: usize,
+        spare: Option<usize>,
+    ) -> usize {
+        let spare = spare.filter(|&spare| self.has_replica_room(spare, loads[spare]));
+        let shares_rack =
+            |fleet: &Self, host: usize| fleet.get_rack(host) == fleet.get_rack(primary);
+        if spare.is_none_or(|spare| shares_rack(self, spare)) {
+            let mut new_loads = loads.to_vec();
+            let host = self.reserve_process(&mut new_loads, Purpose::Backup, &[primary]);
+            if let Some(host) = host.filter(|&host| spare.is_none() || !shares_rack(self, host)) {
+                loads[host] = new_loads[host];
+                return host;
+            }
+        }
+        let spare = spare.unwrap_or_else(|| panic!("no host repairs a match of host {primary}"));
+        loads[spare].backup_count += 1;
+        spare
+    }
+
+    /// Fails `hosts`, repairs all their matches in one burst, and then replaces the spares.
     /// Returns the number of new backups per host.
     pub fn fail_hosts(&mut self, hosts: &[usize]) -> Vec<u32> {
         hosts.iter().for_each(|&host| self.health[host] = PeerHealth::Failed);
         self.exchange_heartbeats(Duration::from_millis(100));
+        let mut loads = self.compute_loads();
         let mut seeded_counts = vec![0; self.records.len()];
+        let mut unstaged_indexes = Vec::new();
         for index in 0..self.matches.len() {
             let Match { mut primary, mut backup, mut spare } = self.matches[index];
             let had_spare = spare.is_some();
@@ -166,17 +227,20 @@ impl Fleet {
             }
             assert!(!hosts.contains(&primary), "match {index} lost both members");
             if hosts.contains(&backup) {
-                backup = (spare.take()).unwrap_or_else(|| {
-                    self.choose_host(primary, Purpose::Backup, &[primary]).unwrap()
-                });
+                backup = self.repair_match(&mut loads, primary, spare);
+                spare = spare.filter(|&spare| spare != backup);
                 seeded_counts[backup] += 1;
             }
-            if had_spare && spare.is_none() {
-                spare = self.choose_host(primary, Purpose::Spare, &[primary, backup]);
-            }
+            unstaged_indexes.extend((had_spare && spare.is_none()).then_some(index));
             self.matches[index] = Match { primary, backup, spare };
         }
-        self.exchange_heartbeats(Duration::from_secs(2));
+        self.exchange_heartbeats(Duration::from_millis(300));
+        for index in unstaged_indexes {
+            let Match { primary, backup, .. } = self.matches[index];
+            self.matches[index].spare =
+                self.reserve_process(&mut loads, Purpose::Spare, &[primary, backup]);
+        }
+        self.exchange_heartbeats(Duration::from_millis(1700));
         seeded_counts
     }
 

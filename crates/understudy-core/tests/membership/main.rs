@@ -1,5 +1,6 @@
 //! Seeded simulations of the failure detector and of placement.
 
+mod admission;
 mod balance;
 mod cells;
 mod detection;
@@ -32,6 +33,8 @@ fn create_records(host_count: usize, rack_count: usize) -> Vec<HostRecord> {
             replica_capacity: REPLICA_CAPACITY,
             memory_capacity_bytes: 1 << 40,
             is_cordoned: false,
+            is_draining: false,
+            fault: None,
         }
     };
     (0..host_count).map(create_record).collect()

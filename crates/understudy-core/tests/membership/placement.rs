@@ -6,8 +6,8 @@ use std::time::Duration;
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::Purpose;
 
+use crate::create_records;
 use crate::fleet::{Fleet, MATCH_MEMORY_BYTES, Match};
-use crate::{REPLICA_CAPACITY, create_records};
 
 fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<usize> {
     fleet.exchange_heartbeats(Duration::from_secs(5));
@@ -30,7 +30,8 @@ fn assert_members_are_partners_in_distinct_racks(fleet: &Fleet) {
 fn check_fleet(host_count: usize, rack_count: usize, entry_count: usize) {
     let label = format!("{host_count} hosts, {entry_count} entry hosts");
     let mut fleet = Fleet::new(create_records(host_count, rack_count), 1);
-    fleet.start_matches(150, entry_count);
+    // Four hosts admit 133 matches each, and larger fleets over 150.
+    fleet.start_matches(if host_count == 4 { 133 } else { 150 }, entry_count);
     fleet.assert_balanced(&label);
     assert!(fleet.measure_imbalance(|load| load.spare_count) <= 0.1);
     assert_members_are_partners_in_distinct_racks(&fleet);
@@ -101,26 +102,11 @@ fn scatters_a_burst_of_repairs_without_spares() {
 }
 
 #[test]
-fn refuses_matches_beyond_the_reserve_and_repairs_into_it() {
-    for (host_count, rack_count, usable_host_count) in [(4, 4, 3), (8, 4, 6), (4, 1, 3), (2, 2, 2)]
-    {
-        let mut fleet = Fleet::new(create_records(host_count, rack_count), 1);
-        while fleet.start_match(0) {
-            fleet.exchange_heartbeats(Duration::from_millis(20));
-        }
-        assert_eq!(fleet.matches.len() * 2, usable_host_count * REPLICA_CAPACITY as usize);
-        if host_count > 2 {
-            assert!(fleet.choose_host(0, Purpose::Backup, &[0]).is_some());
-        }
-    }
-}
-
-#[test]
 fn counts_its_own_choices_until_they_expire() {
-    let mut fleet = Fleet::new(create_records(4, 4), 1);
+    let mut fleet = Fleet::new(create_records(3, 3), 1);
     let accepted_count =
         (0..1000).filter_map(|_| fleet.choose_host(0, Purpose::Primary, &[])).count();
-    assert_eq!(accepted_count, 600);
+    assert_eq!(accepted_count, 400);
     fleet.exchange_heartbeats(Duration::from_secs(1));
     assert!(fleet.choose_host(0, Purpose::Primary, &[]).is_some());
 }
@@ -173,7 +159,7 @@ fn skips_cordoned_incompatible_and_unstable_hosts() {
     fleet.unstable_hosts.push(3);
     assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [0, 4]);
     assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0]), [4]);
-    assert_eq!(list_choices(&mut fleet, Purpose::Backup, &[0, 4]), [3]);
+    assert_eq!(list_choices(&mut fleet, Purpose::FirstBackup, &[0, 4]), [3]);
 }
 
 #[test]

@@ -20,6 +20,8 @@ fn create_detector(index: u64) -> Detector {
         replica_capacity: 1,
         memory_capacity_bytes: 1,
         is_cordoned: false,
+        is_draining: false,
+        fault: None,
     };
     let mut detector = Detector::new(HostTime(0), record, DEFAULT_FAILURE_TIMEOUT);
     detector.watch_host(HostTime(0), &create_host(1 - index));

@@ -15,8 +15,10 @@ use super::{Failover, MatchState};
 pub enum HostState {
     /// The agent runs and accepts replicas.
     Up,
-    /// The agent runs and accepts no new replica or spare.
+    /// The agent runs and accepts no new match.
     Cordoned,
+    /// The agent runs, but the host cannot start a match process.
+    Unusable,
     /// The agent is dead, stopped or unreachable.
     Down,
 }
@@ -30,6 +32,8 @@ pub struct HostInfo {
     pub rack: String,
     /// Whether the host runs and accepts replicas.
     pub state: HostState,
+    /// Why the host is unusable.
+    pub fault: Option<String>,
     /// The identifier of the latest run of the agent. A restart changes it.
     pub agent_id: String,
     /// The number of primaries, which may be 3 s old.

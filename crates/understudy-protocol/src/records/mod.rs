@@ -86,7 +86,8 @@ pub struct HostIdentity {
     pub player_address: SocketAddr,
 }
 
-/// The registration of a host. It is written when the agent starts and when `is_cordoned` changes.
+/// The registration of a host. It is written when the agent starts and when its cordon, drain
+/// or fault changes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostRecord {
     /// The latest run of the agent.
@@ -100,8 +101,14 @@ pub struct HostRecord {
     pub replica_capacity: u32,
     /// The memory that replicas and spares may use.
     pub memory_capacity_bytes: u64,
-    /// Whether the host refuses new replicas and spares.
+    /// Whether the host refuses new matches. It takes replicas of others only as a last resort.
     pub is_cordoned: bool,
+    /// Whether the host is also being emptied, or has been. It takes only a repair that no other can.
+    #[serde(default)]
+    pub is_draining: bool,
+    /// Why the host cannot run matches at present.
+    #[serde(default)]
+    pub fault: Option<String>,
 }
 
 impl StoredRecord for HostRecord {

@@ -39,11 +39,7 @@ impl World {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
         let members = self.find_members(record).map(|slot| &self.slots[slot]);
         let has_other_host = |own_host| {
-            (0..self.hosts.len()).any(|host| {
-                host != own_host
-                    && self.is_host_usable(host)
-                    && self.get_agent(host).cordoned_until <= self.now
-            })
+            (0..self.hosts.len()).any(|host| host != own_host && self.is_host_usable(host))
         };
         // The primary comes first: while it runs, it is the one that replaces the other member.
         let survivor = members.iter().find(|slot| {

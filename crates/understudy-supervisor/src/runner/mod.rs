@@ -1,5 +1,6 @@
 //! Runs one match without a cluster, for tests and for the developer commands.
 
+mod probe;
 mod replay;
 mod transcript;
 mod transfer;
@@ -23,6 +24,7 @@ use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_protocol::recording;
 use understudy_protocol::time::{HostTime, WallTime};
 
+pub use self::probe::probe_host;
 pub use self::replay::{ReplayError, Replayer};
 pub use self::transcript::{PlayerTranscript, Transcript};
 pub use self::transfer::{stage_pages, transfer_snapshot};
@@ -39,6 +41,9 @@ pub enum RunnerError {
     /// A process or a temporary directory could not be created.
     #[error("cannot start a match process: {0}")]
     Launch(#[from] io::Error),
+    /// The program could not be written to its directory.
+    #[error("cannot store the program")]
+    Storage(#[source] io::Error),
     /// This host could not answer a file request.
     #[error("cannot read a file for the program: {0}")]
     HostFile(io::Error),
@@ -79,7 +84,12 @@ pub struct LocalHost {
 impl LocalHost {
     /// Creates a host with an empty cache.
     pub fn new() -> io::Result<Arc<Self>> {
-        let directory = TempDir::with_prefix("understudy-content-")?;
+        Self::create_in(&std::env::temp_dir())
+    }
+
+    /// Creates a host with an empty cache below `parent_directory`.
+    fn create_in(parent_directory: &Path) -> io::Result<Arc<Self>> {
+        let directory = TempDir::with_prefix_in("understudy-content-", parent_directory)?;
         let cache = Arc::new(ContentCache::open_directory(directory.path())?);
         let launcher = Launcher::new(cache, ContentPolicy::Shared)?;
         Ok(Arc::new(Self { launcher, _cache_directory: directory }))

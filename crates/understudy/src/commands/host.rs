@@ -50,7 +50,7 @@ enum HostCommand {
         #[arg(long, value_name = "DURATION", default_value = "10m")]
         timeout: humantime::Duration,
     },
-    /// Make a host refuse new replicas and spares
+    /// Keep new matches off a host
     Cordon {
         /// The name of the host
         name: String,
@@ -94,7 +94,10 @@ pub async fn run_command(arguments: HostArguments) -> Result<()> {
 
 async fn print_hosts(client: &ApiClient) -> Result<()> {
     let hosts = client.list_hosts().await?;
-    let warning = describe_mixed_classes(&hosts);
+    let warnings: Vec<_> = describe_mixed_classes(&hosts)
+        .into_iter()
+        .chain(hosts.iter().filter_map(describe_fault))
+        .collect();
     let rows = hosts.into_iter().map(|host| {
         [
             host.name,
@@ -112,10 +115,14 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
         ["NAME", "RACK", "STATE", "PRIMARIES", "BACKUPS", "SPARES", "CAPACITY", "RESERVED", "API"],
         rows,
     )?;
-    if let Some(warning) = warning {
+    for warning in warnings {
         eprintln!("{warning}");
     }
     Ok(())
+}
+
+fn describe_fault(host: &HostInfo) -> Option<String> {
+    Some(format!("warning: host {} cannot run matches: {}", host.name, host.fault.as_ref()?))
 }
 
 /// Returns a warning if the running hosts have more than one compatibility class.
@@ -196,6 +203,7 @@ mod tests {
             name: format!("h{number}"),
             rack: "rack-1".into(),
             state,
+            fault: None,
             agent_id: number.to_string(),
             primary_count: 0,
             backup_count: 0,

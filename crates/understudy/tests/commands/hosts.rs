@@ -85,12 +85,12 @@ fn rolling_restart_with_sigterm_needs_no_takeover() {
 fn a_terminated_agent_logs_what_its_drain_waits_for() {
     let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 10s");
     cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
-    cluster.run_command("host cordon host-3");
+    cluster.run_command("host drain host-3");
     let pid = cluster.read_agent_pid("host-1");
     kill_process(pid, Signal::TERM).unwrap();
     let has_report = || {
         let log = fs::read_to_string(cluster.get_path("cluster/hosts/host-1/agent.log")).unwrap();
-        let expected = "a match needs 2 other hosts, but the number with room is 1; cordoned: 1";
+        let expected = "a match needs 2 other hosts, but the number with room is 1; draining: 1";
         log.lines().any(|line| line.contains(expected) && line.contains("\"one\""))
     };
     wait_until(has_report, TIMEOUT);

@@ -6,4 +6,5 @@ mod cluster;
 mod configuration;
 mod hosts;
 mod matches;
+mod placement;
 mod support;
