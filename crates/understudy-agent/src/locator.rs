@@ -91,6 +91,7 @@ mod tests {
             is_recorded: false,
             is_pinned: false,
             created_at: WallTime(0),
+            arbiter_shard: 0,
         };
         let cluster_key = ClusterKey::from_bytes([1; _]);
         let claims = TokenClaims { player_id: 1, expires_at: WallTime(0), session_limit: 1 };

@@ -89,6 +89,7 @@ impl Match {
             is_recorded: false,
             is_pinned: false,
             created_at: WallTime(0),
+            arbiter_shard: 0,
         };
         let route = Route {
             epoch: Epoch(1),

@@ -289,6 +289,7 @@ impl World {
             is_recorded: false,
             is_pinned: false,
             created_at: wall_time,
+            arbiter_shard: 0,
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());
         let program = ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/game", Vec::new()) };

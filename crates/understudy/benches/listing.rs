@@ -334,6 +334,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         is_recorded: false,
         is_pinned: false,
         created_at: (SystemTime::now() - age).into(),
+        arbiter_shard: 0,
     };
     let causes = [ReconfigurationCause::Start, ReconfigurationCause::PrimaryLost];
     let causes = &causes[..if fastrand::u8(..3) == 0 { 2 } else { 1 }];

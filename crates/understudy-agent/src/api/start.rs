@@ -254,6 +254,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         is_recorded: request.is_recorded,
         is_pinned: request.primary_host.is_some() || request.backup_host.is_some(),
         created_at: read_wall_time(),
+        arbiter_shard: 0,
     };
     let program = request.create_program_spec();
     let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await

@@ -91,6 +91,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         is_recorded: false,
         is_pinned: false,
         created_at: WallTime::default(),
+        arbiter_shard: 0,
     };
     MatchRecord {
         descriptor,

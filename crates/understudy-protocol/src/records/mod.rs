@@ -50,6 +50,11 @@ pub trait StoredRecord: Serialize + DeserializeOwned {
         format!("{}{name}", Self::KEY_PREFIX)
     }
 
+    /// Returns the shard of the arbiter in which the record is created.
+    fn get_shard_index(&self) -> u8 {
+        0
+    }
+
     /// Returns the stored form.
     fn encode_record(&self) -> Vec<u8> {
         encode_envelope(self)
@@ -171,6 +176,9 @@ pub struct MatchDescriptor {
     pub is_pinned: bool,
     /// When the match was requested.
     pub created_at: WallTime,
+    /// The shard of the arbiter that holds the record.
+    #[serde(default)]
+    pub arbiter_shard: u8,
 }
 
 /// Why a match is over.
@@ -261,6 +269,10 @@ pub struct MatchRecord {
 
 impl StoredRecord for MatchRecord {
     const KEY_PREFIX: &'static str = "matches/";
+
+    fn get_shard_index(&self) -> u8 {
+        self.descriptor.arbiter_shard
+    }
 
     fn encode_record(&self) -> Vec<u8> {
         encode_envelope(Positional(self))

@@ -63,7 +63,7 @@ define_field_order!(HostIdentity: agent, name, rack, peer_address, player_addres
 define_field_order!(Member: replica, host as Positional);
 define_field_order!(
     MatchDescriptor: id, name, ports as Positional, labels, request_hash, memory_request_bytes,
-    is_recorded, is_pinned, created_at
+    is_recorded, is_pinned, created_at; added: arbiter_shard
 );
 define_field_order!(
     ReconfigurationReport: epoch, cause, primary_host, backup_host, completed_at,

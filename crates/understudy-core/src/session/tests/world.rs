@@ -148,6 +148,7 @@ impl World {
             is_recorded: false,
             is_pinned: false,
             created_at: WallTime(0),
+            arbiter_shard: 0,
         };
         let sessions =
             PlayerSessions::new(&cluster_key.derive_match_keys(descriptor.id), &descriptor);
