@@ -200,7 +200,7 @@ pub struct AgentConfig {
     pub limits: HostLimits,
 }
 
-fn get_wildcard_address<const PORT: u16>() -> SocketAddr {
+pub(crate) fn get_wildcard_address<const PORT: u16>() -> SocketAddr {
     SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), PORT)
 }
 
@@ -210,11 +210,7 @@ impl AgentConfig {
         let path = path.as_ref();
         let mut config: Self = read_toml(path)?;
         config.validate_values().map_err(|reason| SetupError::reject_file(path, reason))?;
-        let absolute_path = path::absolute(path).map_err(SetupError::describe_io("find", path))?;
-        let directory = absolute_path.parent().expect("a readable file has a parent");
-        for path in config.list_paths() {
-            *path = directory.join(&*path);
-        }
+        resolve_paths(path, config.list_paths())?;
         Ok(config)
     }
 
@@ -225,22 +221,13 @@ impl AgentConfig {
 
     /// Returns the address at which others reach a socket that is bound to `bound_address`.
     pub fn get_advertised_address(&self, bound_address: SocketAddr) -> SocketAddr {
-        match self.advertised_ip {
-            Some(ip) if bound_address.ip().is_unspecified() => (ip, bound_address.port()).into(),
-            _ => bound_address,
-        }
+        get_advertised_address(self.advertised_ip, bound_address)
     }
 
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.state_directory, &mut self.credentials_directory];
         paths.extend(&mut self.hidden_paths);
-        match &mut self.arbiter {
-            ArbiterConfig::Builtin { socket_path } => paths.push(socket_path),
-            ArbiterConfig::Etcd { tls: Some(tls), .. } => {
-                paths.extend([&mut tls.ca_path, &mut tls.certificate_path, &mut tls.key_path]);
-            }
-            ArbiterConfig::Etcd { tls: None, .. } => {}
-        }
+        paths.extend(list_arbiter_paths(&mut self.arbiter));
         paths
     }
 
@@ -262,20 +249,59 @@ impl AgentConfig {
         if peer_port != 0 && self.peer_address == self.player_address {
             return Err(format!("peer_address and player_address both have UDP port {peer_port}"));
         }
-        if let ArbiterConfig::Etcd { endpoints, tls, .. } = &self.arbiter {
-            if endpoints.is_empty() {
-                return Err("arbiter.endpoints is empty".into());
-            }
-            for endpoint in endpoints {
-                let is_https = parse_etcd_endpoint(endpoint)?.scheme_str() == Some("https");
-                if is_https != tls.is_some() {
-                    return Err(format!(
-                        "etcd endpoint {endpoint} must use https if and only if \
-                         arbiter.tls is present"
-                    ));
-                }
-            }
-        }
+        validate_arbiter(&self.arbiter)?;
         self.limits.validate_values()
     }
+}
+
+pub(crate) fn get_advertised_address(
+    advertised_ip: Option<IpAddr>,
+    bound_address: SocketAddr,
+) -> SocketAddr {
+    match advertised_ip {
+        Some(ip) if bound_address.ip().is_unspecified() => (ip, bound_address.port()).into(),
+        _ => bound_address,
+    }
+}
+
+/// Makes `paths`, which are relative to the directory of the file `config_path`, absolute.
+pub(crate) fn resolve_paths(
+    config_path: &Path,
+    paths: Vec<&mut PathBuf>,
+) -> Result<(), SetupError> {
+    let absolute_path =
+        path::absolute(config_path).map_err(SetupError::describe_io("find", config_path))?;
+    let directory = absolute_path.parent().expect("a readable file has a parent");
+    for path in paths {
+        *path = directory.join(&*path);
+    }
+    Ok(())
+}
+
+pub(crate) fn list_arbiter_paths(arbiter: &mut ArbiterConfig) -> Vec<&mut PathBuf> {
+    match arbiter {
+        ArbiterConfig::Builtin { socket_path } => vec![socket_path],
+        ArbiterConfig::Etcd { tls: Some(tls), .. } => {
+            vec![&mut tls.ca_path, &mut tls.certificate_path, &mut tls.key_path]
+        }
+        ArbiterConfig::Etcd { tls: None, .. } => Vec::new(),
+    }
+}
+
+pub(crate) fn validate_arbiter(arbiter: &ArbiterConfig) -> Result<(), String> {
+    if let ArbiterConfig::Etcd { endpoints, tls, .. } = arbiter {
+        if endpoints.is_empty() {
+            return Err("arbiter.endpoints is empty".into());
+        }
+        for endpoint in endpoints {
+            let is_https = parse_etcd_endpoint(endpoint)?.scheme_str() == Some("https");
+            if is_https != tls.is_some() {
+                return Err(format!(
+                    "etcd endpoint {endpoint} must use https if and only if \
+                         arbiter.tls is present"
+                ));
+            }
+        }
+    }
+    Ok(())
 }

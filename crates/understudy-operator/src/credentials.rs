@@ -121,8 +121,8 @@ impl ClusterCredentials {
         })
     }
 
-    /// Writes the files that [`HostCredentials::load_files`] reads, with a new host certificate.
-    pub(crate) fn issue_host_credentials(
+    /// Writes the files that [`LinkCredentials::load_files`] reads, with a new certificate.
+    pub(crate) fn issue_link_credentials(
         &self,
         directory: &Path,
         host_name: &str,
@@ -130,13 +130,42 @@ impl ClusterCredentials {
     ) -> Result<(), SetupError> {
         let names = vec![SERVER_NAME.to_owned(), ip.to_string()];
         self.authority.issue_certificate(host_name, names)?.save_files(directory, "host")?;
-        write_file(&directory.join(CA_CERTIFICATE_FILE), &self.authority.certificate, PUBLIC_MODE)?;
+        write_file(&directory.join(CA_CERTIFICATE_FILE), &self.authority.certificate, PUBLIC_MODE)
+    }
+
+    /// Writes the files that [`HostCredentials::load_files`] reads, with a new host certificate.
+    pub(crate) fn issue_host_credentials(
+        &self,
+        directory: &Path,
+        host_name: &str,
+        ip: std::net::IpAddr,
+    ) -> Result<(), SetupError> {
+        self.issue_link_credentials(directory, host_name, ip)?;
         for (file_name, secret) in
             [(CLUSTER_KEY_FILE, &self.cluster_key), (OPERATOR_TOKEN_FILE, &self.operator_token)]
         {
             write_file(&directory.join(file_name), &format!("{secret}\n"), SECRET_MODE)?;
         }
         Ok(())
+    }
+}
+
+/// The credentials of one gateway. They include neither the cluster key nor the operator token.
+pub struct LinkCredentials {
+    /// The certificate authority of the cluster, in PEM form.
+    pub ca_certificate: String,
+    /// The certificate of the gateway, in PEM form.
+    pub certificate: String,
+    /// The private key of the gateway, in PEM form.
+    pub private_key: String,
+}
+
+impl LinkCredentials {
+    /// Reads the files in `directory`.
+    pub fn load_files(directory: &Path) -> Result<Self, SetupError> {
+        let ca_certificate = read_text(&directory.join(CA_CERTIFICATE_FILE))?;
+        let CertifiedKey { certificate, key } = CertifiedKey::load_files(directory, "host")?;
+        Ok(Self { ca_certificate, certificate, private_key: key })
     }
 }
 

@@ -13,6 +13,10 @@ use crate::config::{
 };
 use crate::credentials::{Authority, ClusterCredentials};
 use crate::files::{PUBLIC_MODE, write_file};
+use crate::gateway::{
+    DEFAULT_GATEWAY_METRICS_PORT, DEFAULT_GATEWAY_PORT, GATEWAY_CONFIG_FILE, GatewayConfig,
+    GatewayLimits,
+};
 use crate::{AdminConfig, AgentConfig, SetupError};
 
 /// The port on which etcd members reach each other.
@@ -39,9 +43,30 @@ impl FromStr for FleetHost {
         let [name, rack, ip] = fields[..] else {
             return Err(format!("expected NAME,RACK,IP, but found {} fields", fields.len()));
         };
-        let ip = ip.parse().map_err(|_| format!("{ip:?} is not an IP address"))?;
-        Ok(Self { name: name.into(), rack: rack.into(), ip })
+        Ok(Self { name: name.into(), rack: rack.into(), ip: parse_ip(ip)? })
     }
+}
+
+/// One gateway of a fleet. Its text form is `NAME,IP`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FleetGateway {
+    /// The name of the gateway.
+    pub name: String,
+    /// The address at which agents reach the gateway.
+    pub ip: IpAddr,
+}
+
+impl FromStr for FleetGateway {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (name, ip) = text.split_once(',').ok_or("expected NAME,IP")?;
+        Ok(Self { name: name.trim().into(), ip: parse_ip(ip.trim())? })
+    }
+}
+
+fn parse_ip(text: &str) -> Result<IpAddr, String> {
+    text.parse().map_err(|_| format!("{text:?} is not an IP address"))
 }
 
 /// The description of a fleet.
@@ -49,6 +74,8 @@ impl FromStr for FleetHost {
 pub struct FleetOptions {
     /// The hosts to generate files for.
     pub hosts: Vec<FleetHost>,
+    /// The gateways to generate files for.
+    pub gateways: Vec<FleetGateway>,
     /// The client URLs of the etcd members. `https` URLs get certificates and etcd settings.
     pub etcd_endpoints: Vec<String>,
     /// The prefix of the keys of this cluster in etcd.
@@ -59,30 +86,46 @@ pub struct FleetOptions {
     pub limits: HostLimits,
 }
 
-/// Writes `admin.toml`, `authority/`, `hosts/NAME/` and `etcd/HOST/` under `output_directory`.
+/// Writes `admin.toml`, `authority/`, `hosts/NAME/`, `gateways/NAME/` and `etcd/HOST/` under
+/// `output_directory`.
 ///
-/// An existing `authority/` is reused, so a later call adds hosts to the same cluster.
+/// An existing `authority/` is reused, so a later call adds hosts or gateways to the same cluster.
 pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result<(), SetupError> {
     let configs = create_agent_configs(options).map_err(SetupError::InvalidOption)?;
+    let gateway_configs = create_gateway_configs(options).map_err(SetupError::InvalidOption)?;
+    let hosts_directory = output_directory.join("hosts");
+    if options.hosts.is_empty() && !hosts_directory.exists() {
+        let directory = output_directory.display();
+        return Err(SetupError::InvalidOption(format!(
+            "{directory} has no host, and none is given"
+        )));
+    }
     let authority_directory = output_directory.join("authority");
     let credentials = ClusterCredentials::open_files(&authority_directory)?;
     let etcd_authority = is_etcd_secure(options)
         .then(|| Authority::open_files(&authority_directory, "etcd-ca"))
         .transpose()?;
 
-    let hosts_directory = output_directory.join("hosts");
+    let issue_etcd_credentials = |directory: &Path, name: &str, ip: IpAddr| {
+        let Some(authority) = &etcd_authority else { return Ok(()) };
+        write_file(&directory.join("etcd-ca.pem"), &authority.certificate, PUBLIC_MODE)?;
+        authority
+            .issue_certificate(name, vec![ip.to_string()])?
+            .save_files(directory, "etcd-client")
+    };
     for (host, config) in options.hosts.iter().zip(configs) {
         let host_directory = hosts_directory.join(&host.name);
         let directory = host_directory.join(&config.credentials_directory);
         credentials.issue_host_credentials(&directory, &host.name, host.ip)?;
-        if let Some(authority) = &etcd_authority {
-            write_file(&directory.join("etcd-ca.pem"), &authority.certificate, PUBLIC_MODE)?;
-            let names = vec![host.ip.to_string()];
-            authority
-                .issue_certificate(&host.name, names)?
-                .save_files(&directory, "etcd-client")?;
-        }
+        issue_etcd_credentials(&directory, &host.name, host.ip)?;
         config.save_file(&host_directory.join("agent.toml"))?;
+    }
+    for (FleetGateway { name, ip }, config) in options.gateways.iter().zip(gateway_configs) {
+        let gateway_directory = output_directory.join("gateways").join(name);
+        let directory = gateway_directory.join(&config.credentials_directory);
+        credentials.issue_link_credentials(&directory, name, *ip)?;
+        issue_etcd_credentials(&directory, name, *ip)?;
+        config.save_file(&gateway_directory.join(GATEWAY_CONFIG_FILE))?;
     }
     if let Some(authority) = &etcd_authority {
         write_etcd_members(&output_directory.join("etcd"), authority, &options.etcd_endpoints)?;
@@ -99,8 +142,8 @@ fn is_etcd_secure(options: &FleetOptions) -> bool {
     options.etcd_endpoints.iter().any(|endpoint| endpoint.starts_with("https:"))
 }
 
-fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, String> {
-    let arbiter = ArbiterConfig::Etcd {
+fn create_arbiter_config(options: &FleetOptions) -> ArbiterConfig {
+    ArbiterConfig::Etcd {
         endpoints: options.etcd_endpoints.clone(),
         key_prefix: options.key_prefix.clone(),
         tls: is_etcd_secure(options).then(|| TlsFiles {
@@ -108,18 +151,46 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
             certificate_path: "credentials/etcd-client.pem".into(),
             key_path: "credentials/etcd-client.key".into(),
         }),
+    }
+}
+
+/// Returns the address to bind on a machine with `ip`. A loopback address is bound by itself, so that
+/// several hosts can share one machine.
+fn choose_bound_ip(ip: IpAddr) -> IpAddr {
+    match ip {
+        _ if ip.is_loopback() => ip,
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
+fn create_gateway_configs(options: &FleetOptions) -> Result<Vec<GatewayConfig>, String> {
+    let mut names = BTreeSet::new();
+    let create_config = |FleetGateway { name, ip }: &FleetGateway| {
+        if !names.insert(name.clone()) {
+            return Err(format!("gateway name {name} is given twice"));
+        }
+        let config = GatewayConfig {
+            name: name.clone(),
+            advertised_ip: Some(*ip),
+            address: SocketAddr::new(choose_bound_ip(*ip), DEFAULT_GATEWAY_PORT),
+            metrics_address: SocketAddr::new(choose_bound_ip(*ip), DEFAULT_GATEWAY_METRICS_PORT),
+            credentials_directory: "credentials".into(),
+            arbiter: create_arbiter_config(options),
+            limits: GatewayLimits::default(),
+        };
+        config.validate_values().map(|()| config)
     };
+    options.gateways.iter().map(create_config).collect()
+}
+
+fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, String> {
     let mut names = BTreeSet::new();
     let create_config = |host: &FleetHost| {
         if !names.insert(host.name.clone()) {
             return Err(format!("host name {} is given twice", host.name));
         }
-        let wildcard_ip: IpAddr = match host.ip {
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        // A loopback address is bound by itself, so that several hosts can share one machine.
-        let bound_ip = if host.ip.is_loopback() { host.ip } else { wildcard_ip };
+        let bound_ip = choose_bound_ip(host.ip);
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
@@ -130,7 +201,7 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
             state_directory: options.state_directory.clone(),
             credentials_directory: "credentials".into(),
             hidden_paths: Vec::new(),
-            arbiter: arbiter.clone(),
+            arbiter: create_arbiter_config(options),
             limits: options.limits.clone(),
         };
         config.validate_values().map(|()| config)

@@ -9,6 +9,7 @@ pub mod daemon;
 mod error;
 mod files;
 pub mod fleet;
+pub mod gateway;
 pub mod local_cluster;
 
 pub use client::{ApiClient, ClientError};

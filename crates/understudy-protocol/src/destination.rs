@@ -7,7 +7,7 @@ use std::{fmt, io};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The largest number of destinations of one match.
-pub const MAX_DESTINATION_COUNT: usize = 32;
+const MAX_DESTINATION_COUNT: usize = 32;
 
 const MAX_NAME_BYTES: usize = 253;
 const MAX_LABEL_BYTES: usize = 63;
@@ -36,6 +36,16 @@ impl Destination {
         match &self.host {
             DestinationHost::Ip(_) => None,
             DestinationHost::Name(name) => Some(name),
+        }
+    }
+}
+
+/// Checks the number of the `destinations` of one match.
+pub fn validate_destinations(destinations: &[Destination]) -> Result<(), String> {
+    match destinations.len() {
+        0..=MAX_DESTINATION_COUNT => Ok(()),
+        count => {
+            Err(format!("{count} destinations are given; the maximum is {MAX_DESTINATION_COUNT}"))
         }
     }
 }

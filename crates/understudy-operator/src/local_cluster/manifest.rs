@@ -8,6 +8,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::gateways::{GATEWAY_NAME_PREFIX, LocalGateway, find_caller_ip};
 use super::process::ProcessIdentity;
 use super::{LocalClusterOptions, LocalHost};
 use crate::SetupError;
@@ -17,6 +18,7 @@ use crate::files::{PUBLIC_MODE, read_toml, write_toml};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_HOST_COUNT: usize = 1000;
+const MAX_GATEWAY_COUNT: usize = 100;
 /// Ports are chosen at or above this one, to stay clear of well-known services.
 const FIRST_PORT: u16 = 10_000;
 /// Room for 150 primaries and 150 backups, and for those of failed hosts, even in a cluster of two
@@ -36,7 +38,9 @@ pub(super) struct Manifest {
     rack_count: Option<usize>,
     limits: HostLimits,
     pub(super) hosts: Vec<LocalHost>,
-    /// The latest process of each host, and of the built-in arbiter.
+    #[serde(default)]
+    pub(super) gateways: Vec<LocalGateway>,
+    /// The latest process of each host and gateway, and of the built-in arbiter.
     pub(super) processes: BTreeMap<String, ProcessIdentity>,
 }
 
@@ -50,6 +54,7 @@ impl Manifest {
             rack_count: options.rack_count,
             limits: HostLimits::default(),
             hosts: Vec::new(),
+            gateways: Vec::new(),
             processes: BTreeMap::new(),
         }
     }
@@ -68,7 +73,7 @@ impl Manifest {
         write_toml(path, self, PUBLIC_MODE)
     }
 
-    /// Adds the hosts that `options` asks for beyond the existing ones, and adopts its limits.
+    /// Adds the hosts and gateways that `options` asks for beyond the existing ones, and adopts its limits.
     pub(super) fn apply_options(&mut self, options: &LocalClusterOptions) -> Result<(), String> {
         let to_set = |urls: &[String]| urls.iter().cloned().collect::<BTreeSet<_>>();
         if !options.etcd_endpoints.is_empty()
@@ -84,15 +89,15 @@ impl Manifest {
 
         let new_indexes = self.hosts.len()..options.host_count;
         let mut ports = self.find_free_ports()?;
+        let mut take_address = |ip| {
+            let port = ports.next().ok_or("no port below the ephemeral range is free")?;
+            Ok::<_, String>(SocketAddr::new(ip, port))
+        };
         let mut new_hosts = Vec::new();
         for index in new_indexes {
             let ip = options.namespaces.get(index).map_or(self.ip.into(), |it| it.ip);
-            let mut take_address = || {
-                let port = ports.next().ok_or("no port below the ephemeral range is free")?;
-                Ok::<_, String>(SocketAddr::new(ip, port))
-            };
             // The API uses TCP and players use UDP, so they share a port number.
-            let (api_address, peer_address) = (take_address()?, take_address()?);
+            let (api_address, peer_address) = (take_address(ip)?, take_address(ip)?);
             new_hosts.push(LocalHost {
                 name: format!("host-{}", index + 1),
                 rack: format!("rack-{}", index % rack_count + 1),
@@ -102,6 +107,18 @@ impl Manifest {
             });
         }
         self.hosts.extend(new_hosts);
+        for index in self.gateways.len()..options.gateway_count {
+            let ip = match options.namespaces.first() {
+                Some(namespace) => find_caller_ip(namespace.ip)
+                    .map_err(|error| format!("cannot reach host {}: {error}", namespace.ip))?,
+                None => self.ip.into(),
+            };
+            self.gateways.push(LocalGateway {
+                name: format!("{GATEWAY_NAME_PREFIX}{}", index + 1),
+                address: take_address(ip)?,
+                metrics_address: take_address(ip)?,
+            });
+        }
         Ok(())
     }
 
@@ -126,6 +143,9 @@ impl Manifest {
         let end = first_ephemeral_port.filter(|&port| port >= 2 * FIRST_PORT).unwrap_or(32_768);
         let assigned_ports: BTreeSet<_> = (self.hosts.iter())
             .flat_map(|host| [host.api_address.port(), host.peer_address.port()])
+            .chain(
+                self.gateways.iter().flat_map(|it| [it.address.port(), it.metrics_address.port()]),
+            )
             .collect();
         let mut ports: Vec<_> =
             (FIRST_PORT..end).filter(|port| !assigned_ports.contains(port)).collect();
@@ -148,6 +168,10 @@ pub(super) fn validate_options(options: &LocalClusterOptions) -> Result<(), Stri
         return Err(format!(
             "the rack count is {count}; expected 1 to the host count, {host_count}"
         ));
+    }
+    if options.gateway_count > MAX_GATEWAY_COUNT {
+        let count = options.gateway_count;
+        return Err(format!("the gateway count is {count}; the maximum is {MAX_GATEWAY_COUNT}"));
     }
     let namespace_count = options.namespaces.len();
     if ![0, host_count].contains(&namespace_count) {

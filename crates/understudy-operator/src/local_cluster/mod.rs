@@ -6,8 +6,10 @@
 //! authority/                 the secrets of the cluster
 //! arbiter/                   pid, arbiter.log, socket and database of the built-in arbiter
 //! hosts/NAME/                pid, agent.log, agent.toml, credentials/ and state/
+//! gateways/NAME/             pid, gateway.log, gateway.toml and credentials/
 //! ```
 
+mod gateways;
 mod manifest;
 mod process;
 mod startup;
@@ -20,6 +22,8 @@ use std::time::{Duration, Instant};
 pub use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
+pub use self::gateways::LocalGateway;
+use self::gateways::{GATEWAY_NAME_PREFIX, GATEWAYS_DIRECTORY};
 use self::manifest::{Manifest, validate_options};
 use self::process::{ProcessState, find_group_member};
 use self::startup::Startup;
@@ -40,6 +44,8 @@ pub struct LocalClusterOptions {
     pub host_count: usize,
     /// The number of racks, which hosts join in rotation. The default is one rack for each host.
     pub rack_count: Option<usize>,
+    /// The least number of gateways. They are named `gateway-1`, `gateway-2` and so on.
+    pub gateway_count: usize,
     /// The `http` URLs of the members of an etcd cluster. Empty selects the built-in arbiter.
     pub etcd_endpoints: Vec<String>,
     /// The limits of each host. They apply to agents that start from now on.
@@ -103,7 +109,7 @@ impl LocalCluster {
         })
     }
 
-    /// Creates the cluster if necessary, starts the arbiter and the agents that are dead, and
+    /// Creates the cluster if necessary, starts the arbiter, agents and gateways that are dead, and
     /// returns once all that are not stopped are ready. Returns the names of the started hosts.
     ///
     /// On failure, the processes that this call started are ended, and a new cluster is deleted.
@@ -117,7 +123,7 @@ impl LocalCluster {
         Startup::prepare_startup(self, options)?.run_to_completion().await
     }
 
-    /// Kills the process groups of all agents and of the arbiter, and waits for their exit.
+    /// Kills the process groups of the agents, the gateways and the arbiter, and waits for their exit.
     /// Running matches are lost. The files remain.
     pub fn stop_processes(&self) -> Result<(), SetupError> {
         let manifest = self.load_manifest()?;
@@ -150,6 +156,11 @@ impl LocalCluster {
         Ok(self.load_manifest()?.hosts)
     }
 
+    /// Returns all gateways, in the order of their numbers.
+    pub fn list_gateways(&self) -> Result<Vec<LocalGateway>, SetupError> {
+        Ok(self.load_manifest()?.gateways)
+    }
+
     /// Returns the directory of `host_name`. It may be deleted while the agent is dead.
     pub fn get_host_directory(&self, host_name: &str) -> PathBuf {
         self.state_directory.join("hosts").join(host_name)
@@ -174,6 +185,9 @@ impl LocalCluster {
     fn get_process_directory(&self, name: &str) -> PathBuf {
         match name {
             ARBITER_NAME => self.state_directory.join(ARBITER_NAME),
+            _ if name.starts_with(GATEWAY_NAME_PREFIX) => {
+                self.state_directory.join(GATEWAYS_DIRECTORY).join(name)
+            }
             _ => self.get_host_directory(name),
         }
     }

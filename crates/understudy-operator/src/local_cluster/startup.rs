@@ -10,6 +10,7 @@ use hyper::Method;
 use tokio::time::{sleep, timeout};
 use understudy_arbiter::ArbiterConfig;
 
+use super::gateways::{GATEWAY_NAME_PREFIX, GATEWAYS_DIRECTORY, LocalGateway};
 use super::manifest::Manifest;
 use super::process::{ProcessIdentity, ProcessState, describe_failure};
 use super::{
@@ -18,10 +19,12 @@ use super::{
 use crate::client::transport::{ApiRequest, Transport};
 use crate::credentials::ClusterCredentials;
 use crate::files::{PUBLIC_MODE, create_directory, write_file};
+use crate::gateway::GATEWAY_CONFIG_FILE;
 use crate::{AdminConfig, AgentConfig, SetupError};
 
 /// Everything that a cluster creates in its state directory.
-const OWNED_ENTRIES: [&str; 5] = ["admin.toml", "authority", ARBITER_NAME, "hosts", MANIFEST_FILE];
+const OWNED_ENTRIES: [&str; 6] =
+    ["admin.toml", "authority", ARBITER_NAME, GATEWAYS_DIRECTORY, "hosts", MANIFEST_FILE];
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(90);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -61,7 +64,7 @@ impl<'a> Startup<'a> {
             self.roll_back()?;
             return Err(error);
         }
-        self.started_names.retain(|name| name != ARBITER_NAME);
+        self.started_names.retain(|name| self.manifest.hosts.iter().any(|host| host.name == *name));
         Ok(self.started_names)
     }
 
@@ -82,7 +85,38 @@ impl<'a> Startup<'a> {
             let probe = ApiRequest::new(Method::GET, path);
             self.start_until_answered(&credentials, &transport, &probe).await?;
         }
+        for gateway in &self.manifest.gateways.clone() {
+            self.start_gateway_until_ready(gateway, &credentials).await?;
+        }
         Ok(())
+    }
+
+    async fn start_gateway_until_ready(
+        &mut self,
+        gateway: &LocalGateway,
+        credentials: &ClusterCredentials,
+    ) -> Result<(), SetupError> {
+        let (name, deadline) = (&gateway.name, Instant::now() + STARTUP_TIMEOUT);
+        loop {
+            if self.needs_start(name)? {
+                self.start_gateway(gateway, credentials)?;
+            }
+            if self.get_state(name) == ProcessState::Stopped
+                || matches!(timeout(PROBE_TIMEOUT, gateway.wait_until_ready()).await, Ok(Ok(())))
+            {
+                return Ok(());
+            }
+            self.check_deadline(name, deadline)?;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn check_deadline(&self, name: &str, deadline: Instant) -> Result<(), SetupError> {
+        if Instant::now() <= deadline {
+            return Ok(());
+        }
+        let event = format!("was not ready within {STARTUP_TIMEOUT:?}");
+        Err(describe_failure(name, &event, &self.get_log_path(name)))
     }
 
     async fn start_until_answered(
@@ -109,10 +143,7 @@ impl<'a> Startup<'a> {
             let mut results = join_all(probes).await.into_iter();
             pending_hosts.retain(|_| results.next() == Some(false));
             let Some(host) = pending_hosts.first() else { return Ok(()) };
-            if Instant::now() > deadline {
-                let event = format!("was not ready within {STARTUP_TIMEOUT:?}");
-                return Err(describe_failure(&host.name, &event, &self.get_log_path(&host.name)));
-            }
+            self.check_deadline(&host.name, deadline)?;
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -122,7 +153,11 @@ impl<'a> Startup<'a> {
     }
 
     fn get_log_path(&self, name: &str) -> PathBuf {
-        let file_name = if name == ARBITER_NAME { "arbiter.log" } else { "agent.log" };
+        let file_name = match name {
+            ARBITER_NAME => "arbiter.log",
+            _ if name.starts_with(GATEWAY_NAME_PREFIX) => "gateway.log",
+            _ => "agent.log",
+        };
         self.cluster.get_process_directory(name).join(file_name)
     }
 
@@ -165,19 +200,43 @@ impl<'a> Startup<'a> {
         self.start_process(ARBITER_NAME, command)
     }
 
-    fn start_agent(
-        &mut self,
-        host: &LocalHost,
-        credentials: &ClusterCredentials,
-    ) -> Result<(), SetupError> {
-        let arbiter = match &self.manifest.etcd_endpoints[..] {
+    fn create_arbiter_config(&self) -> ArbiterConfig {
+        match &self.manifest.etcd_endpoints[..] {
             [] => ArbiterConfig::Builtin { socket_path: self.get_path("arbiter/socket") },
             endpoints => ArbiterConfig::Etcd {
                 endpoints: endpoints.to_vec(),
                 key_prefix: self.manifest.key_prefix.clone(),
                 tls: None,
             },
-        };
+        }
+    }
+
+    fn start_gateway(
+        &mut self,
+        gateway: &LocalGateway,
+        credentials: &ClusterCredentials,
+    ) -> Result<(), SetupError> {
+        let config = gateway.create_config(self.create_arbiter_config());
+        let directory = self.cluster.get_process_directory(&gateway.name);
+        let credentials_directory = directory.join(&config.credentials_directory);
+        credentials.issue_link_credentials(
+            &credentials_directory,
+            &gateway.name,
+            gateway.address.ip(),
+        )?;
+        let config_path = directory.join(GATEWAY_CONFIG_FILE);
+        config.save_file(&config_path)?;
+
+        let mut command = Command::new(&self.cluster.executable);
+        command.arg("gateway").arg("--config").arg(config_path);
+        self.start_process(&gateway.name, command)
+    }
+
+    fn start_agent(
+        &mut self,
+        host: &LocalHost,
+        credentials: &ClusterCredentials,
+    ) -> Result<(), SetupError> {
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
@@ -188,7 +247,7 @@ impl<'a> Startup<'a> {
             state_directory: "state".into(),
             credentials_directory: "credentials".into(),
             hidden_paths: OWNED_ENTRIES.iter().map(|name| self.get_path(name)).collect(),
-            arbiter,
+            arbiter: self.create_arbiter_config(),
             limits: self.manifest.get_host_limits(),
         };
         let directory = self.cluster.get_host_directory(&host.name);

@@ -9,22 +9,22 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
-use understudy_operator::fleet::{FleetHost, FleetOptions, generate_fleet};
+use understudy_operator::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
 use understudy_operator::{LocalCluster, LocalClusterOptions};
 
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
-    /// Start agents on this machine, or restart those that are dead
+    /// Start agents and a gateway on this machine, or restart those that are dead
     Up(UpArguments),
-    /// Kill the agents, matches and arbiter of a cluster on this machine
+    /// Kill the agents, matches, gateways and arbiter of a cluster on this machine
     Down {
         /// The state directory that `cluster up` was given
         #[arg(long = "state-dir", value_name = "DIR")]
         state_directory: PathBuf,
     },
-    /// Create the credentials and configuration files of a fleet, or add hosts to them
+    /// Create the credentials and configuration files of a fleet, or add hosts and gateways to them
     Init(InitArguments),
 }
 
@@ -39,6 +39,9 @@ pub struct UpArguments {
     /// The number of racks [default: one for each host]
     #[arg(long = "racks", value_name = "R")]
     rack_count: Option<usize>,
+    /// The number of gateways for outbound connections
+    #[arg(long = "gateways", value_name = "N", default_value_t = 1)]
+    gateway_count: usize,
     /// The comma-separated URLs of etcd members [default: the built-in arbiter]
     #[arg(long = "etcd", value_name = "URLS", value_delimiter = ',', value_parser = parse_url)]
     etcd_endpoints: Vec<String>,
@@ -52,8 +55,11 @@ pub struct InitArguments {
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: PathBuf,
     /// A host of the fleet; repeat the option for each
-    #[arg(long = "host", value_name = "NAME,RACK,IP", required = true)]
+    #[arg(long = "host", value_name = "NAME,RACK,IP", required_unless_present = "gateways")]
     hosts: Vec<FleetHost>,
+    /// A gateway for outbound connections; repeat the option for each
+    #[arg(long = "gateway", value_name = "NAME,IP")]
+    gateways: Vec<FleetGateway>,
     /// The comma-separated URLs of etcd members. Certificates are created for https URLs
     #[arg(long = "etcd", value_name = "URLS", value_delimiter = ',', value_parser = parse_url)]
     #[arg(required = true)]
@@ -118,6 +124,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
             let options = LocalClusterOptions {
                 host_count: arguments.host_count,
                 rack_count: arguments.rack_count,
+                gateway_count: arguments.gateway_count,
                 etcd_endpoints: arguments.etcd_endpoints,
                 limits: arguments.limits.into(),
                 ..LocalClusterOptions::default()
@@ -134,6 +141,7 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Init(arguments) => {
             let options = FleetOptions {
                 hosts: arguments.hosts,
+                gateways: arguments.gateways,
                 etcd_endpoints: arguments.etcd_endpoints,
                 key_prefix: arguments.key_prefix,
                 state_directory: arguments.state_directory,
@@ -145,6 +153,12 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 print_line(format!(
                     "Copy the content of {directory}/etcd/ADDRESS to /etc/etcd/understudy on each \
                      etcd member, and etcd.env to /etc/default/etcd."
+                ))?;
+            }
+            if !options.gateways.is_empty() {
+                print_line(format!(
+                    "Copy the content of {directory}/gateways/NAME to /etc/understudy-gateway on \
+                     each gateway."
                 ))?;
             }
             print_line(format!(

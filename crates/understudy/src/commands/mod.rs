@@ -16,6 +16,8 @@ mod doctor;
 
 mod demo;
 
+mod gateway;
+
 mod host;
 
 mod matches;
@@ -46,6 +48,9 @@ pub enum Command {
 
     /// Run the agent of one host
     Agent(agent::AgentArguments),
+
+    /// Run a gateway, which holds the outbound connections of matches
+    Gateway(gateway::GatewayArguments),
 
     /// Tell whether a server program is supported, without a cluster
     Check(check::CheckArguments),
@@ -80,6 +85,8 @@ impl Command {
             Self::Host(arguments) => run_async(host::run_command(arguments))?,
 
             Self::Agent(arguments) => agent::run_command(&arguments)?,
+
+            Self::Gateway(arguments) => gateway::run_command(&arguments)?,
 
             Self::Check(arguments) => return check::run_command(arguments),
 

@@ -1,5 +1,6 @@
 //! `understudy check`: runs a program, then runs its log again through snapshots, and compares.
 
+mod gateway;
 mod instructions;
 
 use std::io::Read;
@@ -10,8 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{PlayerIndex, Step};
+use understudy_protocol::log::Event;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_supervisor::MatchProcess;
@@ -20,6 +23,7 @@ use understudy_supervisor::runner::{
     transfer_snapshot,
 };
 
+use self::gateway::{EXCHANGE_INTERVAL, LocalGateway};
 use self::instructions::find_untrappable_instructions;
 use crate::findings::{Findings, Severity};
 use crate::output::print_bytes;
@@ -46,7 +50,10 @@ pub struct CheckArguments {
     tcp_ports: Vec<u16>,
     #[command(flatten)]
     program: ProgramArguments,
-    /// How long the program runs on its own clock. Waits take no real time
+    /// A destination to which the program may connect. Its requests reach the real backend
+    #[arg(long = "connect", value_name = "HOST:PORT")]
+    destinations: Vec<Destination>,
+    /// How long the program runs on its own clock. Waits take real time only with --connect
     #[arg(long, default_value = "30s")]
     duration: humantime::Duration,
     /// A file whose bytes a player sends to each port 10 times a second
@@ -90,23 +97,34 @@ impl CheckArguments {
 
 pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     let (program, input) = (arguments.create_program_spec()?, arguments.read_input()?);
+    let destinations = &arguments.destinations;
+    validate_destinations(destinations).map_err(anyhow::Error::msg)?;
     let host = LocalHost::new()?;
     let options = RunnerOptions {
         host: Some(host.clone()),
         digest_interval: Some(1),
         measures_start_up: true,
+        // Backends answer in real time, so a skipped wait would be a timeout.
+        uses_real_time: !destinations.is_empty(),
         ..Default::default()
     };
     let mut runner = LocalRunner::new(program.clone(), options)?;
-    let result = run_program(&mut runner, &program.ports, input.as_deref(), *arguments.duration);
+    runner.push_event(&Event::Destinations(destinations.clone()));
+    let result = run_program(
+        &mut runner,
+        &program.ports,
+        destinations,
+        input.as_deref(),
+        *arguments.duration,
+    );
     if let Some(path) = &arguments.recording_path {
         std::fs::write(path, runner.get_recording())
             .with_context(|| format!("cannot write {path:?}"))?;
     }
-    let checkpoint = result?;
+    let (players, checkpoint) = result?;
 
     let mut findings = Findings::default();
-    report_run(&mut findings, &runner, &program.ports)?;
+    report_run(&mut findings, &runner, &program.ports, &players)?;
     let contents = compare_replay(&mut findings, &runner, checkpoint, host.clone())?;
     report_instructions(&mut findings, &host, &contents)?;
     findings.report_verdict(&program.program)
@@ -127,28 +145,42 @@ fn create_checkpoint(runner: &LocalRunner) -> Result<Checkpoint, RunnerError> {
     Ok(Checkpoint { step: transcript.status.step, memory_digest_count, process })
 }
 
-/// Runs the program, with one player on each of `ports` once it listens there. Returns the
-/// checkpoint of the last preemption.
+/// Runs the program, with one player on each of `ports` once it listens there. Returns the players,
+/// and the checkpoint of the last preemption.
 fn run_program(
     runner: &mut LocalRunner,
     ports: &[Port],
+    destinations: &[Destination],
     input: Option<&[u8]>,
     duration: Duration,
-) -> Result<Option<Checkpoint>, RunnerError> {
+) -> Result<(Vec<PlayerIndex>, Option<Checkpoint>)> {
     let (deadline, mut checkpoint) = (Instant::now() + RUN_TIMEOUT, None);
     let (mut unjoined_ports, mut players) = (ports.to_vec(), Vec::new());
+    let (mut gateway, mut interval, mut next_input_time) = (None, INPUT_INTERVAL, Duration::ZERO);
+    if !destinations.is_empty() {
+        runner.run_step()?;
+        (gateway, interval) =
+            (Some(LocalGateway::join_match(runner, destinations)?), EXCHANGE_INTERVAL);
+    }
     while runner.get_elapsed_time() < duration && Instant::now() < deadline {
         let preemption_count = runner.get_transcript().preemption_count;
         let is_interrupted = |transcript: &Transcript| {
             transcript.preemption_count > preemption_count || Instant::now() > deadline
         };
-        match runner.run_until(INPUT_INTERVAL, is_interrupted) {
+        match runner.run_until(interval, is_interrupted) {
             Ok(()) if runner.get_transcript().preemption_count > preemption_count => {
                 checkpoint = Some(create_checkpoint(runner)?);
             }
             Err(RunnerError::Timeout { .. }) => {}
             Ok(()) | Err(RunnerError::Ended { .. }) => break,
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
+        }
+        if let Some(gateway) = &mut gateway {
+            gateway.exchange_frames(runner)?;
+            if runner.get_elapsed_time() < next_input_time {
+                continue;
+            }
+            next_input_time = runner.get_elapsed_time() + INPUT_INTERVAL;
         }
         let listening_ports = runner.get_transcript().listening_ports.clone();
         let new_ports = unjoined_ports.extract_if(.., |port| listening_ports.contains(port));
@@ -157,10 +189,19 @@ fn run_program(
             players.iter().for_each(|&player| runner.send_input(player, input));
         }
     }
-    Ok(checkpoint)
+    if let Some(mut gateway) = gateway {
+        gateway.exchange_frames(runner)?;
+        gateway.flush_connections();
+    }
+    Ok((players, checkpoint))
 }
 
-fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> Result<()> {
+fn report_run(
+    findings: &mut Findings,
+    runner: &LocalRunner,
+    ports: &[Port],
+    players: &[PlayerIndex],
+) -> Result<()> {
     let transcript = runner.get_transcript();
     let (severity, ending) = match &transcript.status.exit_status {
         None => (Severity::Ok, "was still running".to_owned()),
@@ -195,7 +236,7 @@ fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> 
         let text = format_args!("it looked for {path:?}, which is hidden without --read");
         findings.report_finding(Severity::Note, "files", text)?;
     }
-    for (index, player) in transcript.players.iter().enumerate() {
+    for (index, player) in players.iter().map(|&player| transcript.get_player(player)).enumerate() {
         let (input_count, update_count) = (player.consumed_input_count, player.updates.len());
         let text = format_args!(
             "{input_count} inputs of player {index} were read, and it received {update_count} updates"
@@ -203,6 +244,13 @@ fn report_run(findings: &mut Findings, runner: &LocalRunner, ports: &[Port]) -> 
         findings.report_finding(Severity::Ok, "traffic", text)?;
     }
 
+    for (destination, cause) in &transcript.connection_failures {
+        findings.report_finding(
+            Severity::Warning,
+            "outbound",
+            format_args!("{destination}: {cause}"),
+        )?;
+    }
     if transcript.unsupported_features.is_empty() {
         findings.report_finding(Severity::Ok, "syscalls", "all that it used are supported")?;
     }
