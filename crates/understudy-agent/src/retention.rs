@@ -4,12 +4,14 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
-use crate::host::{Host, run_blocking};
+use crate::disk::{FILE_TIMEOUT, run_file_operation, start_file_operation};
+use crate::host::Host;
 use crate::match_history::HistoryArchive;
 use crate::shard::collect_from_replicas;
 
@@ -29,7 +31,7 @@ pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
 }
 
 async fn remove_expired_state(host: &Arc<Host>, retention: Duration) -> anyhow::Result<()> {
-    let stored_matches = host.store.list_matches()?;
+    let stored_matches = host.store.list_matches().await?;
     let mut hosted = host.spares.list_contents();
     hosted.extend(
         collect_from_replicas(host, |slot| {
@@ -42,30 +44,33 @@ async fn remove_expired_state(host: &Arc<Host>, retention: Duration) -> anyhow::
         .flat_map(|(_, contents)| contents.iter().map(|content| content.hash))
         .collect();
     let cache = host.content_cache.clone();
-    run_blocking(move || cache.remove_unused(&contents, retention.max(MIN_CONTENT_AGE))).await?;
+    let min_age = retention.max(MIN_CONTENT_AGE);
+    start_file_operation(Arc::default(), move |_| cache.remove_unused(&contents, min_age)).await?;
 
     let hosted_matches: HashSet<MatchId> = hosted.iter().map(|(match_id, _)| *match_id).collect();
     for match_id in stored_matches.into_iter().filter(|match_id| !hosted_matches.contains(match_id))
     {
         let directory = host.store.get_directory(match_id);
-        if get_age(&directory).await? < retention {
+        let (path, marker_path) = (directory.clone(), host.store.get_end_marker_path(match_id));
+        let inspect_directory =
+            move |_: &_| get_age(&path).map(|age| (age, fs::read_to_string(marker_path).ok()));
+        let (age, ended_name) = run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
+        if age < retention {
             continue;
         }
-        if let Ok(name) = tokio::fs::read_to_string(host.store.get_end_marker_path(match_id)).await
-        {
+        if let Some(name) = ended_name {
             delete_records(&host.arbiter, match_id, &name).await?;
         }
-        tokio::fs::remove_dir_all(directory).await?;
+        start_file_operation(Arc::default(), |_| fs::remove_dir_all(directory)).await?;
     }
     Ok(())
 }
 
 /// Returns the time since the latest change of `directory` or of one of its entries.
-async fn get_age(directory: &Path) -> std::io::Result<Duration> {
-    let mut modified_at = tokio::fs::metadata(directory).await?.modified()?;
-    let mut entries = tokio::fs::read_dir(directory).await?;
-    while let Some(entry) = entries.next_entry().await? {
-        modified_at = modified_at.max(entry.metadata().await?.modified()?);
+fn get_age(directory: &Path) -> io::Result<Duration> {
+    let mut modified_at = fs::metadata(directory)?.modified()?;
+    for entry in fs::read_dir(directory)? {
+        modified_at = modified_at.max(entry?.metadata()?.modified()?);
     }
     Ok(modified_at.elapsed().unwrap_or_default())
 }

@@ -63,6 +63,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let mut signals = TerminationSignals::install_handlers()?;
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
     tokio::spawn(crate::api::serve_api(listener, credentials.api_tls, api.clone()));
+    tokio::spawn(crate::api::run_repairs(api.clone()));
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(host = config.name, rack = config.rack, %api_address, version, "agent is ready");
 
@@ -70,8 +71,15 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let drain_timeout = config.limits.get_drain_timeout();
     tracing::info!("draining before exit; a second signal exits at once");
     api.begin_shutdown();
+    let drain = async {
+        node.drain_host().await;
+        // They stay on this disk, and are served again when the agent returns.
+        if let Err(reason) = api.hand_over_results().await {
+            tracing::warn!(reason, "results of ended matches remain on this host");
+        }
+    };
     tokio::select! {
-        () = node.drain_host() => {}
+        () = drain => {}
         never = node.report_drain_progress() => match never {},
         () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
         () = wait_until_unneeded(&node, drain_timeout) => {

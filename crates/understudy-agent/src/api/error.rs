@@ -62,6 +62,12 @@ impl From<std::io::Error> for RequestError {
     }
 }
 
+impl From<anyhow::Error> for RequestError {
+    fn from(error: anyhow::Error) -> Self {
+        Self::new(ErrorCode::Internal, format!("{error:#}"))
+    }
+}
+
 impl From<tokio::task::JoinError> for RequestError {
     fn from(error: tokio::task::JoinError) -> Self {
         Self::new(ErrorCode::Internal, error)

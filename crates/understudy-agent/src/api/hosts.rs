@@ -142,7 +142,8 @@ fn get_role_name(role: ReplicaRole) -> &'static str {
 
 /// Drain a host.
 ///
-/// Cordons the host and moves every replica off it. The drain continues if the client disconnects,
+/// Cordons the host, moves every replica off it, and copies the results of its ended matches to other
+/// hosts. The drain continues if the client disconnects,
 /// until the host is uncordoned.
 #[utoipa::path(
     post, path = "/v1/hosts/{name}/drain", params(("name" = String, Path)),
@@ -175,12 +176,17 @@ pub(super) async fn drain_host(
         );
         return Err(RequestError::new(ErrorCode::NoCapacity, message));
     }
-    let node = state.node.clone();
-    tokio::spawn(async move { node.drain_host().await }).await?;
+    let task_state = state.clone();
+    let hand_over = tokio::spawn(async move {
+        task_state.node.drain_host().await;
+        task_state.hand_over_results().await
+    });
+    let hand_over = hand_over.await?;
     if !state.node.get_membership().get_local_record().is_cordoned {
         let message = format!("host {name} was uncordoned during its drain");
         return Err(RequestError::new(ErrorCode::Conflict, message));
     }
+    hand_over.map_err(|message| RequestError::new(ErrorCode::HostUnavailable, message))?;
     state.wait_for_cordon_record().await
 }
 

@@ -32,6 +32,7 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
+pub use self::downloads::run_repairs;
 use self::host_probe::ProbeFailures;
 pub use self::server::serve_api;
 use crate::match_locks::MatchLocks;

@@ -41,6 +41,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         downloads::read_logs,
         downloads::download_files,
         downloads::download_recording,
+        downloads::copy_results,
         hosts::list_hosts,
         hosts::remove_host,
         hosts::list_replicas,
@@ -91,6 +92,7 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/matches/{name}/logs", get(downloads::read_logs))
         .route("/v1/matches/{name}/files", get(downloads::download_files))
         .route("/v1/matches/{name}/recording", get(downloads::download_recording))
+        .route("/v1/matches/{name}/copy", post(downloads::copy_results))
         .route("/v1/hosts", get(hosts::list_hosts))
         .route("/v1/hosts/{name}", delete(hosts::remove_host))
         .route("/v1/hosts/{name}/replicas", get(hosts::list_replicas))

@@ -4,9 +4,9 @@ mod commands;
 mod drain_report;
 mod errors;
 mod migration;
+mod results;
 mod startup;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +18,10 @@ use understudy_protocol::records::{MatchDescriptor, MatchRecord, MatchStatus};
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
+pub(crate) use self::results::ReplicaArtifacts;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
-use crate::match_store::MatchStore;
 use crate::membership::Membership;
 use crate::shard::{Command, Slot, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
@@ -32,9 +32,6 @@ const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
 
 /// The time between reads of the records of a host's matches. After an outage of the arbiter, all hosts read at once.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Longer than the repair of a match.
-const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -213,38 +210,5 @@ impl Node {
             process_id: Some(spare.process_id),
         }));
         summaries
-    }
-
-    /// Returns the store with the output, the recording and the written files of each match.
-    pub fn get_store(&self) -> &MatchStore {
-        &self.host.store
-    }
-
-    /// Saves the files that a live match has written, and returns their directory once that state is
-    /// committed.
-    pub async fn export_files(&self, id: MatchId) -> Result<PathBuf, CommandError> {
-        let mailbox = self.host.get_mailbox(id);
-        let source = mailbox.visit_replicas(Some(id), |slots| {
-            let slot = slots.max_by_key(|slot| slot.replica.get_executed_step())?;
-            Some((slot.replica.get_id(), slot.get_snapshot_port()?))
-        });
-        let (replica, snapshots) = source.await.ok_or(CommandError::NotHosted)?;
-        let result = self.host.store.export_files(id, snapshots).await;
-        let path = result.map_err(|error| CommandError::ExportFailed(format!("{error:#}")))?;
-        let mut exported_step = None;
-        let deadline = read_host_time() + EXPORT_COMMIT_TIMEOUT;
-        while read_host_time() < deadline {
-            let steps = mailbox.visit_replicas(Some(id), move |slots| {
-                let replica =
-                    slots.map(|slot| &slot.replica).find(|other| other.get_id() == replica)?;
-                Some((replica.get_submitted_step(), replica.get_committed_step()))
-            });
-            let (submitted_step, committed_step) = steps.await.ok_or(CommandError::NotHosted)?;
-            if committed_step >= *exported_step.get_or_insert(submitted_step) {
-                return Ok(path);
-            }
-            tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
-        }
-        Err(CommandError::ExportFailed("the match has no backup that could confirm them".into()))
     }
 }

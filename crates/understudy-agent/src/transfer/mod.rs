@@ -1,6 +1,7 @@
 //! Bulk transfers between hosts: seeds, staging passes and file content. They run as tasks on links
 //! of their own, so no shard copies pages.
 
+mod artifacts;
 mod content;
 mod messages;
 mod pacer;

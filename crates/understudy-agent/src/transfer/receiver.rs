@@ -12,6 +12,7 @@ use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
+use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
 use super::content::{find_missing_contents, receive_content, send_content};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use crate::clock::read_host_time;
@@ -177,7 +178,7 @@ async fn receive_transfer(
             Item::QueryInventory(contents) => {
                 spare.retain_contents(contents.clone());
                 let missing_contents = find_missing_contents(host, contents).await?;
-                let artifact_lengths = read_artifact_lengths(host, descriptor.id);
+                let artifact_lengths = read_artifact_lengths(&host.store, descriptor.id).await;
                 link.send_message(&Reply::Ok(Inventory { missing_contents, artifact_lengths }))
                     .await?;
             }
@@ -192,6 +193,7 @@ async fn receive_transfer(
                         host.store.get_artifact_path(descriptor.id, artifact),
                         offset,
                         bytes.to_vec(),
+                        DISK_TIMEOUT,
                     )
                     .await;
             }
@@ -247,10 +249,4 @@ async fn load_chunk(spare: &SpareWriter, chunk: ChunkBuffer) -> anyhow::Result<(
         return Ok(());
     }
     spare.start_call(PROCESS_TIMEOUT, move |snapshots| snapshots.load_chunk(&chunk)).await
-}
-
-fn read_artifact_lengths(host: &Host, match_id: MatchId) -> [u64; 2] {
-    ArtifactKind::ALL.map(|kind| {
-        std::fs::metadata(host.store.get_artifact_path(match_id, kind)).map_or(0, |file| file.len())
-    })
 }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncSeekExt};
 use tokio::sync::oneshot;
 use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress, Verdict};
 use understudy_network::link::{Link, Priority};
@@ -14,15 +13,13 @@ use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, ReconfigurationCause};
 use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, Snapshot, SnapshotPort};
 
+use super::artifacts::read_artifact_frame;
 use super::content::send_content;
-use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, TransferKind};
+use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use super::pacer::StagingPacer;
 use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
 use crate::metrics::{Traffic, TrafficClass};
-
-/// The longest wait for the local disk before an artifact is sent as it is.
-const DISK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The interval between reports that a snapshot advances.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -228,30 +225,18 @@ impl<'a> Transfer<'a> {
         Ok(())
     }
 
-    /// Sends what the local disk has of the committed bytes that the target lacks. A failing disk must
-    /// not prevent a repair.
+    /// Sends what the local disk has of the committed bytes that the target lacks.
     async fn send_artifacts(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
         let store = &self.source.host.store;
         for (index, kind) in ArtifactKind::ALL.into_iter().enumerate() {
-            let (mut offset, length) =
-                (self.artifact_lengths[index], prerequisites.artifact_lengths[index]);
-            if offset >= length {
-                continue;
-            }
-            self.artifact_lengths[index] = length;
-            let _ = tokio::time::timeout(DISK_TIMEOUT, store.wait_for_writes()).await;
-            let Ok(mut file) =
-                tokio::fs::File::open(store.get_artifact_path(self.source.descriptor.id, kind))
-                    .await
-            else {
-                continue;
-            };
-            file.seek(std::io::SeekFrom::Start(offset)).await?;
-            let mut file = file.take(length - offset);
-            let mut frame = vec![0; FILE_FRAME_BYTES.min((length - offset) as usize)];
-            while let Ok(byte_count @ 1..) = file.read(&mut frame).await {
-                self.send_item(Item::Artifact { index, offset }, &frame[..byte_count]).await?;
-                offset += byte_count as u64;
+            let path = store.get_artifact_path(self.source.descriptor.id, kind);
+            let mut range = self.artifact_lengths[index]..prerequisites.artifact_lengths[index];
+            self.artifact_lengths[index] = range.start.max(range.end);
+            while let Some((offset, frame)) =
+                read_artifact_frame(store, path.clone(), range.clone()).await
+            {
+                self.send_item(Item::Artifact { index, offset }, &frame).await?;
+                range.start = offset + frame.len() as u64;
             }
         }
         Ok(())

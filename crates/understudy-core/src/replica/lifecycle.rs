@@ -146,7 +146,7 @@ impl Replica {
             loss_reason: (self.process_failure.as_ref())
                 .filter(|_| outcome == MatchOutcome::Lost)
                 .and_then(describe_loss),
-            artifact_lengths: Some(match is_final && outcome != MatchOutcome::Lost {
+            artifact_lengths: (outcome != MatchOutcome::Lost).then(|| match is_final {
                 true => facts.artifacts.get_executed_lengths(),
                 false => facts.artifacts.get_committed_lengths(),
             }),

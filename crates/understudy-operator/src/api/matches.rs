@@ -224,7 +224,7 @@ pub struct MigrateRequest {
     pub to_host: Option<String>,
 }
 
-/// The position of a request for the standard output and standard error of a match.
+/// The position of a request for the output or the recording of a match.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -246,4 +246,6 @@ pub struct LogChunk {
     pub bytes: Bytes,
     /// Whether the match is over and no output follows `bytes`.
     pub is_complete: bool,
+    /// The length of the output so far, if the agent reports it.
+    pub length: Option<u64>,
 }

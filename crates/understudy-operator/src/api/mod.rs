@@ -15,6 +15,10 @@ pub use start::StartMatchRequest;
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.
 pub const LOG_COMPLETE_HEADER: &str = "understudy-log-complete";
+/// The response header with the length of the output or the recording, as far as it is known.
+pub const ARTIFACT_LENGTH_HEADER: &str = "understudy-length";
+/// The response header with which a host tells another where the gap at the requested offset ends.
+pub const STORED_OFFSET_HEADER: &str = "understudy-stored-offset";
 /// The response header that repeats [`MatchPage::next_start_after`] of a single page, unless that is null.
 pub const NEXT_PAGE_HEADER: &str = "understudy-next-start-after";
 /// The media type of consecutive [`MatchPage`]s, one on each line.

@@ -1,25 +1,25 @@
 //! The client of the operator API.
 
+mod downloads;
 mod failover;
 mod listing;
 pub mod transport;
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http_body_util::BodyExt;
 use hyper::Method;
 use serde::de::DeserializeOwned;
 
 use self::failover::EndpointSet;
-use self::transport::{ApiRequest, Transport, convert_body_error, decode_body, read_body};
+use self::transport::{ApiRequest, Transport, decode_body, read_body};
 use crate::AdminConfig;
 use crate::api::{
-    ApiError, ErrorCode, HostInfo, IssueTokensRequest, LOG_COMPLETE_HEADER, LogChunk, LogsQuery,
-    MatchDetails, MatchInfo, MatchQuery, MigrateRequest, ReplicaInfo, SignalRequest,
-    StartMatchRequest, StopRequest, TokenList, validate_name,
+    ApiError, ErrorCode, HostInfo, IssueTokensRequest, MatchDetails, MatchInfo, MatchQuery,
+    MigrateRequest, ReplicaInfo, SignalRequest, StartMatchRequest, StopRequest, TokenList,
+    validate_name,
 };
 
 /// The reason why a call failed.
@@ -160,33 +160,6 @@ impl ApiClient {
         self.send_removal(self.create_match_request(Method::DELETE, name, "").await?).await
     }
 
-    /// Returns the standard output and standard error of a match from `query.offset` on.
-    pub async fn read_logs(&self, name: &str, query: &LogsQuery) -> Result<LogChunk, ClientError> {
-        let path = format_match_path(name, "/logs")?;
-        let request = ApiRequest::new(Method::GET, path).set_query(query);
-        let response = self.endpoints.send_request(&request, read_body).await?;
-        let is_complete = response.headers().get(LOG_COMPLETE_HEADER).is_some_and(|v| v == "true");
-        Ok(LogChunk { bytes: response.into_body(), is_complete })
-    }
-
-    /// Writes a tar archive of the files that the match has written to `output`.
-    pub async fn download_files(
-        &self,
-        name: &str,
-        output: &mut impl Write,
-    ) -> Result<(), ClientError> {
-        self.download_body(format_match_path(name, "/files")?, output).await
-    }
-
-    /// Writes the recording of the match to `output`.
-    pub async fn download_recording(
-        &self,
-        name: &str,
-        output: &mut impl Write,
-    ) -> Result<(), ClientError> {
-        self.download_body(format_match_path(name, "/recording")?, output).await
-    }
-
     /// Returns all hosts, sorted by name.
     pub async fn list_hosts(&self) -> Result<Vec<HostInfo>, ClientError> {
         self.fetch_json(ApiRequest::new(Method::GET, "/v1/hosts")).await
@@ -250,21 +223,5 @@ impl ApiClient {
 
     async fn send_command(&self, request: ApiRequest) -> Result<(), ClientError> {
         self.endpoints.send_request(&request, read_body).await.map(drop)
-    }
-
-    async fn download_body(
-        &self,
-        path: String,
-        output: &mut impl Write,
-    ) -> Result<(), ClientError> {
-        let request = ApiRequest::new(Method::GET, path);
-        let take_body = |response: hyper::Response<_>| std::future::ready(Ok(response.into_body()));
-        let mut body = self.endpoints.send_request(&request, take_body).await?;
-        while let Some(frame) = body.frame().await {
-            if let Some(bytes) = frame.map_err(convert_body_error)?.data_ref() {
-                output.write_all(bytes).map_err(ClientError::Output)?;
-            }
-        }
-        Ok(())
     }
 }

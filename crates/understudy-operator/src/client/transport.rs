@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Response};
+use hyper::{HeaderMap, Method, Request, Response};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -21,8 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use super::ClientError;
 use crate::api::{
-    ApiError, ErrorCode, FORWARDED_HEADER, IDEMPOTENCY_KEY_HEADER, PAGE_ENCODING,
-    PAGE_STREAM_MEDIA_TYPE,
+    ARTIFACT_LENGTH_HEADER, ApiError, ErrorCode, FORWARDED_HEADER, IDEMPOTENCY_KEY_HEADER,
+    PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE,
 };
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
@@ -191,6 +191,21 @@ pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(|error| {
         ErrorCode::Internal.create_error(format!("malformed response: {error}")).into()
     })
+}
+
+/// Returns the number in the header `name`.
+pub fn parse_header(headers: &HeaderMap, name: &str) -> Option<u64> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
+/// Fails unless the response with `headers` has the recording from `offset` on. An agent that ignores
+/// the offset reports no length.
+pub fn require_offset_support(headers: &HeaderMap, offset: u64) -> Result<(), ClientError> {
+    if offset == 0 || headers.contains_key(ARTIFACT_LENGTH_HEADER) {
+        return Ok(());
+    }
+    let message = format!("an agent of an earlier release cannot resume at offset {offset}");
+    Err(ErrorCode::HostUnavailable.create_error(message).into())
 }
 
 pub(super) fn convert_body_error(error: hyper::Error) -> ClientError {

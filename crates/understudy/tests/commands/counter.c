@@ -3,6 +3,7 @@
 // Usage: counter MODE
 //   handling   on SIGTERM, writes result.txt and exits with code 7
 //   ignoring   ignores SIGTERM
+//   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
 #include <netinet/in.h>
 #include <poll.h>
@@ -20,6 +21,10 @@ static void handle_termination(int signal_number) {
     is_terminating = 1;
 }
 
+static void report_signal(int signal_number) {
+    if (write(STDOUT_FILENO, signal_number == SIGTERM ? "SIGTERM\n" : "SIGUSR1\n", 8) != 8) abort();
+}
+
 static void write_file(const char *path, const char *text) {
     FILE *file = fopen(path, "w");
     if (!file || fputs(text, file) < 0 || fclose(file) != 0) abort();
@@ -32,6 +37,10 @@ int main(int argument_count, char **arguments) {
         return 3;
     }
     signal(SIGTERM, strcmp(arguments[1], "ignoring") == 0 ? SIG_IGN : handle_termination);
+    if (strcmp(arguments[1], "reporting") == 0) {
+        signal(SIGTERM, report_signal);
+        signal(SIGUSR1, report_signal);
+    }
     setvbuf(stdout, NULL, _IOLBF, 0);
     mkdir("saves", 0755);
     write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");

@@ -7,4 +7,6 @@ mod configuration;
 mod hosts;
 mod matches;
 mod placement;
+mod results;
+mod signals;
 mod support;

@@ -13,7 +13,7 @@ use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// Asserts that `output` is the numbers from 0 on, each once, and then the last line of `counter`.
 #[track_caller]
-fn assert_complete_output(output: &str) {
+pub fn assert_complete_output(output: &str) {
     let lines: Vec<_> = output.lines().collect();
     let (last_line, numbers) = lines.split_last().unwrap();
     for (index, line) in numbers.iter().enumerate() {

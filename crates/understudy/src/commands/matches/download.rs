@@ -4,9 +4,9 @@ use std::io::Seek;
 use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use understudy_operator::ApiClient;
-use understudy_operator::api::LogsQuery;
+use anyhow::{Context, Result, bail};
+use understudy_operator::api::{LogsQuery, MatchInfo, MatchState};
+use understudy_operator::{ApiClient, ClientError};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 
 use crate::output::print_bytes;
@@ -47,17 +47,23 @@ pub struct RecordingArguments {
 
 pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<()> {
     // The id keeps the output of a later match with the same name from being appended.
-    let id = client.get_match(&arguments.name).await?.summary.id;
+    let MatchInfo { id, state, .. } = client.get_match(&arguments.name).await?.summary;
+    let is_running = matches!(state, MatchState::Protected | MatchState::Recovering);
+    // A running match may produce output faster than it is printed.
+    let mut end_offset = None;
     let mut query = LogsQuery { offset: arguments.offset, wait: arguments.follow, id: Some(id) };
     let mut answered_at = Instant::now();
     loop {
         match client.read_logs(&arguments.name, &query).await {
             Ok(chunk) => {
                 print_bytes(&chunk.bytes)?;
-                if chunk.is_complete || (chunk.bytes.is_empty() && !arguments.follow) {
+                query.offset += chunk.bytes.len() as u64;
+                end_offset = end_offset.or(chunk.length.filter(|_| is_running));
+                let has_caught_up =
+                    chunk.bytes.is_empty() || end_offset.is_some_and(|end| query.offset >= end);
+                if chunk.is_complete || (has_caught_up && !arguments.follow) {
                     return Ok(());
                 }
-                query.offset += chunk.bytes.len() as u64;
                 answered_at = Instant::now();
             }
             Err(error)
@@ -87,7 +93,15 @@ pub async fn download_recording(client: &ApiClient, arguments: RecordingArgument
     let describe_error = || format!("cannot write {}", path.display());
     let directory = path.parent().with_context(describe_error)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
-    client.download_recording(&arguments.name, &mut file).await?;
+    if let Err(error) = client.download_recording(&arguments.name, &mut file).await {
+        let byte_count = file.as_file().metadata()?.len();
+        if byte_count == 0 || matches!(error, ClientError::Output(_)) {
+            return Err(error.into());
+        }
+        let partial_path = path.with_added_extension("partial");
+        file.persist(&partial_path).with_context(describe_error)?;
+        bail!("{error}; the first {byte_count} bytes are in {}", partial_path.display());
+    }
     if ends_at_quota(file.persist(&path).with_context(describe_error)?.metadata()?.len()) {
         eprintln!(
             "warning: the recording has reached its quota of {RECORDING_QUOTA_BYTES} bytes; \

@@ -1,0 +1,163 @@
+//! What one host has of the output or the recording of a match, from some offset on.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use axum::http::Method;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use tokio::time::sleep;
+use understudy_core::replica::ArtifactKind;
+use understudy_operator::api::{
+    ARTIFACT_LENGTH_HEADER, ErrorCode, LogsQuery, STORED_OFFSET_HEADER,
+};
+use understudy_operator::client::format_match_path;
+use understudy_operator::client::transport::{ApiRequest, parse_header, require_offset_support};
+use understudy_protocol::records::HostRecord;
+
+use crate::api::error::{ApiResult, RequestError};
+use crate::api::forward::SHORT_PROBE_TIMEOUT;
+use crate::api::records::MatchView;
+use crate::api::{ApiState, POLL_INTERVAL};
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
+use crate::match_store::Segments;
+
+const MAX_CHUNK_BYTES: u64 = 1 << 20;
+/// How long a log request waits for output. The client then asks again, which also lets it notice
+/// the end of the match and a move to another host.
+const LOG_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request waits for a disk that has not taken the requested bytes yet.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a request waits for a member to learn of the end of its match.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub(super) struct ChunkRequest {
+    pub kind: ArtifactKind,
+    pub offset: u64,
+    /// Whether to wait for a running match to produce the byte at `offset`.
+    pub should_wait: bool,
+}
+
+/// The answer to a [`ChunkRequest`].
+pub(super) struct Chunk<B = Bytes> {
+    /// Empty if the requested offset is in a gap, or not below `length`.
+    pub bytes: B,
+    /// The length of the artifact, as far as it is known.
+    pub length: u64,
+    /// The first offset from the requested one on that is stored or not below `length`.
+    pub stored_offset: u64,
+}
+
+impl<B: IntoResponse> IntoResponse for Chunk<B> {
+    fn into_response(self) -> Response {
+        let headers =
+            [(ARTIFACT_LENGTH_HEADER, self.length), (STORED_OFFSET_HEADER, self.stored_offset)];
+        ([(CONTENT_TYPE, "application/octet-stream")], headers, self.bytes).into_response()
+    }
+}
+
+/// Returns once a member on this host has queued its last output and started to save its files.
+pub(super) async fn wait_for_completion(state: &ApiState, view: &MatchView) {
+    let (record, started_at) = (view.get_record(), Instant::now());
+    while record.end.is_some()
+        && started_at.elapsed() < COMPLETION_TIMEOUT
+        && state.node.read_artifact_lengths(record).await.is_some()
+    {
+        sleep(POLL_INTERVAL / 5).await;
+    }
+}
+
+/// Returns the length that the record or a member on this host knows.
+async fn find_length(state: &ApiState, view: &MatchView, request: ChunkRequest) -> Option<u64> {
+    let (record, index) = (view.get_record(), request.kind as usize);
+    if let Some(end) = &record.end {
+        wait_for_completion(state, view).await;
+        return Some(end.artifact_lengths?[index]);
+    }
+    let started_at = Instant::now();
+    loop {
+        let length = state.node.read_artifact_lengths(record).await?[index];
+        if length > request.offset
+            || !request.should_wait
+            || started_at.elapsed() > LOG_WAIT_TIMEOUT
+        {
+            return Some(length);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub(super) async fn read_local_chunk(
+    state: &ApiState,
+    view: &MatchView,
+    request: ChunkRequest,
+) -> ApiResult<Chunk> {
+    let (store, id, offset) =
+        (state.node.get_store(), view.get_record().descriptor.id, request.offset);
+    let create_error = |code, reason: String| {
+        RequestError::new(code, format!("host {} {reason}", state.host_name))
+    };
+    let known_length = find_length(state, view, request).await;
+    if let Some(length) = known_length.filter(|length| offset >= *length) {
+        return Ok(Chunk { bytes: Bytes::new(), length, stored_offset: offset });
+    }
+    let read_chunk = async || {
+        let (path, directory) =
+            (store.get_artifact_path(id, request.kind), store.get_directory(id));
+        let read = run_file_operation(FILE_TIMEOUT, move |_| {
+            let segments = Segments::list_segments(&path)?;
+            let length = known_length.unwrap_or(segments.get_end());
+            let end = length.min(offset.saturating_add(MAX_CHUNK_BYTES));
+            let bytes = segments.read_bytes(&path, offset..end)?.into();
+            let stored_offset = segments.find_stored_offset(offset).unwrap_or(length).max(offset);
+            let has_copy = known_length.is_some() || directory.try_exists()?;
+            std::io::Result::Ok(has_copy.then_some(Chunk { bytes, length, stored_offset }))
+        });
+        read.await.map_err(|error| {
+            create_error(ErrorCode::HostUnavailable, format!("cannot read its copy: {error:#}"))
+        })
+    };
+    let mut chunk = read_chunk().await?;
+    if chunk.as_ref().is_none_or(|chunk: &Chunk| chunk.bytes.is_empty()) {
+        store.wait_for_writes(WRITE_TIMEOUT).await.map_err(|error| {
+            create_error(ErrorCode::HostUnavailable, format!("cannot write its copy: {error}"))
+        })?;
+        chunk = read_chunk().await?;
+    }
+    let is_running = view.require_running().is_ok();
+    match chunk {
+        Some(chunk) if !is_running || known_length.is_some() || offset < chunk.length => Ok(chunk),
+        // The match may have moved since its record was read, or a paused member may return.
+        _ if view.get_record().end.is_none() => {
+            Err(create_error(ErrorCode::HostUnavailable, "has no member of the match".into()))
+        }
+        _ => Err(create_error(ErrorCode::NotFound, "has no copy".into())),
+    }
+}
+
+pub(super) async fn read_remote_chunk(
+    state: &ApiState,
+    view: &MatchView,
+    host: &HostRecord,
+    ChunkRequest { kind, offset, should_wait }: ChunkRequest,
+) -> ApiResult<Chunk> {
+    let (name, id) = (&view.get_record().descriptor.name, view.create_query().id);
+    let suffix = match kind {
+        ArtifactKind::Console => "/logs",
+        ArtifactKind::Recording => "/recording",
+    };
+    let query = LogsQuery { offset, wait: should_wait, id };
+    let request = ApiRequest::new(Method::GET, format_match_path(name, suffix)?).set_query(&query);
+    let (head, bytes) =
+        state.forward_request(host, request, SHORT_PROBE_TIMEOUT).await?.into_parts();
+    if kind == ArtifactKind::Recording {
+        require_offset_support(&head.headers, offset)?;
+    }
+    let read_header = |name| parse_header(&head.headers, name);
+    Ok(Chunk {
+        length: read_header(ARTIFACT_LENGTH_HEADER).unwrap_or(offset + bytes.len() as u64),
+        stored_offset: read_header(STORED_OFFSET_HEADER).unwrap_or(offset),
+        bytes,
+    })
+}

@@ -1,0 +1,117 @@
+//! The handlers that return the output, the written files and the recording of a match.
+
+mod archives;
+mod chunks;
+mod copies;
+mod sources;
+
+use std::io;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use understudy_core::replica::ArtifactKind;
+use understudy_operator::api::{ErrorCode, LOG_COMPLETE_HEADER, LogsQuery, MatchQuery};
+
+use self::chunks::{Chunk, ChunkRequest, read_local_chunk};
+pub use self::copies::run_repairs;
+pub(super) use self::copies::{__path_copy_results, copy_results};
+use self::sources::Sources;
+use super::SharedState;
+use super::error::{ApiResult, RequestError};
+use super::extract::{IsForwarded, PathName, UrlQuery};
+
+/// Read the standard output and standard error of a match.
+#[utoipa::path(
+    get, path = "/v1/matches/{name}/logs", params(("name" = String, Path), LogsQuery),
+    responses((
+        status = OK, description = "At most 1 MiB from the offset on",
+        content_type = "application/octet-stream",
+        headers(("understudy-log-complete" = bool, description = "Whether no output follows")),
+    )),
+)]
+pub(super) async fn read_logs(
+    State(state): SharedState,
+    PathName(name): PathName,
+    IsForwarded(is_forwarded): IsForwarded,
+    UrlQuery(LogsQuery { offset, wait, id }): UrlQuery<LogsQuery>,
+) -> ApiResult<Response> {
+    let view = state.read_match(&name, id.as_deref()).await?;
+    let request = ChunkRequest { kind: ArtifactKind::Console, offset, should_wait: wait };
+    let is_over = view.get_record().end.is_some();
+    let (chunk, length) = if is_forwarded {
+        (read_local_chunk(&state, &view, request).await?, None)
+    } else {
+        let mut sources = Sources::new(state, view);
+        (sources.read_bytes(request).await?, sources.get_final_length(request.kind))
+    };
+    let end_offset = offset + chunk.bytes.len() as u64;
+    // Without a final length, only the next request shows whether another copy is longer.
+    let is_last = length.map_or(offset >= chunk.length, |length| end_offset >= length);
+    Ok(([(LOG_COMPLETE_HEADER, (is_over && is_last).to_string())], chunk).into_response())
+}
+
+/// Download the files that a match has written.
+#[utoipa::path(
+    get, path = "/v1/matches/{name}/files", params(("name" = String, Path), MatchQuery),
+    responses((status = OK, description = "A tar archive", content_type = "application/x-tar")),
+)]
+pub(super) async fn download_files(
+    State(state): SharedState,
+    PathName(name): PathName,
+    IsForwarded(is_forwarded): IsForwarded,
+    UrlQuery(query): UrlQuery<MatchQuery>,
+) -> ApiResult<Response> {
+    let view = state.read_match(&name, query.id.as_deref()).await?;
+    let archive = if is_forwarded {
+        archives::open_local_archive(&state, &view).await?
+    } else {
+        Sources::new(state, view).open_archive().await?
+    };
+    Ok(([(CONTENT_TYPE, "application/x-tar")], archive).into_response())
+}
+
+/// Download the recording of a match.
+#[utoipa::path(
+    get, path = "/v1/matches/{name}/recording", params(("name" = String, Path), LogsQuery),
+    responses((
+        status = OK, description = "The input of `understudy replay`, from the offset on",
+        content_type = "application/octet-stream",
+    )),
+)]
+pub(super) async fn download_recording(
+    State(state): SharedState,
+    PathName(name): PathName,
+    IsForwarded(is_forwarded): IsForwarded,
+    UrlQuery(LogsQuery { offset, wait, id }): UrlQuery<LogsQuery>,
+) -> ApiResult<Response> {
+    let view = state.read_match(&name, id.as_deref()).await?;
+    if !view.get_record().descriptor.is_recorded {
+        let message = format!("match {name} was started without --record");
+        return Err(RequestError::new(ErrorCode::NotFound, message));
+    }
+    let request = ChunkRequest { kind: ArtifactKind::Recording, offset, should_wait: wait };
+    if is_forwarded {
+        return Ok(read_local_chunk(&state, &view, request).await?.into_response());
+    }
+    let mut sources = Sources::new(state, view);
+    let Chunk { bytes, length, .. } = sources.read_bytes(request).await?;
+    let start = (sources, offset + bytes.len() as u64);
+    // A failure leaves the body shorter than announced. A request for the rest gets the reason.
+    let rest = stream::try_unfold(start, move |(mut sources, offset)| async move {
+        if offset >= length {
+            return Ok(None);
+        }
+        let result =
+            sources.read_bytes(ChunkRequest { offset, should_wait: true, ..request }).await;
+        let mut bytes = result.map_err(|error| io::Error::other(error.0))?.bytes;
+        bytes.truncate((length - offset) as usize);
+        let next_offset = offset + bytes.len() as u64;
+        io::Result::Ok((next_offset > offset).then_some((bytes, (sources, next_offset))))
+    });
+    let body = Body::from_stream(stream::iter([Ok(bytes)]).chain(rest));
+    let content_length = [(CONTENT_LENGTH, length.saturating_sub(offset))];
+    Ok((content_length, Chunk { bytes: body, length, stored_offset: offset }).into_response())
+}

@@ -1,0 +1,221 @@
+//! The hosts that may have a copy of the results of a match, and the search for one that has a part.
+
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
+use axum::http::Method;
+use understudy_core::replica::ArtifactKind;
+use understudy_operator::api::{ErrorCode, MatchState};
+use understudy_operator::client::format_match_path;
+use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::records::{HostRecord, MatchRecord, Member};
+
+use super::archives::open_local_archive;
+use super::chunks::{Chunk, ChunkRequest, read_local_chunk, read_remote_chunk};
+use crate::api::ApiState;
+use crate::api::error::{ApiResult, RequestError};
+use crate::api::host_table::AgentCondition;
+use crate::api::records::MatchView;
+
+/// Returns the hosts that are expected to have all results. Files outlive a restart of the agent, so
+/// hosts are identified by name.
+pub(super) fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String> {
+    let copy_hosts = record.end.iter().flat_map(|end| end.copy_hosts.iter().rev());
+    [&record.primary.host.name, &record.backup.host.name].into_iter().chain(copy_hosts)
+}
+
+/// Returns whether the host `name` can tell how long the results are. While the match runs, a
+/// restarted host has them only up to its failure.
+fn is_holder(view: &MatchView, name: &str) -> bool {
+    let record = view.get_record();
+    let is_member = |member: &Member| {
+        member.host.name == name
+            && view.hosts.get_condition(&member.host) != AgentCondition::Replaced
+    };
+    match view.require_running() {
+        Ok(()) => is_member(&record.primary) || is_member(&record.backup),
+        Err(_) => list_holders(record).any(|holder| holder == name),
+    }
+}
+
+/// The reasons why the holders that were asked did not deliver.
+#[derive(Default)]
+struct Failures {
+    reasons: Vec<String>,
+    /// Whether a later request may succeed.
+    is_transient: bool,
+}
+
+impl Failures {
+    fn create_error(&self, problem: &str) -> RequestError {
+        let code = if self.is_transient { ErrorCode::HostUnavailable } else { ErrorCode::NotFound };
+        RequestError::new(code, format!("{problem}: {}", self.reasons.join("; ")))
+    }
+}
+
+pub(super) struct Sources {
+    state: Arc<ApiState>,
+    view: MatchView,
+    /// In the order in which they are asked.
+    host_names: Vec<String>,
+    /// If present, only a failure of this host is a reason to try again later.
+    required_host: Option<String>,
+}
+
+impl Sources {
+    pub fn new(state: Arc<ApiState>, view: MatchView) -> Self {
+        let status = view.stored.status.as_ref();
+        let former_members = (status.iter().flat_map(|status| status.history.iter().rev()))
+            .flat_map(|report| [&report.primary_host, &report.backup_host]);
+        let spare = status.and_then(|status| status.spare_host.as_ref());
+        let mut host_names: Vec<String> = Vec::new();
+        for name in list_holders(view.get_record()).chain(spare).chain(former_members) {
+            if !host_names.contains(name) {
+                host_names.push(name.clone());
+            }
+        }
+        let is_silent = |name: &String| {
+            view.hosts.0.get(name).is_some_and(|host| host.condition == AgentCondition::Silent)
+        };
+        host_names.sort_by_key(|name| (!is_holder(&view, name), is_silent(name)));
+        Self { state, view, host_names, required_host: None }
+    }
+
+    /// Makes bytes count as missing for good unless `required_host` may have them.
+    pub fn require_host(self, required_host: Option<String>) -> Self {
+        Self { required_host, ..self }
+    }
+
+    /// Returns the length of the artifact, if the record of the match has it.
+    pub fn get_final_length(&self, kind: ArtifactKind) -> Option<u64> {
+        Some(self.view.get_record().end.as_ref()?.artifact_lengths?[kind as usize])
+    }
+
+    fn add_failure(&self, failures: &mut Failures, host_name: &str, error: RequestError) {
+        let is_required = self.required_host.as_ref().is_none_or(|name| name == host_name);
+        failures.is_transient |= is_required && !error.has_code(ErrorCode::NotFound);
+        failures.reasons.push(error.0.message);
+    }
+
+    /// Returns the host `name` if it may answer, or `None` if it is this host.
+    async fn find_remote_host(&self, name: &str) -> ApiResult<Option<HostRecord>> {
+        if name == self.state.host_name {
+            return Ok(None);
+        }
+        let host = match self.view.hosts.0.get(name) {
+            Some(host) => host.clone(),
+            None => self.state.read_host(name).await?,
+        };
+        if host.condition > AgentCondition::Silent {
+            let message = format!("host {name} is down");
+            return Err(RequestError::new(ErrorCode::HostUnavailable, message));
+        }
+        Ok(Some(host.record.value))
+    }
+
+    async fn read_chunk(&self, name: &str, request: ChunkRequest) -> ApiResult<Chunk> {
+        match self.find_remote_host(name).await? {
+            Some(host) => read_remote_chunk(&self.state, &self.view, &host, request).await,
+            None => read_local_chunk(&self.state, &self.view, request).await,
+        }
+    }
+
+    /// Returns the bytes at the offset of `request`, which are empty only at the end of the artifact.
+    pub async fn read_bytes(&mut self, request: ChunkRequest) -> ApiResult<Chunk> {
+        self.search_bytes(request).await.map_err(|(error, _)| error)
+    }
+
+    /// Does the same. An error comes with the end of the gap, if no host will ever have the bytes.
+    pub async fn search_bytes(
+        &mut self,
+        request: ChunkRequest,
+    ) -> Result<Chunk, (RequestError, Option<u64>)> {
+        let offset = request.offset;
+        let create_end = |length| Chunk { bytes: Bytes::new(), length, stored_offset: offset };
+        // The end of a lost match is unknown, so any holder may have the longest copy.
+        let is_lost = self.view.get_state() == MatchState::Lost;
+        let mut length = self.get_final_length(request.kind);
+        if let Some(length) = length.filter(|length| offset >= *length) {
+            return Ok(create_end(length));
+        }
+        let (mut failures, mut gap_end) = (Failures::default(), u64::MAX);
+        for (index, name) in self.host_names.iter().enumerate() {
+            let is_holder = is_holder(&self.view, name);
+            let is_produced = length.is_some_and(|length| offset < length);
+            if !is_holder && !is_produced {
+                break;
+            }
+            // A backup learns of a commit later than the primary.
+            let request =
+                ChunkRequest { should_wait: request.should_wait || is_produced, ..request };
+            let mut chunk = match self.read_chunk(name, request).await {
+                Ok(chunk) => chunk,
+                Err(error) if is_holder => {
+                    self.add_failure(&mut failures, name, error);
+                    continue;
+                }
+                Err(_) => continue,
+            };
+            let reported_length = if is_holder { chunk.length } else { 0 };
+            let known_length = *length.insert(length.unwrap_or(0).max(reported_length));
+            chunk.bytes.truncate(known_length.saturating_sub(offset) as usize);
+            if !chunk.bytes.is_empty() {
+                if is_holder {
+                    self.host_names[..=index].rotate_right(1);
+                }
+                return Ok(Chunk { length: known_length, ..chunk });
+            }
+            if offset >= known_length && !is_lost {
+                return Ok(create_end(known_length));
+            }
+            if chunk.stored_offset > offset {
+                gap_end = gap_end.min(chunk.stored_offset);
+            }
+            if is_holder && offset < known_length {
+                let is_behind = offset >= chunk.length && self.view.get_record().end.is_none();
+                let code = if is_behind { ErrorCode::HostUnavailable } else { ErrorCode::NotFound };
+                let error = RequestError::new(code, format!("host {name} has not stored them"));
+                self.add_failure(&mut failures, name, error);
+            }
+        }
+        let description = match request.kind {
+            ArtifactKind::Console => "output",
+            ArtifactKind::Recording => "recording",
+        };
+        let subject =
+            format!("the {description} of match {}", self.view.get_record().descriptor.name);
+        let problem = match length {
+            Some(length) if offset < length => {
+                gap_end = gap_end.min(length);
+                format!("{subject} lacks the bytes from offset {offset} to {gap_end}")
+            }
+            Some(length) if failures.reasons.is_empty() => return Ok(create_end(length)),
+            Some(_) => format!("{subject} may continue after offset {offset}"),
+            None => format!("cannot read {subject} from offset {offset} on"),
+        };
+        Err((failures.create_error(&problem), (!failures.is_transient).then_some(gap_end)))
+    }
+
+    /// Returns a tar archive of the written files.
+    pub async fn open_archive(&self) -> ApiResult<Body> {
+        let name = &self.view.get_record().descriptor.name;
+        let request = ApiRequest::new(Method::GET, format_match_path(name, "/files")?)
+            .set_query(&self.view.create_query());
+        let open_archive = async |host_name| match self.find_remote_host(host_name).await? {
+            Some(host) => {
+                Ok(self.state.forward_download(&host, request.clone()).await?.into_body())
+            }
+            None => open_local_archive(&self.state, &self.view).await,
+        };
+        let mut failures = Failures::default();
+        for host_name in &self.host_names {
+            if is_holder(&self.view, host_name) {
+                match open_archive(host_name).await {
+                    Ok(archive) => return Ok(archive),
+                    Err(error) => self.add_failure(&mut failures, host_name, error),
+                }
+            }
+        }
+        Err(failures.create_error(&format!("cannot read the files of match {name}")))
+    }
+}

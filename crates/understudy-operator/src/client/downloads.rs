@@ -1,0 +1,95 @@
+//! The calls that download the output, the written files and the recording of a match.
+
+use std::fs::File;
+use std::future::ready;
+use std::io::{Seek, Write};
+
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{Method, Response};
+
+use super::transport::{
+    ApiRequest, convert_body_error, parse_header, read_body, require_offset_support,
+};
+use super::{ApiClient, ClientError, format_match_path};
+use crate::api::{ARTIFACT_LENGTH_HEADER, LOG_COMPLETE_HEADER, LogChunk, LogsQuery, MatchState};
+
+/// The number of times that a download may break off. The hosts of both copies and the serving agent can fail.
+const MAX_INTERRUPTION_COUNT: usize = 3;
+
+/// Writes `body` to `output`, and adds each written byte to `byte_count`.
+async fn write_body(
+    mut body: Incoming,
+    output: &mut impl Write,
+    byte_count: &mut u64,
+) -> Result<(), ClientError> {
+    while let Some(frame) = body.frame().await {
+        if let Some(bytes) = frame.map_err(convert_body_error)?.data_ref() {
+            output.write_all(bytes).map_err(ClientError::Output)?;
+            *byte_count += bytes.len() as u64;
+        }
+    }
+    Ok(())
+}
+
+impl ApiClient {
+    /// Returns the standard output and standard error of a match from `query.offset` on.
+    pub async fn read_logs(&self, name: &str, query: &LogsQuery) -> Result<LogChunk, ClientError> {
+        let path = format_match_path(name, "/logs")?;
+        let request = ApiRequest::new(Method::GET, path).set_query(query);
+        let (head, bytes) = self.endpoints.send_request(&request, read_body).await?.into_parts();
+        let is_complete = head.headers.get(LOG_COMPLETE_HEADER).is_some_and(|it| it == "true");
+        Ok(LogChunk {
+            bytes,
+            is_complete,
+            length: parse_header(&head.headers, ARTIFACT_LENGTH_HEADER),
+        })
+    }
+
+    /// Replaces the content of `output` with a tar archive of the files that the match has written.
+    pub async fn download_files(&self, name: &str, output: &mut File) -> Result<(), ClientError> {
+        let request = self.create_match_request(Method::GET, name, "/files").await?;
+        let mut interruption_count = 0;
+        loop {
+            output.set_len(0).and_then(|()| output.rewind()).map_err(ClientError::Output)?;
+            match write_body(self.open_download(&request).await?.into_body(), output, &mut 0).await
+            {
+                Err(ClientError::Unreachable(_)) if interruption_count < MAX_INTERRUPTION_COUNT => {
+                    interruption_count += 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Writes the recording of the match to `output`. After a failure, `output` has a prefix of it.
+    pub async fn download_recording(
+        &self,
+        name: &str,
+        output: &mut impl Write,
+    ) -> Result<(), ClientError> {
+        let summary = self.get_match(name).await?.summary;
+        let request = ApiRequest::new(Method::GET, format_match_path(name, "/recording")?);
+        let mut query = LogsQuery { id: Some(summary.id), ..LogsQuery::default() };
+        let mut interruption_count = 0;
+        loop {
+            let start_offset = query.offset;
+            let (head, body) =
+                self.open_download(&request.clone().set_query(&query)).await?.into_parts();
+            require_offset_support(&head.headers, start_offset)?;
+            match write_body(body, output, &mut query.offset).await {
+                // Another host may have a longer copy.
+                Ok(()) if summary.state == MatchState::Lost && query.offset > start_offset => {}
+                Err(ClientError::Unreachable(_)) if query.offset > start_offset => {}
+                Err(ClientError::Unreachable(_)) if interruption_count < MAX_INTERRUPTION_COUNT => {
+                    interruption_count += 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn open_download(&self, request: &ApiRequest) -> Result<Response<Incoming>, ClientError> {
+        self.endpoints.send_request(request, |response| ready(Ok(response))).await
+    }
+}

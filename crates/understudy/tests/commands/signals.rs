@@ -1,0 +1,113 @@
+//! `match signal` and `match stop` act once, and succeed only once their effect is durable.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use rustix::process::Signal;
+use serde_json::json;
+use understudy_testing::wait_until;
+
+use crate::support::{TIMEOUT, TestCluster, get_text};
+
+fn start_reporting_match(cluster: &TestCluster) {
+    cluster.run_command("match start --name one --udp 7000 -- ./counter reporting");
+}
+
+fn count_signals(cluster: &TestCluster, signal_name: &str) -> usize {
+    cluster.run_command("match logs one").matches(signal_name).count()
+}
+
+/// Pauses the host of the primary until the match has left it.
+fn force_takeover(cluster: &TestCluster) {
+    wait_until(|| cluster.get_match("one")["state"] == "protected", TIMEOUT);
+    let primary = get_text(&cluster.get_match("one")["primary"]).to_owned();
+    cluster.signal_host(&primary, Signal::STOP);
+    cluster.wait_until_moved("one", &primary);
+    cluster.signal_host(&primary, Signal::CONT);
+}
+
+#[test]
+fn delivers_each_signal_once_through_retries_and_takeovers() {
+    let cluster = TestCluster::start_cluster("--hosts 4");
+    start_reporting_match(&cluster);
+    let send_signal =
+        |key: usize| cluster.run_command(&format!("match signal one 10 --idempotency-key {key}"));
+    let is_finished = AtomicBool::new(false);
+    let signal_count = thread::scope(|scope| {
+        let send_signals = || {
+            let keys = (0..200).take_while(|key| *key == 0 || !is_finished.load(Ordering::Relaxed));
+            keys.map(send_signal).count()
+        };
+        // Both senders use the same keys, as a client and its retry do.
+        let senders = [scope.spawn(send_signals), scope.spawn(send_signals)];
+        (0..3).for_each(|_| force_takeover(&cluster));
+        is_finished.store(true, Ordering::Relaxed);
+        senders.map(|sender| sender.join().unwrap()).into_iter().max().unwrap()
+    });
+    send_signal(0);
+    cluster.run_command("match signal one 10");
+    cluster.run_command("match signal one 10");
+
+    // The retry of a fatal signal finds the match ended.
+    for _ in 0..2 {
+        cluster.run_command("match signal one 9 --idempotency-key fatal");
+        wait_until(|| cluster.get_match("one")["state"] == "ended", TIMEOUT);
+    }
+    cluster.expect_failure("match signal one 9", "match one has ended");
+    assert_eq!(count_signals(&cluster, "SIGUSR1"), signal_count + 2);
+}
+
+#[test]
+fn repeated_stops_send_one_sigterm_across_a_takeover() {
+    let cluster = TestCluster::start_cluster("--hosts 4");
+    start_reporting_match(&cluster);
+    let mut first_stop = cluster.create_command("match stop one --timeout 10m").spawn().unwrap();
+    wait_until(|| count_signals(&cluster, "SIGTERM") > 0, TIMEOUT);
+    force_takeover(&cluster);
+    let summary = cluster.read_json("match stop one --timeout 1s");
+    assert_eq!(summary["exit_status"], json!({"signaled": 9}));
+    assert!(first_stop.wait().unwrap().success());
+    assert_eq!(count_signals(&cluster, "SIGTERM"), 1);
+}
+
+#[test]
+fn stops_a_match_that_has_no_host_for_its_repair() {
+    for failed_host in ["host-1", "host-2"] {
+        let cluster = TestCluster::start_cluster("--hosts 2");
+        cluster
+            .start_match("one", "--primary-host host-1 --backup-host host-2 --env GREETING=saved");
+        let earlier_output = cluster.run_command("match logs one");
+        cluster.signal_host(failed_host, Signal::KILL);
+        let summary = cluster.read_json("match stop one --timeout 1s");
+        assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
+        let output = cluster.run_command("match logs one");
+        assert!(output.starts_with(&earlier_output) && !output.contains("end"), "{output}");
+        cluster.run_command("match files one --output-dir files");
+        let greeting = std::fs::read(cluster.get_path("files/home/match/saves/greeting.txt"));
+        assert_eq!(greeting.unwrap(), b"saved");
+    }
+}
+
+#[test]
+fn a_match_that_is_stopped_or_removed_while_both_members_pause_does_not_play_on() {
+    // The long timeout keeps the members from suspecting each other, and so from reading the record.
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
+    for name in ["stopped", "removed"] {
+        cluster.start_match(name, "--primary-host host-1 --backup-host host-2");
+    }
+    let signal_members =
+        |signal| ["host-1", "host-2"].map(|host| cluster.signal_host(host, signal));
+    signal_members(Signal::STOP);
+    let summary = cluster.read_json("match stop stopped");
+    assert!(summary["state"] == "lost" && summary["ended_at"].is_string(), "{summary}");
+    wait_until(|| cluster.get_match("removed")["state"] == "lost", TIMEOUT);
+    cluster.run_command("match remove removed");
+    signal_members(Signal::CONT);
+    wait_until(|| ["host-1", "host-2"].map(|it| cluster.get_host_state(it)) == ["up"; 2], TIMEOUT);
+    let has_no_member = |host| {
+        let replicas = cluster.list_items(&format!("host replicas {host}"));
+        replicas.iter().all(|replica| replica["role"] == "spare")
+    };
+    wait_until(|| ["host-1", "host-2", "host-3"].into_iter().all(has_no_member), TIMEOUT);
+    assert_eq!(cluster.get_match("stopped")["state"], "lost");
+}

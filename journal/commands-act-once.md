@@ -1,0 +1,45 @@
+# Commands act once, and a frozen match can be stopped
+
+## Problem
+
+The client repeats a request on another agent when one is slow or dies, and the serving agent repeats a signal to each new
+primary. Nothing identified the request, so `match stop` delivered SIGTERM up to four times (`cases/faults/stop_twice.py`).
+Many servers treat a second SIGTERM as "exit without saving".
+
+`match stop` also returned success as soon as a match was *listed* as lost. That state is derived from expired liveness records
+and is not final: when both paused hosts returned, the match played on (`stop_while_paused.py`). A match that waited for a host
+could not be stopped at all, because a signal needs a commit.
+
+## Signals
+
+| Option | Result |
+|---|---|
+| Remember requests in the serving agent | Lost with that agent, which is the usual reason for a retry |
+| Remember them in the arbiter | The write and the delivery are two steps, so a crash between them repeats or loses the signal |
+| An identifier in the log, beside the signal | Chosen. A primary knows a signal exactly if its state has the effect of it |
+
+- The identifier travels in the `Idempotency-Key` header, and the identifier of the match in the query. Agents of 0.1.0 refuse an
+  unknown field in a body, so a field there would have broken the command during an upgrade.
+- All stops share two fixed identifiers. A script that runs `match stop` again after an error then needs no key either.
+- Each signal gets a step of its own. The earlier bit mask merged two requests for the same number, although both had succeeded.
+- The history has 1,024 entries. Dropping the oldest without a condition would end the guarantee silently under a flood, so a
+  new signal is refused while the oldest is under five minutes old.
+- A signal that ends the match can remove the replica before the commit is reported. The end record has the latest identifier.
+
+## Frozen matches
+
+A match does not read its record while it plays, so an end that another agent writes does not stop it.
+
+| Option | Result |
+|---|---|
+| Every primary reads its record periodically | 2,000 reads a second for 60,000 matches at an interval of 30 s, and 30 s of play after a stop |
+| A key for each host, which it polls | 400 reads a second, and the record and the key are two writes |
+| The serving agent writes the end, then tells the members | It can die in between |
+| A member records the end itself; the serving agent does so only if no member can be running | Chosen. No idle load |
+
+One member suffices, since the other can send nothing without it. "No member can be running" means that each is gone or on a host
+whose liveness record has expired. Such a host notices the lapse when it next renews the record, and then reads the records of
+its primaries, 20 ms apart: after an outage of the arbiter all hosts do that at once. The same read ends a match that was removed
+while it was listed as lost. Until the returning primary reaches the arbiter, two members that both return still serve players.
+
+A program whose SIGTERM could not be committed gets no SIGKILL either, which would wait just as long. Its files are saved as they are.
