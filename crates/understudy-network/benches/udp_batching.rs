@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch, bind_steered_sockets};
 use understudy_protocol::ids::{AgentId, MatchId};
-use understudy_protocol::sink::PacketSink;
+use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::token::ClusterKey;
 
 const ROUND_COUNT: usize = 2001;
@@ -61,6 +61,35 @@ fn main() {
             });
             let receive_time = measure_per_packet(|| {
                 assert_eq!(receive_batch.receive_packets(&receiver).unwrap(), BATCH_PACKET_COUNT);
+            });
+            (send_time, receive_time)
+        });
+    }
+
+    // Times per update of 1,200 bytes, each for another destination. Overhead is 54 bytes a packet.
+    for (label, lengths, local_ip) in [
+        ("update in one packet", &[1_254][..], None),
+        ("update in two packets", &[1_232, 76], None),
+        ("update in one packet, with a local address", &[1_254], Some(destination.ip())),
+    ] {
+        let mut packet = [0; 1_254];
+        report_rounds(label, || {
+            let send_time = measure_per_packet(|| {
+                for index in repeat_packets() {
+                    packet[0] = index as u8;
+                    let path = UdpPath { remote_address: destination, local_ip };
+                    lengths
+                        .iter()
+                        .for_each(|&length| send_batch.send_on_path(path, &packet[..length]));
+                }
+            });
+            let receive_time = measure_per_packet(|| {
+                for _ in lengths {
+                    assert_eq!(
+                        receive_batch.receive_packets(&receiver).unwrap(),
+                        BATCH_PACKET_COUNT
+                    );
+                }
             });
             (send_time, receive_time)
         });
