@@ -17,7 +17,7 @@ use understudy_supervisor::{MatchProcess, SnapshotPort};
 
 use crate::host::Host;
 use crate::load::{Reservation, Usage};
-use crate::transfer::TransferKind;
+use crate::transfer::{RuntimeSource, TransferKind};
 
 /// A spare that no member has refreshed for this long is dropped. Its primary has chosen another.
 const SPARE_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
@@ -188,6 +188,7 @@ impl SpareWriter {
     pub async fn acquire_spare(
         host: &Arc<Host>,
         descriptor: &MatchDescriptor,
+        runtime: &RuntimeSource,
         epoch: Epoch,
         kind: TransferKind,
         should_wait: bool,
@@ -199,7 +200,7 @@ impl SpareWriter {
                 .load
                 .reserve_process(Usage::Spare, descriptor.memory_request_bytes)
                 .context("the host has no memory left")?;
-            let process = host.spawn_process().await?;
+            let process = runtime.spawn_process(host).await?;
             host.spares.insert_spare(descriptor, epoch, HostedProcess::new(process, reservation));
         }
         let mut spares = host.spares.spares.lock();

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
+
+use super::RuntimeSource;
 
 /// The largest frame of file content or of an artifact.
 pub(super) const FILE_FRAME_BYTES: usize = 1 << 20;
@@ -30,9 +32,12 @@ pub(super) enum Request {
         /// Whether players wait for this seeding, so that staging must yield to it.
         is_urgent: bool,
         memory_limit_bytes: u64,
+        runtime: Box<RuntimeSource>,
     },
     /// Asks for the frames of this content.
     FetchContent(ContentReference),
+    /// Asks for one frame with the runtime executable that has this hash.
+    FetchRuntime(ContentHash),
     /// Frees the spare of a match. It has no reply.
     DropSpare { match_id: MatchId, epoch: Epoch },
 }

@@ -15,6 +15,7 @@ use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
 use super::content::{find_missing_contents, receive_content, send_content};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
+use super::runtime::{RuntimeSource, send_runtime};
 use crate::clock::read_host_time;
 use crate::host::Host;
 use crate::metrics::Traffic;
@@ -48,18 +49,25 @@ pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
 async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         let result = match request {
-            Request::Transfer { descriptor, epoch, kind, is_urgent, memory_limit_bytes } => {
-                receive_transfer(
-                    &host,
-                    &mut link,
-                    &descriptor,
-                    epoch,
-                    kind,
-                    is_urgent,
-                    memory_limit_bytes,
-                )
+            Request::Transfer {
+                descriptor,
+                epoch,
+                kind,
+                is_urgent,
+                memory_limit_bytes,
+                runtime,
+            } => {
+                async {
+                    let spare = acquire_spare(&host, &descriptor, &runtime, epoch, kind).await?;
+                    spare.set_memory_limit(memory_limit_bytes);
+                    receive_transfer(&host, &mut link, &descriptor, spare, kind, is_urgent).await
+                }
                 .await
             }
+            Request::FetchRuntime(hash) => match send_runtime(&host, &mut link, hash).await {
+                Ok(()) => Ok(()),
+                Err(error) => return tracing::warn!(%hash, "cannot send a runtime: {error:#}"),
+            },
             Request::FetchContent(content) => {
                 match send_content(&host, &mut link, &content).await {
                     Ok(()) => Ok(()),
@@ -119,6 +127,7 @@ async fn should_wait_for_replica(
 async fn acquire_spare(
     host: &Arc<Host>,
     descriptor: &MatchDescriptor,
+    runtime: &RuntimeSource,
     epoch: Epoch,
     kind: TransferKind,
 ) -> anyhow::Result<SpareWriter> {
@@ -134,7 +143,8 @@ async fn acquire_spare(
             || !should_wait_for_replica(host, match_id, epoch, elapsed < retirement_timeout)
                 .await?)
             && let Some(spare) =
-                SpareWriter::acquire_spare(host, descriptor, epoch, kind, should_wait).await?
+                SpareWriter::acquire_spare(host, descriptor, runtime, epoch, kind, should_wait)
+                    .await?
         {
             return Ok(spare);
         }
@@ -147,13 +157,10 @@ async fn receive_transfer(
     host: &Arc<Host>,
     link: &mut Link,
     descriptor: &MatchDescriptor,
-    epoch: Epoch,
+    spare: SpareWriter,
     kind: TransferKind,
     is_urgent: bool,
-    memory_limit_bytes: u64,
 ) -> anyhow::Result<()> {
-    let spare = acquire_spare(host, descriptor, epoch, kind).await?;
-    spare.set_memory_limit(memory_limit_bytes);
     let _seeding = is_urgent.then(|| host.scheduler.begin_seeding());
     let receive_frame = async |link: &mut Link| {
         let mut frame = ChunkBuffer::default();

@@ -8,8 +8,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
+use understudy_protocol::ids::AgentId;
 
 use super::TransferKind;
+use crate::match_locks::KeyedLocks;
 
 /// The number of concurrent outgoing first passes, and also that of refreshes. More would only share
 /// the same link, and delay the largest matches.
@@ -50,6 +52,8 @@ pub(crate) struct TransferScheduler {
     first_passes: Mutex<StagingQueue>,
     /// Refreshes have turns of their own, because a spare expires if they wait too long.
     refreshes: Mutex<StagingQueue>,
+    /// Held while a runtime executable is fetched from that agent.
+    pub(super) runtime_downloads: KeyedLocks<AgentId>,
 }
 
 /// Marks an incoming or outgoing urgent seeding while it lives.

@@ -17,6 +17,7 @@ use super::artifacts::read_artifact_frame;
 use super::content::send_content;
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use super::pacer::StagingPacer;
+use super::runtime::RuntimeSource;
 use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
 use crate::metrics::{Traffic, TrafficClass};
@@ -179,6 +180,7 @@ impl<'a> Transfer<'a> {
             kind,
             is_urgent,
             memory_limit_bytes: source.memory_limit_bytes,
+            runtime: Box::new(RuntimeSource::new(&source.host, &source.snapshots)),
         })
         .await?;
         let mut transfer = Self {

@@ -10,3 +10,4 @@ mod openarena;
 mod pause;
 mod peers;
 mod players;
+mod upgrade;
