@@ -351,12 +351,13 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         freeze_microseconds: fastrand::u64(400_000..500_000),
         seeded_bytes: fastrand::u64(..4 << 20),
         drift_step: None,
+        replaced_host: (epoch > 1).then(|| spare.host.name.clone()),
     };
     let epoch = Epoch(causes.len() as u64);
     let status = MatchStatus {
         id: descriptor.id,
         epoch,
-        spare_host: Some(spare.host.name),
+        spare_host: Some(spare.host.name.clone()),
         memory_drift_step: None,
         unsupported_features: Vec::new(),
         history: causes.iter().zip(1..).map(create_report).collect(),

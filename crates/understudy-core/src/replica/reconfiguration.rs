@@ -266,6 +266,7 @@ impl Replica {
             freeze_microseconds: 0,
             seeded_bytes: candidate.seeded_bytes,
             drift_step: previous_backup.and_then(|backup| backup.drift_step).map(|step| step.0),
+            replaced_host: previous_peer.as_ref().map(|peer| peer.member.host.name.clone()),
         };
         self.reconfiguration.unfinished_report = Some(UnfinishedReport {
             report,

@@ -307,6 +307,9 @@ pub struct ReconfigurationReport {
     pub seeded_bytes: u64,
     /// The first step whose outputs differed, if the cause is drift.
     pub drift_step: Option<u64>,
+    /// The host of the member that failed or left.
+    #[serde(default)]
+    pub replaced_host: Option<String>,
 }
 
 /// Advisory facts about a match, which its primary overwrites. No takeover depends on them.

@@ -68,7 +68,7 @@ define_field_order!(
 define_field_order!(
     ReconfigurationReport: epoch, cause, primary_host, backup_host, completed_at,
     detected_microseconds, seeded_microseconds, claimed_microseconds, resumed_microseconds,
-    freeze_microseconds, seeded_bytes, drift_step
+    freeze_microseconds, seeded_bytes, drift_step; added: replaced_host
 );
 
 #[cfg(test)]
