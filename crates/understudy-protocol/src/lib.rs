@@ -4,6 +4,7 @@
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
 pub mod codec;
+pub mod compatibility;
 pub mod destination;
 pub mod files;
 pub mod gateway;

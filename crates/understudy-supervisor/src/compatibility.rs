@@ -9,6 +9,7 @@ use std::hint::black_box;
 use understudy_channel::RUNTIME_INTERFACE_VERSION;
 use understudy_channel::cpu_features::CpuFeatures;
 use understudy_protocol::codec::encode_value;
+use understudy_protocol::compatibility::CPU_SEPARATOR;
 
 const ARCH_SET_CPUID: libc::c_long = 0x1012;
 
@@ -27,7 +28,7 @@ pub fn get_compatibility_class() -> String {
         hasher.update(&word.to_le_bytes());
     }
     let cpu_hash = &hasher.finalize().to_hex()[..16];
-    format!("runtime{RUNTIME_INTERFACE_VERSION}-cpu-{cpu_hash}")
+    format!("runtime{RUNTIME_INTERFACE_VERSION}{CPU_SEPARATOR}{cpu_hash}")
 }
 
 /// Returns whether this host can trap `cpuid`.

@@ -1,0 +1,9 @@
+//! The parts of a compatibility class: the versions of the protocols, and a hash of the CPU.
+
+/// Precedes the hash of the CPU, in the classes of all releases.
+pub const CPU_SEPARATOR: &str = "-cpu-";
+
+/// Returns whether hosts of the two classes could be paired if their CPUs were equal.
+pub fn has_same_protocols(first_class: &str, second_class: &str) -> bool {
+    first_class.split(CPU_SEPARATOR).next() == second_class.split(CPU_SEPARATOR).next()
+}
