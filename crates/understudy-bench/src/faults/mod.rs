@@ -120,6 +120,9 @@ pub struct FaultArguments {
     /// The length of an etcd outage, a pause storm and CPU saturation
     #[arg(long, value_name = "SECONDS", default_value = "6", value_parser = parse_seconds)]
     fault_duration: Duration,
+    /// Give no player a bad network, so that the freezes are those of the faults alone
+    #[arg(long = "no-bad-players")]
+    omits_bad_players: bool,
 }
 
 /// One fault and its parameters.
@@ -168,7 +171,7 @@ pub async fn run_faults(
         .iter_mut()
         .skip(1)
         .step_by(BAD_PLAYER_MATCH_INTERVAL)
-        .for_each(|plan| plan.has_bad_players = true);
+        .for_each(|plan| plan.has_bad_players = !arguments.omits_bad_players);
     eprintln!("Starting {} matches; the seed is {}", plans.len(), load.seed);
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     let starter = experiment.load.starter.clone();

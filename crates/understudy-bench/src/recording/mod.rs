@@ -229,7 +229,13 @@ impl Recording {
         self.problems.extend(other.problems);
         self.pauses.extend(other.pauses);
         self.operations.extend(other.operations);
-        self.hosts.extend(other.hosts);
+        for (name, other_host) in other.hosts {
+            // Consecutive loads sample the same hosts.
+            let host = self.hosts.entry(name).or_default();
+            host.rack = other_host.rack;
+            host.samples.extend(other_host.samples);
+            host.samples.sort_by_key(|sample| sample.sampled_at);
+        }
         self.gap_bucket = self.gap_bucket.max(other.gap_bucket);
         Ok(())
     }

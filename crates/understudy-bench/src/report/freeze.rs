@@ -314,6 +314,9 @@ impl fmt::Display for FreezeReport {
         }
         if (2..=MAX_LISTED_FAILURE_COUNT).contains(&self.failures.len()) {
             for failure in &self.failures {
+                if failure.affected.count == 0 {
+                    writeln!(formatter, "  {}", failure.description)?;
+                }
                 failure.affected.write_row(formatter, &format!("{:.41}", failure.description))?;
                 let label = failure.restaging_seconds.map_or("  unaffected".into(), |seconds| {
                     format!("  unaffected; staged again in {seconds:.1} s")

@@ -348,3 +348,20 @@ fn imbalance_is_the_largest_distance_from_the_mean() {
     assert_eq!(compute_imbalance([0, 4, 4, 4]), 100.0);
     assert_eq!(compute_imbalance([10, 10, 8, 12]), 20.0);
 }
+
+#[test]
+fn merge_keeps_the_samples_that_consecutive_loads_took_of_one_host() {
+    let create_load = |milliseconds| {
+        let sample = StagingSample {
+            sampled_at: get_time(milliseconds),
+            staged_count: 1,
+            unstaged_count: 0,
+        };
+        let host = HostRecording { rack: "rack-1".into(), samples: vec![sample] };
+        Recording { hosts: [("host-1".into(), host)].into(), ..Recording::default() }
+    };
+    let mut merged = create_load(2000);
+    merged.merge_recording(create_load(1000)).unwrap();
+    let times: Vec<_> = merged.hosts["host-1"].samples.iter().map(|it| it.sampled_at).collect();
+    assert_eq!(times, [get_time(1000), get_time(2000)]);
+}

@@ -20,6 +20,8 @@ use crate::report::Report;
 
 /// The bucket of a recording of the control. It is short, since the windows are not yet known.
 const GAP_BUCKET: Duration = Duration::from_secs(1);
+/// Lets the last window fit although the recording begins a moment after its end is computed.
+const MARGIN: Duration = Duration::from_millis(50);
 
 /// The control of a scenario on this machine.
 #[derive(Debug, Clone, clap::Args)]
@@ -46,7 +48,7 @@ impl ControlOptions {
             let arena = &environment.executables.arena;
             let load = UnprotectedLoad::start_load(arena, options, plans).await?;
             sleep(WARM_UP_TIME).await;
-            report.add_control(&load.record_load(read_wall_time() + duration).await?);
+            report.add_control(&load.record_load(read_wall_time() + duration + MARGIN).await?);
         }
         report.add_freeze_targets(options.profile, |_| true);
         Ok(())
