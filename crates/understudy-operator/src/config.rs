@@ -177,6 +177,8 @@ pub struct AgentConfig {
     pub rack: String,
     /// The address at which others reach each socket that is bound to an unspecified address.
     pub advertised_ip: Option<IpAddr>,
+    /// The address at which players reach `player_address`, if a 1:1 NAT translates it.
+    pub public_ip: Option<IpAddr>,
     /// The TCP address of the operator API.
     #[serde(default = "get_wildcard_address::<DEFAULT_API_PORT>")]
     pub api_address: SocketAddr,
@@ -224,6 +226,14 @@ impl AgentConfig {
         get_advertised_address(self.advertised_ip, bound_address)
     }
 
+    /// Returns the address at which players reach the socket that is bound to `bound_address`.
+    pub fn get_public_address(&self, bound_address: SocketAddr) -> SocketAddr {
+        match self.public_ip {
+            Some(ip) => (ip, bound_address.port()).into(),
+            None => self.get_advertised_address(bound_address),
+        }
+    }
+
     fn list_paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.state_directory, &mut self.credentials_directory];
         paths.extend(&mut self.hidden_paths);
@@ -234,12 +244,17 @@ impl AgentConfig {
     pub(crate) fn validate_values(&self) -> Result<(), String> {
         validate_name("host name", &self.name)?;
         validate_name("rack name", &self.rack)?;
+        if let Some(ip) = self.public_ip.filter(|ip| ip.is_unspecified() || ip.is_multicast()) {
+            return Err(format!(
+                "public_ip is {ip}; expected the address at which players reach this host"
+            ));
+        }
         for (key, address) in [
-            ("api_address", self.api_address),
-            ("peer_address", self.peer_address),
-            ("player_address", self.player_address),
+            ("api_address", self.get_advertised_address(self.api_address)),
+            ("peer_address", self.get_advertised_address(self.peer_address)),
+            ("player_address", self.get_public_address(self.player_address)),
         ] {
-            if self.get_advertised_address(address).ip().is_unspecified() {
+            if address.ip().is_unspecified() {
                 return Err(format!(
                     "{key} is {address}, so advertised_ip must be the address of this host"
                 ));

@@ -24,15 +24,23 @@ const ETCD_PEER_PORT: u16 = 2380;
 /// Where the files of an etcd member are installed.
 const ETCD_INSTALL_DIRECTORY: &str = "/etc/etcd/understudy";
 
-/// One machine of a fleet. Its text form is `NAME,RACK,IP`.
+/// One machine of a fleet. Its text form is `NAME,RACK,IP[,PUBLIC_IP]`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct FleetHost {
     /// The name of the host.
     pub name: String,
     /// The rack of the host.
     pub rack: String,
-    /// The address at which agents, operators and players reach the host.
+    /// The address at which agents and operators reach the host.
     pub ip: IpAddr,
+    /// The address at which players reach the host, if it is not `ip`.
+    pub public_ip: Option<IpAddr>,
+}
+
+impl FleetHost {
+    fn get_player_ip(&self) -> IpAddr {
+        self.public_ip.unwrap_or(self.ip)
+    }
 }
 
 impl FromStr for FleetHost {
@@ -40,10 +48,17 @@ impl FromStr for FleetHost {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let fields: Vec<_> = text.split(',').map(str::trim).collect();
-        let [name, rack, ip] = fields[..] else {
-            return Err(format!("expected NAME,RACK,IP, but found {} fields", fields.len()));
+        let (name, rack, ip, public_ip) = match fields[..] {
+            [name, rack, ip] => (name, rack, ip, None),
+            [name, rack, ip, public_ip] => (name, rack, ip, Some(parse_ip(public_ip)?)),
+            _ => {
+                let field_count = fields.len();
+                return Err(format!(
+                    "expected NAME,RACK,IP[,PUBLIC_IP], but found {field_count} fields"
+                ));
+            }
         };
-        Ok(Self { name: name.into(), rack: rack.into(), ip: parse_ip(ip)? })
+        Ok(Self { name: name.into(), rack: rack.into(), ip: parse_ip(ip)?, public_ip })
     }
 }
 
@@ -154,8 +169,8 @@ fn create_arbiter_config(options: &FleetOptions) -> ArbiterConfig {
     }
 }
 
-/// Returns the address to bind on a machine with `ip`. A loopback address is bound by itself, so that
-/// several hosts can share one machine.
+/// Returns the address to bind on a machine with `ip`, which a NAT may translate. A loopback address is
+/// bound by itself, so that several hosts can share one machine.
 fn choose_bound_ip(ip: IpAddr) -> IpAddr {
     match ip {
         _ if ip.is_loopback() => ip,
@@ -190,14 +205,29 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
         if !names.insert(host.name.clone()) {
             return Err(format!("host name {} is given twice", host.name));
         }
+        let first_host = &options.hosts[0];
+        let address_pairs =
+            [(host.ip, first_host.ip), (host.get_player_ip(), first_host.get_player_ip())];
+        if let Some((ip, first_ip)) =
+            address_pairs.iter().find(|(ip, first_ip)| ip.is_ipv4() != first_ip.is_ipv4())
+        {
+            return Err(format!(
+                "host {} has {ip} and host {} has {first_ip}; expected one address family",
+                host.name, first_host.name
+            ));
+        }
         let bound_ip = choose_bound_ip(host.ip);
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
             advertised_ip: Some(host.ip),
+            public_ip: host.public_ip,
             api_address: SocketAddr::new(bound_ip, DEFAULT_API_PORT),
             peer_address: SocketAddr::new(bound_ip, DEFAULT_PEER_PORT),
-            player_address: SocketAddr::new(bound_ip, DEFAULT_PLAYER_PORT),
+            player_address: SocketAddr::new(
+                choose_bound_ip(host.get_player_ip()),
+                DEFAULT_PLAYER_PORT,
+            ),
             state_directory: options.state_directory.clone(),
             credentials_directory: "credentials".into(),
             hidden_paths: Vec::new(),
@@ -247,16 +277,17 @@ fn write_etcd_members(
         write_file(&directory.join("ca.pem"), &authority.certificate, PUBLIC_MODE)?;
 
         // etcd listens on IP addresses only.
-        let listen_host = if subject.parse::<IpAddr>().is_ok() { host } else { "0.0.0.0" };
+        let listen_ip = subject.parse().map_or(Ipv4Addr::UNSPECIFIED.into(), choose_bound_ip);
         let client_port = uri.port_u16().unwrap_or(443);
         let environment = format!(
             include_str!("etcd.env.template"),
             number = number,
             initial_cluster = initial_cluster.join(","),
             client_url = format_args!("https://{host}:{client_port}"),
-            listen_client_url = format_args!("https://{listen_host}:{client_port}"),
+            listen_client_url = format_args!("https://{}", SocketAddr::new(listen_ip, client_port)),
             peer_url = format_peer_url(host),
-            listen_peer_url = format_peer_url(listen_host),
+            listen_peer_url =
+                format_args!("https://{}", SocketAddr::new(listen_ip, ETCD_PEER_PORT)),
             directory = ETCD_INSTALL_DIRECTORY,
         );
         write_file(&directory.join("etcd.env"), &environment, PUBLIC_MODE)?;

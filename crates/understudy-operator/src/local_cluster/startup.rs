@@ -241,6 +241,7 @@ impl<'a> Startup<'a> {
             name: host.name.clone(),
             rack: host.rack.clone(),
             advertised_ip: None,
+            public_ip: None,
             api_address: host.api_address,
             peer_address: host.peer_address,
             player_address: host.player_address,

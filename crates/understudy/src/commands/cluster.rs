@@ -54,8 +54,12 @@ pub struct InitArguments {
     /// The directory to write to. Keep it secret: it holds the keys of the cluster
     #[arg(long = "output-dir", value_name = "DIR")]
     output_directory: PathBuf,
-    /// A host of the fleet; repeat the option for each
-    #[arg(long = "host", value_name = "NAME,RACK,IP", required_unless_present = "gateways")]
+    /// A host of the fleet; repeat the option for each. PUBLIC_IP is its address for players, as behind a 1:1 NAT
+    #[arg(
+        long = "host",
+        value_name = "NAME,RACK,IP[,PUBLIC_IP]",
+        required_unless_present = "gateways"
+    )]
     hosts: Vec<FleetHost>,
     /// A gateway for outbound connections; repeat the option for each
     #[arg(long = "gateway", value_name = "NAME,IP")]

@@ -55,6 +55,7 @@ fn names_the_cause_of_a_bad_agent_config() {
         ("\"1h 30m\"", "90", "expected a duration"),
         ("\"2 GiB\"", "64", "memory_capacity is 64 B"),
         ("advertised_ip", "# advertised_ip", "advertised_ip must be"),
+        ("rack =", "public_ip = \"0.0.0.0\"\nrack =", "public_ip is 0.0.0.0"),
         ("http:", "https:", "arbiter.tls"),
         ("[limits]", "[limits", "line 11"),
         ("[limits]", "[limits]", "credentials/ca.pem"),
@@ -84,6 +85,23 @@ fn names_the_cause_of_a_bad_admin_config() {
         cluster.expect_failure("host list --config edited.toml", expected_text);
     }
     cluster.expect_failure("agent --config cluster/hosts/host-1/agent.toml", "api_address");
+}
+
+#[test]
+fn init_names_the_cause_of_bad_host_addresses() {
+    let directory = TempDir::new().unwrap();
+    for (addresses, expected_text) in [
+        ("192.0.2.2,public", "\"public\" is not an IP address"),
+        ("192.0.2.2,192.0.2.3,192.0.2.4", "found 5 fields"),
+        ("2001:db8::2", "expected one address family"),
+        ("192.0.2.2,2001:db8::2", "expected one address family"),
+    ] {
+        let arguments = format!(
+            "cluster init --output-dir fleet --etcd 192.0.2.9:2379 --host a,a,192.0.2.1 --host b,b,{addresses}"
+        );
+        expect_failure(&mut create_command(directory.path(), &arguments), expected_text);
+    }
+    assert!(!directory.path().join("fleet").exists());
 }
 
 #[test]
