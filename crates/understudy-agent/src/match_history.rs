@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_protocol::ids::{MatchId, Revision};
-use understudy_protocol::records::{ReconfigurationReport, StoredRecord};
+use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport, StoredRecord};
 
 /// The bound on the history of a match. The oldest report is dropped.
 const MAX_HISTORY_LENGTH: usize = 16;
@@ -23,6 +23,22 @@ pub(crate) struct HistoryArchive {
 
 impl StoredRecord for HistoryArchive {
     const KEY_PREFIX: &'static str = "history/";
+}
+
+/// Returns whether `report` is of a change that nobody asked for.
+pub(crate) fn is_failure(report: &ReconfigurationReport) -> bool {
+    !matches!(report.cause, ReconfigurationCause::Start | ReconfigurationCause::Migration)
+}
+
+/// Removes and returns the reports that need not stay in the status. The latest failure stays, so
+/// that the overview finds it after any number of migrations.
+pub(crate) fn split_history(
+    history: &mut Vec<ReconfigurationReport>,
+) -> Vec<ReconfigurationReport> {
+    let failure_epoch =
+        history.iter().rfind(|report| is_failure(report)).map(|report| report.epoch);
+    let older_count = history.len().saturating_sub(MAX_STATUS_HISTORY_LENGTH);
+    history.extract_if(..older_count, |report| Some(report.epoch) != failure_epoch).collect()
 }
 
 /// Adds `reports` to `history`, which then is ordered, bounded and free of duplicates.

@@ -12,7 +12,7 @@ use understudy_protocol::time::HostTime;
 use crate::arbiter_delays::get_status_write_delay;
 use crate::clock::read_host_time;
 use crate::host::Host;
-use crate::match_history::{MAX_STATUS_HISTORY_LENGTH, archive_history, merge_history};
+use crate::match_history::{archive_history, merge_history, split_history};
 
 /// The delay of the first write of a new match, which the request that starts it usually precedes.
 const FIRST_WRITE_DELAY: Duration = Duration::from_secs(1);
@@ -102,8 +102,7 @@ async fn replace_status(
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }
         }
-        let older_count = merged.history.len().saturating_sub(MAX_STATUS_HISTORY_LENGTH);
-        let older_reports: Vec<_> = merged.history.drain(..older_count).collect();
+        let older_reports = split_history(&mut merged.history);
         archive_history(arbiter, name, status.id, &older_reports).await?;
         if previous == Some(&merged) {
             return Ok(());

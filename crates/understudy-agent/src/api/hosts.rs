@@ -143,8 +143,7 @@ fn get_role_name(role: ReplicaRole) -> &'static str {
 /// Drain a host.
 ///
 /// Cordons the host, moves every replica off it, and copies the results of its ended matches to other
-/// hosts. The drain continues if the client disconnects,
-/// until the host is uncordoned.
+/// hosts. The drain continues if the client disconnects, until the host is uncordoned.
 #[utoipa::path(
     post, path = "/v1/hosts/{name}/drain", params(("name" = String, Path)),
     responses((status = NO_CONTENT, description = "The host is empty")),

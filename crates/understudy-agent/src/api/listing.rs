@@ -1,41 +1,30 @@
 //! The handlers that list and describe matches.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::ListOptions;
 use understudy_operator::api::{
-    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, NEXT_PAGE_HEADER, Overview,
-    RecentFailover,
+    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, NEXT_PAGE_HEADER,
 };
-use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
+use super::SharedState;
 use super::error::{ApiResult, RequestError};
 use super::extract::{PathName, UrlQuery};
 use super::match_scan::{MatchBatch, MatchScan};
 use super::page_encoder::{PageEncoder, PageFormat};
-use super::summary::{derive_state, describe_failover, describe_match, summarize_match};
-use super::{ApiState, SharedState};
+use super::summary::{describe_match, summarize_match};
 use crate::match_history::{HistoryArchive, MAX_STATUS_HISTORY_LENGTH, merge_history};
 
 /// Four batches.
 const MAX_PAGE_LENGTH: usize = 32_768;
 /// The number of pages of one stream that are encoded at a time.
 const ENCODING_CONCURRENCY: usize = 3;
-const RECENT_FAILOVER_COUNT: usize = 50;
-/// An overview is reused for this long for each page that it scanned, which bounds the load that
-/// open status pages put on the arbiter.
-const OVERVIEW_LIFETIME_PER_PAGE: Duration = Duration::from_secs(2);
 
 /// List matches.
 ///
@@ -164,75 +153,7 @@ pub(super) async fn get_match(
     {
         merge_history(&mut status.history, archive.value.reports);
     }
-    Ok(Json(describe_match(view.get_record(), view.stored.status.as_ref(), &view.hosts)))
-}
-
-/// Summarize the cluster.
-#[utoipa::path(
-    get, path = "/v1/overview",
-    responses((status = OK, description = "The summary, which may be seconds old", body = Overview)),
-)]
-pub(super) async fn get_overview(State(state): SharedState) -> ApiResult<Json<Overview>> {
-    let mut cache = state.cached_overview.lock().await;
-    if let Some((_, overview)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
-        return Ok(Json(overview.clone()));
-    }
-    let (overview, page_count) = compute_overview(&state).await?;
-    *cache = Some((Instant::now() + OVERVIEW_LIFETIME_PER_PAGE * page_count, overview.clone()));
-    Ok(Json(overview))
-}
-
-/// Returns the overview and the number of pages that it took.
-async fn compute_overview(state: &Arc<ApiState>) -> ApiResult<(Overview, u32)> {
-    let mut match_counts = BTreeMap::new();
-    let mut recent_failovers = Vec::new();
-    let mut scan = MatchScan::start_scan(state.clone(), ListOptions::default()).await?;
-    let mut match_count = 0;
-    while let Some(batch) = scan.read_batch().await? {
-        match_count += batch.matches.len();
-        for stored in &batch.matches {
-            let record = &stored.record.value;
-            *match_counts.entry(derive_state(record, &batch.hosts)).or_default() += 1;
-        }
-        let statuses = batch.matches.iter().filter_map(|stored| {
-            Some((stored.record.value.descriptor.name.as_str(), stored.status.as_ref()?))
-        });
-        for (name, status) in statuses {
-            recent_failovers.extend(list_failovers(name, &status.history));
-        }
-        keep_latest_failovers(&mut recent_failovers);
-    }
-    add_archived_failovers(state, &mut recent_failovers).await?;
-    let hosts = state.describe_hosts(scan.into_hosts());
-    let page_count = match_count.div_ceil(MAX_PAGE_LENGTH).max(1) as u32;
-    Ok((Overview { hosts, match_counts, recent_failovers }, page_count))
-}
-
-/// Adds older failovers of the matches in `failovers`. No other match can have a recent one.
-async fn add_archived_failovers(
-    state: &ApiState,
-    failovers: &mut Vec<RecentFailover>,
-) -> ApiResult<()> {
-    let names: BTreeSet<_> = failovers.iter().map(|recent| recent.name.clone()).collect();
-    let reads = names.iter().map(|name| state.arbiter.get_record::<HistoryArchive>(name));
-    for (name, archive) in names.iter().zip(try_join_all(reads).await?) {
-        failovers.extend(archive.iter().flat_map(|it| list_failovers(name, &it.value.reports)));
-    }
-    keep_latest_failovers(failovers);
-    Ok(())
-}
-
-fn list_failovers(
-    name: &str,
-    reports: &[ReconfigurationReport],
-) -> impl Iterator<Item = RecentFailover> {
-    let reports = reports.iter().filter(|report| report.cause != ReconfigurationCause::Start);
-    reports
-        .map(|report| RecentFailover { name: name.to_owned(), failover: describe_failover(report) })
-}
-
-fn keep_latest_failovers(failovers: &mut Vec<RecentFailover>) {
-    failovers.sort_by_key(|recent| Reverse(recent.failover.completed_at));
-    failovers.dedup();
-    failovers.truncate(RECENT_FAILOVER_COUNT);
+    let (record, hosts) = (view.get_record(), &view.hosts);
+    let change = state.list_failure_times(hosts).describe_change(record, hosts);
+    Ok(Json(describe_match(record, view.stored.status.as_ref(), hosts, change)))
 }

@@ -11,12 +11,14 @@ mod hosts;
 mod listing;
 mod match_scan;
 mod monitoring;
+mod overview;
 mod page_encoder;
 mod records;
 mod routes;
 mod server;
 mod signals;
 mod start;
+mod state_changes;
 mod stop;
 mod summary;
 mod tokens;
@@ -59,7 +61,7 @@ pub struct ApiState {
     is_shutting_down: AtomicBool,
     /// Keeps one export of written files from replacing a directory that is being archived.
     export_locks: MatchLocks,
-    /// The latest overview and when it expires. The lock makes viewers share one scan.
+    /// The latest overview and when it was computed. The lock makes viewers share one scan.
     cached_overview: tokio::sync::Mutex<Option<(Instant, Overview)>>,
 }
 

@@ -7,7 +7,8 @@ use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchSta
 use super::ApiState;
 use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
-use super::summary::{derive_state, describe_loss, rank_members, summarize_match};
+use super::state_changes::describe_members;
+use super::summary::{derive_state, rank_members, summarize_match};
 use crate::clock::read_wall_time;
 use crate::retention::delete_status;
 
@@ -136,7 +137,7 @@ impl ApiState {
         Versioned { value: record, revision }: &Versioned<MatchRecord>,
         hosts: &HostTable,
     ) -> ApiResult<Option<Versioned<MatchRecord>>> {
-        let reason = describe_loss(record, hosts);
+        let reason = describe_members(record, hosts, true);
         let end = MatchEnd {
             loss_reason: Some(reason.clone()),
             ..MatchEnd::new(MatchOutcome::Lost, read_wall_time())

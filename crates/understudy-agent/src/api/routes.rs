@@ -17,8 +17,8 @@ use utoipa::{Modify, OpenApi};
 
 use super::error::RequestError;
 use super::{
-    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, signals, start, stop,
-    tokens,
+    ApiState, SharedState, commands, downloads, hosts, listing, monitoring, overview, signals,
+    start, stop, tokens,
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -32,7 +32,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
         start::start_match,
         listing::list_matches,
         listing::get_match,
-        listing::get_overview,
+        overview::get_overview,
         commands::remove_match,
         stop::stop_match,
         signals::signal_match,
@@ -99,7 +99,7 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/hosts/{name}/drain", post(hosts::drain_host))
         .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
         .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
-        .route("/v1/overview", get(listing::get_overview))
+        .route("/v1/overview", get(overview::get_overview))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_operator_token))
         // The routes below reveal no name of a match or host, and change nothing.
         .route("/healthz", get(monitoring::check_health))
@@ -108,6 +108,11 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/openapi.json", get(async || Json(ApiDocument::openapi())))
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("status_page/index.html")))
         .route("/status.js", serve_asset("text/javascript", include_str!("status_page/status.js")))
+        .route(
+            "/sections.js",
+            serve_asset("text/javascript", include_str!("status_page/sections.js")),
+        )
+        .route("/dom.js", serve_asset("text/javascript", include_str!("status_page/dom.js")))
         .route("/status.css", serve_asset("text/css", include_str!("status_page/status.css")))
         .fallback(async |uri: Uri| {
             RequestError::new(ErrorCode::NotFound, format!("no route has the path {}", uri.path()))

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState};
+use understudy_operator::api::{Failover, MatchDetails, MatchInfo, MatchState, RecentMatch};
 use understudy_protocol::records::{
     MatchOutcome, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
@@ -24,21 +24,6 @@ pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchStat
         (None, [AgentCondition::Live | AgentCondition::Silent, _]) => MatchState::Recovering,
         (None, _) => MatchState::Lost,
     }
-}
-
-/// Says what has become of the host of each member of a match that has no running member.
-pub(super) fn describe_loss(record: &MatchRecord, hosts: &HostTable) -> String {
-    let describe_host = |role, Member { host, .. }: &Member| {
-        let condition = match hosts.get_condition(host) {
-            AgentCondition::Live => "no longer has the replica",
-            AgentCondition::Silent | AgentCondition::Expired => "stopped responding",
-            AgentCondition::Replaced if hosts.0.contains_key(&host.name) => "was restarted",
-            AgentCondition::Replaced => "was removed",
-        };
-        format!("host {} ({role}) {condition}", host.name)
-    };
-    [describe_host("primary", &record.primary), describe_host("backup", &record.backup)]
-        .join(", and ")
 }
 
 /// `status` must belong to the match of `record`, but may be from an earlier epoch.
@@ -83,10 +68,13 @@ pub(super) fn describe_match(
     record: &MatchRecord,
     status: Option<&MatchStatus>,
     hosts: &HostTable,
+    change: Option<RecentMatch>,
 ) -> MatchDetails {
     let current_status = status.filter(|status| status.epoch == record.epoch);
     MatchDetails {
         summary: summarize_match(record, status, hosts),
+        changed_at: change.as_ref().and_then(|change| change.changed_at),
+        reason: change.map(|change| change.reason),
         memory_request_bytes: record.descriptor.memory_request_bytes,
         is_recorded: record.descriptor.is_recorded,
         memory_drift_step: current_status.and_then(|status| status.memory_drift_step),
@@ -100,6 +88,7 @@ pub(super) fn describe_failover(report: &ReconfigurationReport) -> Failover {
     Failover {
         epoch: report.epoch.0,
         cause: report.cause,
+        replaced_host: report.replaced_host.clone(),
         primary: report.primary_host.clone(),
         backup: report.backup_host.clone(),
         completed_at: SystemTime::from(report.completed_at),

@@ -211,6 +211,11 @@ impl Membership {
         self.work.shared.lock_detector().get_last_heard(agent)
     }
 
+    /// Returns when `agent`, which has failed, was last heard, or else when its liveness record was first missed.
+    pub fn find_failure_time(&self, agent: AgentId) -> Option<HostTime> {
+        self.get_last_heard(agent)
+    }
+
     /// Sets the load that other hosts see, and that placement counts for this one.
     pub fn set_load(&self, load: HostLoad) {
         self.work.shared.lock_detector().set_load(load);

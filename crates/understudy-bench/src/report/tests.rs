@@ -297,6 +297,7 @@ fn time_after_detection_lasts_until_the_players_have_an_update() {
     recorded.reconfigurations.push(Failover {
         epoch: 2,
         cause: ReconfigurationCause::PrimaryLost,
+        replaced_host: Some("host-1".into()),
         primary: "host-2".into(),
         backup: "host-3".into(),
         completed_at: std::time::UNIX_EPOCH + Duration::from_millis(10_080),

@@ -1,12 +1,9 @@
-//! Hosts and the summary of a cluster.
+//! Hosts and their replicas.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use super::{Failover, MatchState};
 
 /// Whether a host runs and accepts replicas.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
@@ -80,25 +77,4 @@ pub struct ReplicaInfo {
     pub player_count: u64,
     /// The process that runs the replica, unless it has failed.
     pub process_id: Option<u32>,
-}
-
-/// A failover and the match that it happened to.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RecentFailover {
-    /// The name of the match.
-    pub name: String,
-    /// The failover.
-    #[serde(flatten)]
-    pub failover: Failover,
-}
-
-/// The summary of a cluster that the status page shows.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Overview {
-    /// All hosts, sorted by name.
-    pub hosts: Vec<HostInfo>,
-    /// The number of matches in each state that has any.
-    pub match_counts: BTreeMap<MatchState, u64>,
-    /// The latest failovers and migrations, newest first.
-    pub recent_failovers: Vec<RecentFailover>,
 }

@@ -86,6 +86,8 @@ pub struct Failover {
     /// `start`, `primary_lost`, `backup_lost`, `drift`, `preemption` or `migration`.
     #[schema(value_type = String)]
     pub cause: ReconfigurationCause,
+    /// The host of the member that failed or left, or null for a start.
+    pub replaced_host: Option<String>,
     /// The host of the new primary.
     pub primary: String,
     /// The host of the new backup.
@@ -116,6 +118,12 @@ pub struct MatchDetails {
     /// The summary.
     #[serde(flatten)]
     pub summary: MatchInfo,
+    /// Unless the match is protected: how it ended, or what has become of the hosts of its members.
+    pub reason: Option<String>,
+    /// Unless the match is protected: when its end was recorded, or the latest failure was noticed.
+    #[serde(default, with = "humantime_serde")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub changed_at: Option<SystemTime>,
     /// The memory that is reserved on each host of the match.
     pub memory_request_bytes: u64,
     /// Whether the match has a recording.

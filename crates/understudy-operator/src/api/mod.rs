@@ -3,14 +3,16 @@
 mod error;
 mod hosts;
 mod matches;
+mod overview;
 mod start;
 
 pub use error::{ApiError, ErrorCode};
-pub use hosts::{HostInfo, HostState, Overview, RecentFailover, ReplicaInfo};
+pub use hosts::{HostInfo, HostState, ReplicaInfo};
 pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
     MatchPage, MatchQuery, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
 };
+pub use overview::{FailedHost, Overview, RecentFailover, RecentMatch};
 pub use start::StartMatchRequest;
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.

@@ -1,11 +1,10 @@
-//! The HTTP API through `curl`, the metrics through `promtool`, and the status page in Chromium.
+//! The HTTP API through `curl`, and the metrics through `promtool`.
 
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
 use futures_util::{StreamExt, stream};
-use rustix::process::Signal;
 use serde_json::{Value, json};
 use understudy_operator::api::{FORWARDED_HEADER, ListMatchesQuery, MatchState};
 use understudy_operator::{AdminConfig, ApiClient};
@@ -15,7 +14,7 @@ use understudy_testing::{expect_success, wait_until};
 
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
-fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
+pub fn load_admin_config(cluster: &TestCluster) -> AdminConfig {
     AdminConfig::load_file(cluster.get_path("cluster/admin.toml")).unwrap()
 }
 
@@ -275,54 +274,4 @@ fn metrics_and_alert_rules_pass_promtool() {
     for name in words.filter(|word| word.starts_with("understudy_")) {
         assert!(metrics.lines().any(|line| line.starts_with(name)), "no metric is named {name}");
     }
-}
-
-/// Returns the document of the status page after its script has run.
-fn render_status_page(cluster: &TestCluster, fragment: &str) -> String {
-    let profile_directory = tempfile::tempdir().unwrap();
-    let mut command = Command::new("chromium");
-    command.args([
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--no-proxy-server",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-        "--ignore-certificate-errors",
-        "--virtual-time-budget=1500",
-        "--dump-dom",
-    ]);
-    if rustix::process::geteuid().is_root() {
-        command.arg("--no-sandbox");
-    }
-    command.arg(format!("--user-data-dir={}", profile_directory.path().display()));
-    let address = load_admin_config(cluster).endpoints[0];
-    expect_success(command.arg(format!("https://{address}/{fragment}")))
-}
-
-#[test]
-fn status_page_shows_racks_hosts_and_failovers() {
-    let cluster = TestCluster::start_cluster("--hosts 3");
-    cluster.start_match("final", "--primary-host host-3");
-    cluster.signal_host("host-3", Signal::STOP);
-    cluster.wait_until_moved("final", "host-3");
-    wait_until(|| cluster.run_command("match show final").contains("primary_lost"), TIMEOUT);
-
-    let page =
-        render_status_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
-    for expected_text in [
-        "<h3>rack-2</h3>",
-        "<td>host-1</td><td><span class=\"up\">",
-        "<td>host-3</td><td><span class=\"down\">",
-        "<strong>1</strong>protected",
-        "<td>final</td><td>primary_lost</td>",
-    ] {
-        assert!(page.contains(expected_text), "expected {expected_text} in {page}");
-    }
-    let page = render_status_page(&cluster, "#token=wrong");
-    assert!(page.contains("missing or wrong") && page.contains("<form id=\"login\">"), "{page}");
-    assert!(!page.contains("host-1"));
 }

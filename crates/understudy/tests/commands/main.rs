@@ -1,6 +1,7 @@
 //! The operator commands and the API, run as a user runs them, against real clusters.
 
 mod api;
+mod browser;
 mod classes;
 mod cluster;
 mod configuration;
@@ -9,4 +10,5 @@ mod matches;
 mod placement;
 mod results;
 mod signals;
+mod status_page;
 mod support;

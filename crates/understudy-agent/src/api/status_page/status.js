@@ -1,86 +1,109 @@
+// Fetches the overview, and says how old it is once the agent stops answering.
+
+import { createElement, updateChildren } from "./dom.js";
+import { createSections } from "./sections.js";
+
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
-const MATCH_STATES = ["protected", "recovering", "ended", "lost"];
+// The overview of a large fleet takes seconds, so only a health probe shows promptly that the agent is silent.
+const PROBE_INTERVAL_MS = 500;
+const PROBE_TIMEOUT_MS = 1000;
+const OTHER_AGENT_COUNT = 3;
+const WRONG_TOKEN_MESSAGE = "The operator token is missing or wrong.";
 
 const findElement = (selector) => document.querySelector(selector);
 
-// String children become text nodes, so no name is ever parsed as markup.
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  if (className) element.className = className;
-  element.append(...children);
-  return element;
+// The latest overview, and the time of its arrival.
+let latest = null;
+let errorMessage = "";
+let isAgentSilent = false;
+let refreshTimer = 0;
+
+function setText(selector, text) {
+  updateChildren(findElement(selector), [new Text(text)]);
 }
 
-function createRow(cellTag, cells) {
-  return createElement("tr", "", ...cells.map((cell) => createElement(cellTag, "", cell)));
-}
-
-function createCountCard(state, count) {
-  const className = count > 0 ? `card count ${state}` : "card count";
-  const value = createElement("strong", "", count.toLocaleString("en"));
-  return createElement("div", className, value, state);
-}
-
-function createRackCard([rack, hosts]) {
-  const rows = hosts.map((host) => {
-    const state = createElement("span", host.state, host.state);
-    return createRow("td", [host.name, state, host.primary_count, host.backup_count, host.spare_count]);
+function createAgentLinks({ hosts, served_by: servingHost }) {
+  const otherHosts = hosts.filter((host) => host.state !== "down" && host.name !== servingHost);
+  const racks = [...Map.groupBy(otherHosts, (host) => host.rack).values()];
+  const links = racks.slice(0, OTHER_AGENT_COUNT).map(([host]) => {
+    const link = createElement("a", "", host.name);
+    link.href = `https://${host.api_address}/`;
+    return link;
   });
-  const header = createRow("th", ["Host", "State", "Primaries", "Backups", "Spares"]);
-  const table = createElement("table", "", header, ...rows);
-  return createElement("section", "card", createElement("h3", "", rack), table);
+  return links.length > 0 ? [new Text("Other agents:"), ...links] : [];
 }
 
-function createFailoverRow(failover) {
-  const formatSeconds = (seconds) => `${(seconds * 1000).toFixed(0)} ms`;
-  return createRow("td", [
-    new Date(failover.completed_at).toLocaleString(),
-    failover.name,
-    failover.cause,
-    failover.epoch,
-    failover.primary,
-    failover.backup,
-    formatSeconds(failover.resumed_seconds),
-    formatSeconds(failover.freeze_seconds),
-  ]);
+function renderNotice() {
+  const ageSeconds = latest ? (Date.now() - latest.receivedAt) / 1000 + latest.overview.age_seconds : 0;
+  const isStale = latest !== null && (errorMessage !== "" || isAgentSilent);
+  const overview = latest?.overview;
+  setText("#error", errorMessage || (isStale ? `The agent of ${overview.served_by} does not answer.` : ""));
+  setText("#age", isStale ? `This data is ${Math.round(ageSeconds)} s old.` : "");
+  updateChildren(findElement("#other-agents"), isStale ? createAgentLinks(overview) : []);
+  findElement("#notice").hidden = !isStale && errorMessage === "";
+  findElement("main").classList.toggle("stale", isStale);
 }
 
-function renderOverview({ hosts, match_counts: counts, recent_failovers: failovers }) {
-  const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-  hosts.sort((left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name));
-  const racks = [...Map.groupBy(hosts, (host) => host.rack)];
-  const countCards = MATCH_STATES.map((state) => createCountCard(state, counts[state] ?? 0));
-  findElement("#match-counts").replaceChildren(...countCards);
-  findElement("#racks").replaceChildren(...racks.map(createRackCard));
-  findElement("#failovers tbody").replaceChildren(...failovers.map(createFailoverRow));
-  findElement("#failovers").hidden = failovers.length === 0;
-  findElement("#no-failovers").hidden = failovers.length > 0;
-  findElement("#updated").textContent = `updated ${new Date().toLocaleTimeString()}`;
-  findElement("main").hidden = false;
+function renderOverview(overview) {
+  latest = overview && { overview, receivedAt: Date.now() };
+  updateChildren(findElement("main"), overview ? createSections(overview) : []);
+  const time = overview && new Date(Date.now() - overview.age_seconds * 1000).toLocaleTimeString();
+  setText("#updated", overview ? `${overview.served_by}, as of ${time}` : "");
+}
+
+// Returns null if the token is wrong.
+async function fetchOverview(token) {
+  // Every token is printable ASCII, and `fetch` refuses most other characters in a header.
+  if (!/^[!-~]+$/.test(token)) return null;
+  const response = await fetch("v1/overview", {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (response.status === 401) return null;
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
 }
 
 async function refreshPage() {
   const token = sessionStorage.getItem("token");
   findElement("#login").hidden = token !== null;
   if (token === null) return;
-  const errorElement = findElement("#error");
-  try {
-    const response = await fetch("v1/overview", {
-      headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    const body = await response.json();
-    if (response.status === 401) sessionStorage.removeItem("token");
-    if (!response.ok) throw new Error(body.message);
-    renderOverview(body);
-    errorElement.hidden = true;
-  } catch (error) {
-    errorElement.textContent = `Cannot update the status: ${error.message}`;
-    errorElement.hidden = false;
+  const result = await fetchOverview(token).catch((error) => error);
+  if (token !== sessionStorage.getItem("token")) return;
+  if (result instanceof Error) {
+    // `fetch` fails with a TypeError if the connection does, and with a DOMException on a timeout.
+    const hasAnswered = !(result instanceof TypeError || result instanceof DOMException);
+    const agent = latest ? `The agent of ${latest.overview.served_by}` : "The agent";
+    errorMessage = hasAnswered ? `${agent} cannot update the status: ${result.message}.` : `${agent} does not answer.`;
+  } else {
+    errorMessage = result === null ? WRONG_TOKEN_MESSAGE : "";
+    if (result === null) sessionStorage.removeItem("token");
+    renderOverview(result);
   }
-  findElement("main").classList.toggle("stale", !errorElement.hidden);
-  setTimeout(refreshPage, sessionStorage.getItem("token") === null ? 0 : REFRESH_INTERVAL_MS);
+  renderNotice();
+  clearTimeout(refreshTimer);
+  refreshTimer = window.setTimeout(refreshPage, result === null ? 0 : REFRESH_INTERVAL_MS);
+}
+
+async function probeAgent() {
+  if (latest) {
+    const probe = fetch("healthz", { cache: "no-store", signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
+    isAgentSilent = await probe.then(() => false, () => true);
+    renderNotice();
+  }
+  setTimeout(probeAgent, PROBE_INTERVAL_MS);
+}
+
+// A browser does not send the fragment to the server, so a link can carry the token in it.
+function readFragmentToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token !== null) {
+    sessionStorage.setItem("token", token.trim());
+    history.replaceState(null, "", location.pathname);
+  }
+  refreshPage();
 }
 
 findElement("#login").addEventListener("submit", (event) => {
@@ -89,11 +112,6 @@ findElement("#login").addEventListener("submit", (event) => {
   event.target.reset();
   refreshPage();
 });
-
-// A browser does not send the fragment to the server, so a link can carry the token in it.
-const fragmentToken = new URLSearchParams(location.hash.slice(1)).get("token");
-if (fragmentToken !== null) {
-  sessionStorage.setItem("token", fragmentToken);
-  history.replaceState(null, "", location.pathname);
-}
-refreshPage();
+window.addEventListener("hashchange", readFragmentToken);
+probeAgent();
+readFragmentToken();

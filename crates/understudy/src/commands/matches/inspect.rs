@@ -86,8 +86,8 @@ pub async fn show_match(client: &ApiClient, arguments: ShowArguments) -> Result<
     print_properties(&details)?;
     print_line("")?;
     let header = [
-        "EPOCH", "CAUSE", "TIME", "PRIMARY", "BACKUP", "DETECTED", "SEEDED", "CLAIMED", "RESUMED",
-        "FREEZE", "SENT",
+        "EPOCH", "CAUSE", "TIME", "REPLACED", "PRIMARY", "BACKUP", "DETECTED", "SEEDED", "CLAIMED",
+        "RESUMED", "FREEZE", "SENT",
     ];
     print_titled_table(header, details.history.iter().map(format_failover))
 }
@@ -110,11 +110,14 @@ pub fn describe_match(summary: &MatchInfo) -> String {
 fn print_properties(details: &MatchDetails) -> Result<()> {
     let summary = &details.summary;
     let labels = summary.labels.iter().map(|(key, value)| format!("{key}={value}"));
+    let format_time = |time| format_rfc3339_seconds(time).to_string();
     let properties = [
         ("Name", Some(summary.name.clone())),
         ("Id", Some(summary.id.clone())),
         ("State", Some(summary.state.to_string())),
         ("Exit", summary.exit_status.as_ref().map(ToString::to_string)),
+        ("Reason", details.reason.clone().filter(|_| summary.exit_status.is_none())),
+        ("Since", details.changed_at.filter(|_| summary.ended_at.is_none()).map(format_time)),
         ("Epoch", Some(summary.epoch.to_string())),
         ("Primary", summary.primary.clone()),
         ("Backup", summary.backup.clone()),
@@ -123,8 +126,8 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Labels", join_values(labels)),
         ("Reserved", Some(ByteSize(details.memory_request_bytes).to_string())),
         ("Recorded", Some(details.is_recorded.to_string())),
-        ("Created", Some(format_rfc3339_seconds(summary.created_at).to_string())),
-        ("Ended", summary.ended_at.map(|time| format_rfc3339_seconds(time).to_string())),
+        ("Created", Some(format_time(summary.created_at))),
+        ("Ended", summary.ended_at.map(format_time)),
         ("Drifts", Some(summary.drift_count.to_string())),
         ("Preemptions", Some(summary.preemption_count.to_string())),
         ("Memory drift", details.memory_drift_step.map(|step| format!("from step {step}"))),
@@ -137,7 +140,7 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
     )
 }
 
-fn format_failover(failover: &Failover) -> [String; 11] {
+fn format_failover(failover: &Failover) -> [String; 12] {
     let format_seconds = |seconds: f64| format!("{:.1} ms", seconds * 1e3);
     let cause = serde_json::json!(failover.cause);
     let cause = cause.as_str().unwrap_or_default();
@@ -145,6 +148,7 @@ fn format_failover(failover: &Failover) -> [String; 11] {
         failover.epoch.to_string(),
         failover.drift_step.map_or_else(|| cause.into(), |step| format!("{cause} at step {step}")),
         format_rfc3339_millis(failover.completed_at).to_string(),
+        format_optional(failover.replaced_host.as_ref()),
         failover.primary.clone(),
         failover.backup.clone(),
         format_seconds(failover.detected_seconds),

@@ -1,0 +1,173 @@
+//! The summary of a cluster that the status page shows.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use axum::Json;
+use axum::extract::State;
+use futures_util::future::try_join_all;
+use understudy_arbiter::ListOptions;
+use understudy_operator::api::{FailedHost, MatchState, Overview, RecentFailover, RecentMatch};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
+use understudy_protocol::time::WallTime;
+
+use super::error::ApiResult;
+use super::match_scan::{MatchBatch, MatchScan};
+use super::summary::{derive_state, describe_failover};
+use super::{ApiState, SharedState};
+use crate::match_history::{HistoryArchive, is_failure};
+
+/// The bound on each list: of failures, of migrations, of failed hosts, and of the matches in one state.
+const MAX_LIST_LENGTH: usize = 50;
+/// An overview is reused for this long for each `MATCHES_PER_LIFETIME` that it covers, which bounds the
+/// load that open status pages put on the arbiter.
+const OVERVIEW_LIFETIME: Duration = Duration::from_secs(2);
+const MATCHES_PER_LIFETIME: u64 = 32_768;
+
+/// Summarize the cluster.
+#[utoipa::path(
+    get, path = "/v1/overview",
+    responses((status = OK, description = "The summary, which may be seconds old", body = Overview)),
+)]
+pub(super) async fn get_overview(State(state): SharedState) -> ApiResult<Json<Overview>> {
+    let mut cache = state.cached_overview.lock().await;
+    let is_current = |(computed_at, overview): &(Instant, Overview)| {
+        let factor = overview.match_counts.values().sum::<u64>().div_ceil(MATCHES_PER_LIFETIME);
+        computed_at.elapsed() < OVERVIEW_LIFETIME * factor.max(1) as u32
+    };
+    let entry = match cache.take().filter(is_current) {
+        Some(entry) => entry,
+        None => {
+            let overview = compute_overview(&state).await?;
+            (Instant::now(), overview)
+        }
+    };
+    let (computed_at, overview) = cache.insert(entry);
+    Ok(Json(Overview { age_seconds: computed_at.elapsed().as_secs_f64(), ..overview.clone() }))
+}
+
+struct MatchReport {
+    id: MatchId,
+    name: String,
+    report: ReconfigurationReport,
+}
+
+/// What the batches of a scan add up to.
+#[derive(Default)]
+struct Totals {
+    match_counts: BTreeMap<MatchState, u64>,
+    recent_matches: BTreeMap<MatchState, Vec<RecentMatch>>,
+    reports: Vec<MatchReport>,
+    failed_hosts: HashMap<String, FailedHost>,
+}
+
+impl Totals {
+    /// It takes milliseconds, which a claim must not wait for, so it runs on a blocking thread.
+    fn add_batch(&mut self, state: &ApiState, batch: MatchBatch) {
+        let failure_times = state.list_failure_times(&batch.hosts);
+        for stored in batch.matches {
+            let record = stored.record.value;
+            let match_state = derive_state(&record, &batch.hosts);
+            *self.match_counts.entry(match_state).or_default() += 1;
+            if let Some(change) = failure_times.describe_change(&record, &batch.hosts) {
+                self.recent_matches.entry(match_state).or_default().push(change);
+            }
+            let history = stored.status.map(|status| status.history).unwrap_or_default();
+            self.add_failed_hosts(&history);
+            self.add_reports(record.descriptor.id, &record.descriptor.name, history);
+        }
+        for matches in self.recent_matches.values_mut() {
+            // The sort is stable, so matches that fail together stay in the order of their names.
+            matches.sort_by_key(|recent| (recent.changed_at.is_some(), Reverse(recent.changed_at)));
+            matches.truncate(MAX_LIST_LENGTH);
+        }
+        self.keep_latest_reports();
+    }
+
+    fn add_failed_hosts(&mut self, history: &[ReconfigurationReport]) {
+        use ReconfigurationCause::{BackupLost, PrimaryLost};
+
+        let mut counted_hosts = BTreeSet::new();
+        for report in history.iter().filter(|it| matches!(it.cause, PrimaryLost | BackupLost)) {
+            let Some(name) = &report.replaced_host else { continue };
+            let host = self.failed_hosts.entry(name.clone()).or_insert_with(|| FailedHost {
+                name: name.clone(),
+                latest_failover_at: SystemTime::UNIX_EPOCH,
+                match_count: 0,
+                max_freeze_seconds: 0.0,
+            });
+            let freeze_seconds = Duration::from_micros(report.freeze_microseconds).as_secs_f64();
+            host.latest_failover_at = host.latest_failover_at.max(report.completed_at.into());
+            host.match_count += u64::from(counted_hosts.insert(name));
+            host.max_freeze_seconds = host.max_freeze_seconds.max(freeze_seconds);
+        }
+    }
+
+    fn add_reports(&mut self, id: MatchId, name: &str, reports: Vec<ReconfigurationReport>) {
+        let reports = reports.into_iter().filter(|it| it.cause != ReconfigurationCause::Start);
+        self.reports.extend(reports.map(|report| MatchReport { id, name: name.into(), report }));
+    }
+
+    /// Failures and migrations have a bound each, so that a drain hides no failure.
+    fn keep_latest_reports(&mut self) {
+        let get_order = |it: &MatchReport| -> (Reverse<WallTime>, _, _) {
+            (Reverse(it.report.completed_at), it.id, it.report.epoch)
+        };
+        self.reports.sort_by_key(get_order);
+        self.reports.dedup_by_key(|it| get_order(it));
+        let mut counts = [0; 2];
+        self.reports.retain(|it| {
+            let count = &mut counts[usize::from(is_failure(&it.report))];
+            *count += 1;
+            *count <= MAX_LIST_LENGTH
+        });
+    }
+
+    /// Adds older reports of the matches in `reports`. A status has the latest report and the latest
+    /// failure of its match, so no other match can have a recent one.
+    async fn add_archived_reports(&mut self, state: &ApiState) -> ApiResult<()> {
+        let matches: BTreeSet<_> = self.reports.iter().map(|it| (it.id, it.name.clone())).collect();
+        let reads =
+            matches.iter().map(|(_, name)| state.arbiter.get_record::<HistoryArchive>(name));
+        for ((id, name), archive) in matches.iter().zip(try_join_all(reads).await?) {
+            if let Some(archive) = archive.filter(|archive| archive.value.id == *id) {
+                self.add_reports(*id, name, archive.value.reports);
+            }
+        }
+        self.keep_latest_reports();
+        Ok(())
+    }
+}
+
+async fn compute_overview(state: &Arc<ApiState>) -> ApiResult<Overview> {
+    let mut totals = Totals::default();
+    let mut scan = MatchScan::start_scan(state.clone(), ListOptions::default()).await?;
+    while let Some(batch) = scan.read_batch().await? {
+        let state = state.clone();
+        let add_batch = move || {
+            totals.add_batch(&state, batch);
+            totals
+        };
+        totals = tokio::task::spawn_blocking(add_batch).await?;
+    }
+    totals.add_archived_reports(state).await?;
+    let mut failed_hosts: Vec<_> = totals.failed_hosts.into_values().collect();
+    failed_hosts.sort_by_key(|host| (Reverse(host.latest_failover_at), host.name.clone()));
+    failed_hosts.truncate(MAX_LIST_LENGTH);
+    let describe_report = |MatchReport { name, report, .. }| RecentFailover {
+        name,
+        failover: describe_failover(&report),
+    };
+    Ok(Overview {
+        served_by: state.host_name.clone(),
+        age_seconds: 0.0,
+        hosts: state.describe_hosts(scan.into_hosts()),
+        match_counts: totals.match_counts,
+        recent_matches: totals.recent_matches,
+        recent_failovers: totals.reports.into_iter().map(describe_report).collect(),
+        failed_hosts,
+    })
+}

@@ -1,0 +1,126 @@
+// The elements that show an overview, most urgent first.
+
+import { createElement, setKey } from "./dom.js";
+
+const MATCH_STATES = ["protected", "recovering", "ended", "lost"];
+
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "medium" });
+const formatTime = (time) => timeFormat.format(new Date(time));
+const formatCount = (count) => count.toLocaleString("en");
+const formatSeconds = (seconds) => `${formatCount(Math.round(seconds * 1000))} ms`;
+const createState = (host) => createElement("span", host.state, host.state);
+
+// `columns` maps each title to the function that returns its cell. A narrow screen shows the title in the cell.
+function createTable(columns, items, getKey) {
+  const createRow = (item) => {
+    const cells = Object.entries(columns).map(([title, getValue]) => {
+      const cell = createElement("td", "", getValue(item) ?? "unknown");
+      cell.dataset.title = title;
+      return cell;
+    });
+    return setKey(createElement("tr", "", ...cells), getKey(item));
+  };
+  const header = createElement("tr", "", ...Object.keys(columns).map((title) => createElement("th", "", title)));
+  const body = createElement("tbody", "", ...items.map(createRow));
+  return createElement("table", "", createElement("thead", "", header), body);
+}
+
+function createSection(id, title, ...children) {
+  const section = setKey(createElement("section", "", createElement("h2", "", title), ...children), id);
+  section.id = id;
+  return section;
+}
+
+// Returns no section for an empty list.
+function createListSection(id, title, columns, items, getKey) {
+  const list = createElement("div", "list", createTable(columns, items, getKey));
+  return items.length > 0 ? [createSection(id, title, list)] : [];
+}
+
+function createCountSection(counts) {
+  const cards = MATCH_STATES.map((state) => {
+    const count = counts[state] ?? 0;
+    const className = count > 0 ? `card count ${state}` : "card count";
+    return createElement("div", className, createElement("strong", "", formatCount(count)), state);
+  });
+  return createSection("counts", "Matches", createElement("div", "cards", ...cards));
+}
+
+function createMatchSection({ match_counts: counts, recent_matches: matchesByState }, state, title) {
+  const matches = matchesByState[state] ?? [];
+  const suffix = counts[state] > matches.length ? ` (the latest ${matches.length} of ${formatCount(counts[state])})` : "";
+  const formatChangeTime = (it) => (it.changed_at ? formatTime(it.changed_at) : "just now");
+  const columns = { Match: (it) => it.name, Time: formatChangeTime, Reason: (it) => it.reason };
+  return createListSection(`${state}-matches`, title + suffix, columns, matches, (it) => it.name);
+}
+
+function createFailedHostSection(failedHosts) {
+  const columns = {
+    Host: (it) => it.name,
+    "Latest failover": (it) => formatTime(it.latest_failover_at),
+    Matches: (it) => formatCount(it.match_count),
+    "Longest freeze": (it) => formatSeconds(it.max_freeze_seconds),
+  };
+  return createListSection("failed-hosts", "Hosts that caused failovers", columns, failedHosts, (it) => it.name);
+}
+
+function createFailoverSection(id, title, hostTitle, failovers) {
+  const columns = {
+    Match: (it) => it.name,
+    Time: (it) => formatTime(it.completed_at),
+    [hostTitle]: (it) => it.replaced_host,
+    Freeze: (it) => formatSeconds(it.freeze_seconds),
+    Cause: (it) => it.cause,
+    "Resumed after": (it) => formatSeconds(it.resumed_seconds),
+    Epoch: (it) => it.epoch,
+    "New primary": (it) => it.primary,
+    "New backup": (it) => it.backup,
+  };
+  return createListSection(id, title, columns, failovers, (it) => `${it.name} ${it.epoch}`);
+}
+
+function createUnavailableHostSection(hosts) {
+  const groups = Map.groupBy(hosts.filter((host) => host.state !== "up"), (host) => `${host.rack} ${host.state} ${host.fault}`);
+  const columns = {
+    Rack: ([first]) => first.rack,
+    State: ([first]) => createElement("span", "", createState(first), first.fault ? `: ${first.fault}` : ""),
+    Hosts: (group) => group.map((host) => host.name).join(", "),
+  };
+  const rows = [...groups.values()];
+  return createListSection("unavailable-hosts", "Hosts that are not up", columns, rows, ([first]) => first.name);
+}
+
+function createRackSection(hosts) {
+  const columns = {
+    Host: (it) => it.name,
+    State: createState,
+    Primaries: (it) => it.primary_count,
+    Backups: (it) => it.backup_count,
+    Spares: (it) => it.spare_count,
+  };
+  const cards = [...Map.groupBy(hosts, (host) => host.rack)].map(([rack, rackHosts]) => {
+    const table = createTable(columns, rackHosts, (it) => it.name);
+    return setKey(createElement("div", "card", createElement("h3", "", rack), table), rack);
+  });
+  return createSection("racks", "Racks and hosts", createElement("div", "cards", ...cards));
+}
+
+export function createSections(overview) {
+  const hosts = overview.hosts.toSorted(
+    (left, right) => compareNames(left.rack, right.rack) || compareNames(left.name, right.name),
+  );
+  const isMigration = (failover) => failover.cause === "migration";
+  const failovers = overview.recent_failovers;
+  return [
+    createCountSection(overview.match_counts),
+    ...createUnavailableHostSection(hosts),
+    ...createMatchSection(overview, "lost", "Lost matches"),
+    ...createMatchSection(overview, "recovering", "Recovering matches"),
+    ...createFailedHostSection(overview.failed_hosts),
+    ...createFailoverSection("failovers", "Recent failovers", "Failed host", failovers.filter((it) => !isMigration(it))),
+    createRackSection(hosts),
+    ...createFailoverSection("migrations", "Recent migrations", "Moved from", failovers.filter(isMigration)),
+    ...createMatchSection(overview, "ended", "Ended matches"),
+  ];
+}
