@@ -22,6 +22,7 @@ mod state_changes;
 mod stop;
 mod summary;
 mod tokens;
+mod upgrade_gate;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -37,6 +38,7 @@ use understudy_protocol::token::ClusterKey;
 pub use self::downloads::run_repairs;
 use self::host_probe::ProbeFailures;
 pub use self::server::serve_api;
+use self::upgrade_gate::UpgradeGate;
 use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -59,6 +61,7 @@ pub struct ApiState {
     operator_token_hash: blake3::Hash,
     retention: Duration,
     is_shutting_down: AtomicBool,
+    upgrade_gate: UpgradeGate,
     /// Keeps one export of written files from replacing a directory that is being archived.
     export_locks: MatchLocks,
     /// The latest overview and when it was computed. The lock makes viewers share one scan.
@@ -88,6 +91,7 @@ impl ApiState {
             operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
             retention: config.limits.get_retention(),
             is_shutting_down: AtomicBool::new(false),
+            upgrade_gate: UpgradeGate::new(),
             export_locks: MatchLocks::default(),
             cached_overview: tokio::sync::Mutex::new(None),
         }))

@@ -18,7 +18,8 @@ const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ReadinessQuery {
-    /// Whether the agent must also have learned of every registered host.
+    /// Whether the agent must have learned of every registered host. This replaces the check for
+    /// a rolling upgrade.
     converged: Option<bool>,
 }
 
@@ -48,6 +49,8 @@ pub(super) async fn check_health(
 }
 
 /// Check that the agent can run matches, reaches the arbiter and is not shutting down.
+///
+/// After a restart it also fails until a rolling upgrade may go on to the next hosts.
 #[utoipa::path(
     get, path = "/readyz", params(ReadinessQuery), security(()),
     responses((status = OK, description = "It is ready")),
@@ -66,8 +69,16 @@ pub(super) async fn check_readiness(
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
     if query.converged != Some(true) {
-        state.read_host(&state.host_name).await.map_err(hide_cause)?;
-        return Ok("ok\n");
+        if state.upgrade_gate.is_open() {
+            state.read_host(&state.host_name).await.map_err(hide_cause)?;
+            return Ok("ok\n");
+        }
+        let hosts = state.describe_hosts(state.read_all_hosts().await.map_err(hide_cause)?);
+        let local_class = state.node.get_membership().get_local_record().compatibility_class;
+        return state
+            .upgrade_gate
+            .try_open(&local_class, &hosts)
+            .map_or_else(refuse, |()| Ok("ok\n"));
     }
     let registered_hosts = state.read_all_hosts().await.map_err(hide_cause)?;
     let known_hosts = state.node.get_membership().list_hosts();
