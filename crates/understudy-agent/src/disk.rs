@@ -7,9 +7,9 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use understudy_supervisor::Progress;
 
 /// The progress timeout of a file operation for which players wait.
@@ -25,8 +25,7 @@ pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_OPERATION_COUNT: usize = 1024;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const PROBE_FILE_NAME: &str = "probe";
+const PROBE_FILE_NAME: &str = "disk-probe";
 const PROBE_BYTES: usize = 4096;
 
 /// Only its blocking pool is used. A hung disk would exhaust that of the agent, which snapshots need.
@@ -93,38 +92,26 @@ pub async fn run_file_operation<T: Send + 'static, E: Into<anyhow::Error> + 'sta
         .await?
 }
 
-/// Probes `directory` until the receiver is dropped. It holds the reason why the directory cannot
+/// Probes `directory` forever. After each probe, `report_fault` gets the reason why the directory cannot
 /// store files, if there is one: its disk is hung, full or read-only.
-pub fn monitor_directory(directory: PathBuf) -> watch::Receiver<Option<String>> {
-    let (fault, receiver) = watch::channel(None);
-    tokio::spawn(async move {
-        let publish_result = |result: anyhow::Result<()>| {
-            let result = result.with_context(|| format!("cannot write to {}", directory.display()));
-            let reason = result.err().map(|error| format!("{error:#}"));
-            if reason != *fault.borrow() {
-                match &reason {
-                    Some(reason) => tracing::error!(reason, "the state disk has failed"),
-                    None => tracing::info!("the state disk has recovered"),
-                }
-                fault.send_replace(reason);
+pub async fn monitor_directory(directory: PathBuf, report_fault: impl Fn(Option<String>)) {
+    let report_result = |result: anyhow::Result<()>| {
+        let describe_error = |error| format!("cannot write to {}: {error:#}", directory.display());
+        report_fault(result.err().map(describe_error));
+    };
+    loop {
+        let (path, progress) = (directory.join(PROBE_FILE_NAME), Arc::<Progress>::default());
+        let mut probe = pin!(start_file_operation(progress.clone(), move |_| write_probe(&path)));
+        match wait_with_progress(&mut probe, &progress, FILE_TIMEOUT).await {
+            Ok(result) => report_result(result),
+            Err(timeout) => {
+                report_result(Err(timeout.into()));
+                // Only the next probe shows whether the disk is fast again.
+                let _ = probe.await;
             }
-        };
-        while !fault.is_closed() {
-            let (path, progress) = (directory.join(PROBE_FILE_NAME), Arc::<Progress>::default());
-            let mut probe =
-                pin!(start_file_operation(progress.clone(), move |_| write_probe(&path)));
-            match wait_with_progress(&mut probe, &progress, PROBE_TIMEOUT).await {
-                Ok(result) => publish_result(result),
-                Err(timeout) => {
-                    publish_result(Err(timeout.into()));
-                    // Only the next probe shows whether the disk is fast again.
-                    let _ = probe.await;
-                }
-            }
-            tokio::time::sleep(PROBE_INTERVAL).await;
         }
-    });
-    receiver
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
 }
 
 /// Does what the agent does with its files. It never syncs one, so slow syncs are no fault.
@@ -139,6 +126,7 @@ mod tests {
     use std::sync::mpsc;
 
     use rustix::fs::{CWD, FileType, Mode, mknodat};
+    use tokio::sync::watch;
 
     use super::*;
 
@@ -158,21 +146,25 @@ mod tests {
         wait_with_progress(advance_slowly, &progress, URGENT_FILE_TIMEOUT).await.unwrap();
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn the_monitor_reports_a_hung_or_failing_directory_and_its_recovery() {
         let directory = tempfile::tempdir().unwrap();
         let probe_path = directory.path().join(PROBE_FILE_NAME);
         // Opening a FIFO blocks until it has a reader.
         mknodat(CWD, &probe_path, FileType::Fifo, Mode::RWXU, 0).unwrap();
-        let mut fault = monitor_directory(directory.path().to_owned());
+        let (sender, mut fault) = watch::channel(None);
+        let report_fault = move |reason| drop(sender.send_replace(reason));
+        tokio::spawn(monitor_directory(directory.path().to_owned(), report_fault));
         let reason = fault.wait_for(Option::is_some).await.unwrap().clone().unwrap();
         assert!(reason.contains("no progress"), "{reason}");
         fs::read(&probe_path).unwrap();
+        tokio::time::resume();
         fault.wait_for(Option::is_none).await.unwrap();
 
         fs::rename(directory.path(), directory.path().with_extension("moved")).unwrap();
-        let reason = fault.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+        let is_missing =
+            |fault: &Option<String>| fault.iter().any(|it| it.contains("No such file"));
+        fault.wait_for(is_missing).await.unwrap();
         fs::rename(directory.path().with_extension("moved"), directory.path()).unwrap();
-        assert!(reason.contains("No such file"), "{reason}");
     }
 }

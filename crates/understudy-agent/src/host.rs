@@ -20,7 +20,7 @@ use crate::membership::{FaultSource, Membership};
 use crate::metrics::Metrics;
 use crate::shard::Mailbox;
 use crate::spare_pool::SparePool;
-use crate::transfer::TransferScheduler;
+use crate::transfer::{ContentAcquisitions, TransferScheduler};
 
 pub(crate) struct Host {
     pub identity: HostIdentity,
@@ -36,6 +36,7 @@ pub(crate) struct Host {
     pub launcher: Launcher,
     pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,
+    pub content_acquisitions: ContentAcquisitions,
     pub store: MatchStore,
     pub load: Arc<LoadTracker>,
     pub spares: SparePool,

@@ -3,11 +3,12 @@
 mod api;
 mod arbiter_delays;
 mod clock;
-pub mod disk;
+mod disk;
 pub mod heap;
 mod host;
 mod load;
 mod locator;
+mod match_files;
 mod match_history;
 mod match_locks;
 mod match_store;

@@ -18,13 +18,14 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibility_class};
 
 use super::Node;
+use crate::disk::monitor_directory;
 use crate::heap::run_heap_trimming;
 use crate::host::Host;
 use crate::load::LoadTracker;
 use crate::locator::{MAX_QUEUED_REQUEST_COUNT, run_locator};
 use crate::match_store::MatchStore;
 use crate::membership::host_check::{HostChecker, run_test_program};
-use crate::membership::{Membership, MembershipConfig};
+use crate::membership::{FaultSource, Membership, MembershipConfig};
 use crate::metrics::Metrics;
 use crate::retention::run_retention;
 use crate::shard::{Mailbox, ShardResources, spawn_shard};
@@ -140,6 +141,7 @@ impl Node {
             links,
             launcher,
             content_cache,
+            content_acquisitions: Default::default(),
             store,
             load: Arc::new(load),
             spares: SparePool::default(),
@@ -163,6 +165,10 @@ impl Node {
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));
         tokio::spawn(run_spare_expiry(host.clone()));
         tokio::spawn(run_heap_trimming());
+        let membership = host.membership.clone();
+        tokio::spawn(monitor_directory(state_directory.clone(), move |reason| {
+            membership.set_fault(FaultSource::Disk, reason)
+        }));
         let checked_host = host.clone();
         tokio::spawn(async move { checked_host.checker.run_periodic_checks().await });
         let node = Self { host };

@@ -8,11 +8,11 @@ use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{Action, Prerequisites, ReplicaEvent, SeedingProgress};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
-use understudy_supervisor::HostFiles;
 
 use super::mailbox::Command;
 use super::slot::{SeedingTask, Slot};
 use crate::host::Host;
+use crate::match_files::MatchFiles;
 use crate::metrics::DriftKind;
 use crate::status_publisher::StatusPublisher;
 use crate::transfer::{self, SeedingOrders, SnapshotOrder, Source};
@@ -62,17 +62,10 @@ impl Slot {
                 });
             }
             Action::ResolveFile { program, request } => {
-                let host_files = self.host_files.get_or_insert_with(Arc::default).clone();
-                return_path.host.runtime.clone().spawn_blocking(move || {
-                    let host_files = host_files.get_or_init(|| {
-                        HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths)
-                    });
-                    let result = host_files.resolve_request(&request).inspect_err(
-                        |error| tracing::error!(name, %error, "cannot answer a file request"),
-                    );
-                    let event =
-                        ReplicaEvent::FileResolved(result.map_err(|error| error.to_string()));
-                    host.runtime.block_on(return_path.send_event(event));
+                let files = self.files.get_or_insert_with(|| MatchFiles::new(&self.replica).into());
+                let files = files.clone();
+                return_path.spawn_operation(async move {
+                    files.resolve_request(host, program, request, epoch).await
                 });
             }
             Action::FetchContent { source, content } => {

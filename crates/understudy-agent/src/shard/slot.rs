@@ -1,6 +1,6 @@
 //! One replica with its process and its tasks.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -13,7 +13,7 @@ use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::{GuestTime, HostTime};
-use understudy_supervisor::{HostFiles, ProcessError, SnapshotPort, StepChannel};
+use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
@@ -22,6 +22,7 @@ use super::tick_groups::{GroupMembership, TickGroups};
 use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
+use crate::match_files::MatchFiles;
 use crate::match_store::QueueReservation;
 use crate::membership::WatchGuard;
 use crate::spare_pool::HostedProcess;
@@ -57,7 +58,7 @@ pub(crate) struct Slot {
     start_reply: Option<StartReply>,
     queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; 5],
-    pub(super) host_files: Option<Arc<OnceLock<HostFiles>>>,
+    pub(super) files: Option<Arc<MatchFiles>>,
     pub(super) seeding: Option<SeedingTask>,
     pub(super) staging: Option<AbortOnDropHandle<()>>,
     pub(super) export: Option<JoinHandle<()>>,
@@ -90,7 +91,7 @@ impl Slot {
             start_reply,
             queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
-            host_files: None,
+            files: None,
             seeding: None,
             staging: None,
             export: None,

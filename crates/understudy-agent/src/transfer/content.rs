@@ -1,81 +1,329 @@
-//! Copies file content between the caches of two hosts.
+//! Gets file content into the cache of a host, from its own disk or from the cache of another.
+//!
+//! The host that lacks content pulls it. One acquisition serves all matches that need the same content,
+//! and outlives a transfer that is cancelled.
 
+use std::collections::HashMap;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
-use tokio::io::AsyncReadExt;
+use anyhow::{Context, anyhow, ensure};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use understudy_core::detector::PeerHealth;
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::HostIdentity;
+use understudy_supervisor::{Progress, TreePart};
 
-use super::messages::{FILE_FRAME_BYTES, Request};
-use crate::host::{Host, run_blocking};
+use super::messages::{Reply, Request};
+use crate::disk::{
+    FILE_TIMEOUT, PROGRESS_POLL_INTERVAL, URGENT_FILE_TIMEOUT, run_file_operation,
+    start_file_operation, wait_with_progress,
+};
+use crate::host::Host;
 
-/// Returns the members of `contents` that are neither in the cache nor at their path on this host.
-pub(super) async fn find_missing_contents(
-    host: &Host,
-    contents: Arc<Vec<ContentReference>>,
-) -> anyhow::Result<Vec<ContentReference>> {
-    let cache = host.content_cache.clone();
-    run_blocking(move || {
-        let is_missing = |content: &&ContentReference| {
-            !cache.contains_hash(&content.hash) && !cache.import_from_path(content)
-        };
-        anyhow::Ok(contents.iter().filter(is_missing).cloned().collect())
-    })
-    .await
+const FRAME_BYTES: usize = 256 << 10;
+
+/// The bound on frames that wait for the disk. Beyond it the link is not read.
+const MAX_QUEUED_FRAME_COUNT: usize = 4;
+
+/// The interval at which a target tells the sender of an offer that it still acquires content.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The progress timeout of a copy from the files of this host, after which the source is asked.
+const LOCAL_IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The longest wait for a frame from a source that has not failed.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The content that a target must hold, and a host that has it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ContentOffer {
+    source: HostIdentity,
+    pub contents: Arc<Vec<ContentReference>>,
 }
 
-/// Puts `content` in the cache, from `source` if this host does not have it.
+impl ContentOffer {
+    pub fn new(host: &Host, contents: Arc<Vec<ContentReference>>) -> Self {
+        Self { source: host.identity.clone(), contents }
+    }
+}
+
+/// The replies to a [`ContentOffer`].
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum OfferStatus {
+    Acquiring,
+    Complete,
+}
+
+/// Reads the replies to an offer until the target holds its content. Each may take `reply_timeout`.
+pub(super) async fn wait_for_contents(
+    link: &mut Link,
+    reply_timeout: Duration,
+) -> anyhow::Result<()> {
+    loop {
+        let reply = timeout(reply_timeout, link.receive_message::<Reply<OfferStatus>>()).await;
+        let reply = reply.map_err(|_| anyhow!("the target was silent for {reply_timeout:?}"))??;
+        if reply.map_err(|reason| anyhow!("the target refused: {reason}"))? == OfferStatus::Complete
+        {
+            return Ok(());
+        }
+    }
+}
+
+/// Acquires the content of `offer`, and replies to it. It needs no disk if this host holds all of it.
+pub(super) async fn accept_contents(
+    host: &Arc<Host>,
+    link: &mut Link,
+    offer: ContentOffer,
+    is_urgent: bool,
+    record_progress: impl Fn(),
+) -> anyhow::Result<()> {
+    let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
+    let source = ContentSource { host: host.clone(), source: offer.source, priority };
+    let mut acquisition = pin!(async {
+        for content in offer.contents.iter() {
+            source.acquire_content(content).await?;
+        }
+        anyhow::Ok(())
+    });
+    loop {
+        if let Ok(result) = timeout(KEEPALIVE_INTERVAL, &mut acquisition).await {
+            result?;
+            return Ok(link.send_message(&Reply::Ok(OfferStatus::Complete)).await?);
+        }
+        record_progress();
+        link.send_message(&Reply::Ok(OfferStatus::Acquiring)).await?;
+    }
+}
+
+/// Puts `content`, for which players wait, in the cache, from `source` if this host does not have it.
 pub(crate) async fn fetch_content(
-    host: &Host,
+    host: &Arc<Host>,
     source: &HostIdentity,
     content: ContentReference,
 ) -> anyhow::Result<()> {
-    if let Some(content) = find_missing_contents(host, Arc::new(vec![content])).await?.pop() {
-        let mut link = host.links.open_link(source, Priority::Seeding).await?;
-        link.send_message(&Request::FetchContent(content.clone())).await?;
-        receive_content(host, &mut link, content).await?;
-        host.links.release_link(link);
-    }
-    Ok(())
+    let source =
+        ContentSource { host: host.clone(), source: source.clone(), priority: Priority::Seeding };
+    source.acquire_content(&content).await
 }
 
+/// Answers `Request::FetchContent`.
 pub(super) async fn send_content(
     host: &Host,
     link: &mut Link,
     content: &ContentReference,
 ) -> anyhow::Result<()> {
-    let mut file = tokio::fs::File::from_std(host.content_cache.open_content(&content.hash)?);
-    let mut remaining_bytes = content.size as usize;
-    let mut frame = Vec::new();
-    while remaining_bytes > 0 {
-        frame.resize(remaining_bytes.min(FILE_FRAME_BYTES), 0);
-        file.read_exact(&mut frame).await?;
-        link.send_frame(&frame).await?;
-        remaining_bytes -= frame.len();
+    let (cache, hash) = (host.content_cache.clone(), content.hash);
+    let file = Arc::new(match cache.find_open_content(&hash) {
+        Some(file) => file,
+        None => run_file_operation(FILE_TIMEOUT, move |_| cache.open_content(&hash)).await?,
+    });
+    for offset in (0..content.size).step_by(FRAME_BYTES) {
+        let (file, length) = (file.clone(), (content.size - offset).min(FRAME_BYTES as u64));
+        let frame = run_file_operation(FILE_TIMEOUT, move |_| {
+            let mut frame = vec![0; length as usize];
+            file.read_exact_at(&mut frame, offset).map(|()| frame)
+        });
+        link.send_frame(&frame.await?).await?;
     }
     Ok(())
 }
 
-pub(super) async fn receive_content(
-    host: &Host,
-    link: &mut Link,
-    content: ContentReference,
-) -> anyhow::Result<()> {
-    let mut remaining_bytes = content.size as usize;
-    let cache = host.content_cache.clone();
-    let mut writer = run_blocking(move || cache.begin_insert(&content)).await?;
-    while remaining_bytes > 0 {
-        let frame = link.receive_frame().await?;
-        ensure!(
-            (1..=remaining_bytes).contains(&frame.len()),
-            "content frame has {} bytes; {remaining_bytes} remain",
-            frame.len()
-        );
-        remaining_bytes -= frame.len();
-        writer = run_blocking(move || writer.write_all(&frame).map(|()| writer)).await?;
+#[derive(Clone)]
+struct Acquisition {
+    result: Shared<BoxFuture<'static, Result<(), String>>>,
+    progress: Arc<Progress>,
+    source: AgentId,
+}
+
+/// The running acquisitions of a host, by hash and by whether they include the parts of a tree.
+#[derive(Default)]
+pub(crate) struct ContentAcquisitions(Mutex<HashMap<(ContentHash, bool), Acquisition>>);
+
+/// Where this host gets content that its own files lack.
+#[derive(Clone)]
+struct ContentSource {
+    host: Arc<Host>,
+    source: HostIdentity,
+    priority: Priority,
+}
+
+impl ContentSource {
+    async fn acquire_content(&self, content: &ContentReference) -> anyhow::Result<()> {
+        let timeout = match self.priority {
+            Priority::Seeding => URGENT_FILE_TIMEOUT,
+            Priority::Staging => FILE_TIMEOUT,
+        };
+        while !self.host.content_cache.contains_content(content) {
+            let acquisition = if content.is_tree() {
+                self.start_tree(content.clone())
+            } else {
+                self.start_entry(TreePart { content: content.clone(), members: Vec::new() })
+            };
+            let result =
+                wait_with_progress(acquisition.result, &acquisition.progress, timeout).await;
+            let describe_content = || format!("cannot get {}", content.path.escape_ascii());
+            // The source of another match may have failed where this one will not.
+            if acquisition.source == self.source.agent || result.is_err() {
+                let result = result.with_context(describe_content)?;
+                result.map_err(anyhow::Error::msg).with_context(describe_content)?;
+            }
+        }
+        Ok(())
     }
-    run_blocking(move || writer.finish_insert()).await
+
+    /// Returns the running acquisition with `key`, or starts the task that `create_task` returns.
+    fn start_acquisition(
+        &self,
+        key: (ContentHash, bool),
+        create_task: impl FnOnce(Self, Arc<Progress>) -> BoxFuture<'static, anyhow::Result<()>>,
+    ) -> Acquisition {
+        let mut acquisitions = self.host.content_acquisitions.0.lock();
+        let acquisition = acquisitions.entry(key).or_insert_with(|| {
+            let (host, progress) = (self.host.clone(), Arc::<Progress>::default());
+            let task = create_task(self.clone(), progress.clone());
+            let task = tokio::spawn(async move {
+                let result = task.await.map_err(|error| format!("{error:#}"));
+                host.content_acquisitions.0.lock().remove(&key);
+                result
+            });
+            let result = task.map(|result| result.map_err(|error| error.to_string())?);
+            Acquisition { result: result.boxed().shared(), progress, source: self.source.agent }
+        });
+        acquisition.clone()
+    }
+
+    fn start_tree(&self, tree: ContentReference) -> Acquisition {
+        self.start_acquisition((tree.hash, true), |source, progress| {
+            async move { source.acquire_tree(tree, &progress).await }.boxed()
+        })
+    }
+
+    fn start_entry(&self, part: TreePart) -> Acquisition {
+        self.start_acquisition((part.content.hash, false), |source, progress| {
+            async move {
+                let content = part.content.clone();
+                let cache = &source.host.content_cache;
+                // An index holds the timestamps of the host that captured the tree.
+                if cache.contains_hash(&content.hash)
+                    || (!content.is_tree() && source.import_part(part, &progress).await)
+                {
+                    return Ok(());
+                }
+                source.download_entry(content, &progress).await
+            }
+            .boxed()
+        })
+    }
+
+    async fn acquire_tree(
+        &self,
+        tree: ContentReference,
+        progress: &Arc<Progress>,
+    ) -> anyhow::Result<()> {
+        self.acquire_part(TreePart { content: tree.clone(), members: Vec::new() }, progress)
+            .await?;
+        let (cache, reference) = (self.host.content_cache.clone(), tree.clone());
+        let parts = start_file_operation(progress.clone(), move |_| {
+            let parts = cache.list_tree_parts(&reference)?;
+            let missing_parts =
+                parts.iter().filter(|part| !cache.contains_hash(&part.content.hash));
+            cache.check_free_space(missing_parts.map(|part| part.content.size).sum())?;
+            anyhow::Ok(parts)
+        });
+        let parts = parts.await?;
+        for part in &parts {
+            self.acquire_part(part.clone(), progress).await?;
+        }
+        let cache = self.host.content_cache.clone();
+        start_file_operation(progress.clone(), move |_| cache.insert_tree(&tree, &parts)).await
+    }
+
+    async fn acquire_part(&self, part: TreePart, progress: &Progress) -> anyhow::Result<()> {
+        while !self.host.content_cache.contains_hash(&part.content.hash) {
+            let acquisition = self.start_entry(part.clone());
+            progress.set_dependency(&acquisition.progress);
+            let result = acquisition.result.await;
+            if acquisition.source == self.source.agent {
+                result.map_err(anyhow::Error::msg)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the files of this host have supplied `part`.
+    async fn import_part(&self, part: TreePart, progress: &Arc<Progress>) -> bool {
+        let cache = self.host.content_cache.clone();
+        let import = start_file_operation(progress.clone(), move |progress| {
+            anyhow::Ok(cache.import_part(&part, progress))
+        });
+        matches!(wait_with_progress(import, progress, LOCAL_IMPORT_TIMEOUT).await, Ok(Ok(true)))
+    }
+
+    async fn download_entry(
+        &self,
+        content: ContentReference,
+        progress: &Arc<Progress>,
+    ) -> anyhow::Result<()> {
+        let (frames, mut frame_queue) = mpsc::channel::<Vec<u8>>(MAX_QUEUED_FRAME_COUNT);
+        let (cache, reference) = (self.host.content_cache.clone(), content.clone());
+        // Even dropping the writer needs the disk, so it stays on the thread of the operation.
+        let insertion = start_file_operation(progress.clone(), move |progress| {
+            cache.check_free_space(reference.size)?;
+            let mut writer = cache.begin_insert(&reference)?;
+            while let Some(frame) = frame_queue.blocking_recv() {
+                writer.write_all(&frame)?;
+                progress.record_advance();
+            }
+            writer.finish_insert()
+        });
+        let connection = self.host.links.open_link(&self.source, self.priority);
+        let mut link = self.wait_for_source(connection, progress).await??;
+        let mut remaining_bytes = content.size;
+        self.wait_for_source(link.send_message(&Request::FetchContent(content)), progress)
+            .await??;
+        while remaining_bytes > 0 {
+            let frame = self.wait_for_source(link.receive_frame(), progress).await??;
+            let length = frame.len() as u64;
+            ensure!(
+                (1..=remaining_bytes).contains(&length),
+                "a content frame has {length} bytes; {remaining_bytes} remain"
+            );
+            remaining_bytes -= length;
+            if frames.send(frame).await.is_err() {
+                return insertion.await;
+            }
+        }
+        self.host.links.release_link(link);
+        drop(frames);
+        insertion.await
+    }
+
+    /// Waits for an exchange with the source. The time does not count against the local disk.
+    async fn wait_for_source<T>(
+        &self,
+        exchange: impl Future<Output = T>,
+        progress: &Progress,
+    ) -> anyhow::Result<T> {
+        let (mut exchange, name) = (pin!(exchange), &self.source.name);
+        for _ in 0..SOURCE_TIMEOUT.as_millis() / PROGRESS_POLL_INTERVAL.as_millis() {
+            progress.record_advance();
+            if let Ok(result) = timeout(PROGRESS_POLL_INTERVAL, &mut exchange).await {
+                return Ok(result);
+            }
+            let health = self.host.membership.get_health(self.source.agent);
+            ensure!(health != PeerHealth::Failed, "host {name} has failed");
+        }
+        Err(anyhow!("host {name} was silent for {SOURCE_TIMEOUT:?}"))
+    }
 }

@@ -1,15 +1,14 @@
 //! The messages on a link. `PEER_PROTOCOL_VERSION` covers them.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
 
 use super::RuntimeSource;
+use super::content::ContentOffer;
 
-/// The largest frame of file content or of an artifact.
+/// The largest frame of an artifact.
 pub(super) const FILE_FRAME_BYTES: usize = 1 << 20;
 
 /// The purpose of a transfer of pages.
@@ -45,10 +44,8 @@ pub(super) enum Request {
 /// One part of a transfer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Item {
-    /// Asks for an [`Inventory`] with respect to this content.
-    QueryInventory(Arc<Vec<ContentReference>>),
-    /// The frames of this content follow.
-    Content(ContentReference),
+    /// Makes the target acquire this content. The replies to the offer are followed by an [`Inventory`].
+    QueryInventory(ContentOffer),
     /// One frame follows, with bytes for this offset of the artifact with this index.
     Artifact { index: usize, offset: u64 },
     /// Starts a load. The reply is followed by one frame with the manifest.
@@ -63,10 +60,9 @@ pub(super) enum Item {
     StartReplica,
 }
 
-/// What the target lacks.
+/// What the target holds of the artifacts.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Inventory {
-    pub missing_contents: Vec<ContentReference>,
     pub artifact_lengths: [u64; 2],
 }
 

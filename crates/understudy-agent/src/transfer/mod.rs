@@ -11,7 +11,7 @@ mod scheduler;
 mod sender;
 mod snapshot_reader;
 
-pub(crate) use self::content::fetch_content;
+pub(crate) use self::content::{ContentAcquisitions, fetch_content};
 pub(crate) use self::messages::TransferKind;
 pub(crate) use self::receiver::accept_links;
 pub(crate) use self::runtime::RuntimeSource;

@@ -13,7 +13,7 @@ use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
-use super::content::{find_missing_contents, receive_content, send_content};
+use super::content::{accept_contents, send_content};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use super::runtime::{RuntimeSource, send_runtime};
 use crate::clock::read_host_time;
@@ -182,14 +182,12 @@ async fn receive_transfer(
         spare.record_progress();
         let item = link.receive_message().await?;
         match item {
-            Item::QueryInventory(contents) => {
-                spare.retain_contents(contents.clone());
-                let missing_contents = find_missing_contents(host, contents).await?;
+            Item::QueryInventory(offer) => {
+                spare.retain_contents(offer.contents.clone());
+                accept_contents(host, link, offer, is_urgent, || spare.record_progress()).await?;
                 let artifact_lengths = read_artifact_lengths(&host.store, descriptor.id).await;
-                link.send_message(&Reply::Ok(Inventory { missing_contents, artifact_lengths }))
-                    .await?;
+                link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;
             }
-            Item::Content(content) => receive_content(host, link, content).await?,
             Item::Artifact { index, offset } => {
                 let artifact = *ArtifactKind::ALL
                     .get(index)

@@ -14,13 +14,16 @@ use understudy_protocol::records::{HostIdentity, MatchDescriptor, Reconfiguratio
 use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, Snapshot, SnapshotPort};
 
 use super::artifacts::read_artifact_frame;
-use super::content::send_content;
+use super::content::{ContentOffer, wait_for_contents};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use super::pacer::StagingPacer;
 use super::runtime::RuntimeSource;
 use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
 use crate::metrics::{Traffic, TrafficClass};
+
+/// The longest wait for a reply to an offer of content. The target may first wait for the spare.
+const OFFER_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The interval between reports that a snapshot advances.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -194,9 +197,8 @@ impl<'a> Transfer<'a> {
         };
         transfer.query_inventory(prerequisites).await?;
         transfer.link.send_message(&Item::QueryManifest).await?;
-        let inventory = transfer.receive_reply().await?;
+        transfer.receive_inventory().await?;
         let manifest = transfer.receive_manifest().await?;
-        transfer.send_missing_contents(inventory).await?;
         transfer.send_artifacts(prerequisites).await?;
         Ok((transfer, manifest))
     }
@@ -215,15 +217,13 @@ impl<'a> Transfer<'a> {
 
     async fn query_inventory(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
         self.content_count = prerequisites.contents.len();
-        Ok(self.link.send_message(&Item::QueryInventory(prerequisites.contents.clone())).await?)
+        let offer = ContentOffer::new(&self.source.host, prerequisites.contents.clone());
+        Ok(self.link.send_message(&Item::QueryInventory(offer)).await?)
     }
 
-    async fn send_missing_contents(&mut self, inventory: Inventory) -> anyhow::Result<()> {
-        self.artifact_lengths = inventory.artifact_lengths;
-        for content in inventory.missing_contents {
-            self.link.send_message(&Item::Content(content.clone())).await?;
-            send_content(&self.source.host, &mut self.link, &content).await?;
-        }
+    async fn receive_inventory(&mut self) -> anyhow::Result<()> {
+        wait_for_contents(&mut self.link, OFFER_REPLY_TIMEOUT).await?;
+        self.artifact_lengths = self.receive_reply::<Inventory>().await?.artifact_lengths;
         Ok(())
     }
 
@@ -274,8 +274,7 @@ impl<'a> Transfer<'a> {
     ) -> anyhow::Result<()> {
         if prerequisites.contents.len() > self.content_count {
             self.query_inventory(prerequisites).await?;
-            let inventory = self.receive_reply().await?;
-            self.send_missing_contents(inventory).await?;
+            self.receive_inventory().await?;
         }
         self.send_artifacts(prerequisites).await
     }

@@ -74,9 +74,8 @@ impl Disk {
     }
 
     /// Blocks every access to a path in the directory until the returned value is dropped. Files that
-    /// are already open keep working.
+    /// are already open keep working. This process must have a mount namespace of its own.
     pub fn hang_disk(&self) -> Result<DiskHang> {
-        ensure!(self.is_mounted, "{} is not a file system of its own", self.path.display());
         let device = File::options().read(true).write(true).open("/dev/fuse");
         let device = device.context("open /dev/fuse, which a hung disk needs")?;
         let options = format!("fd={},rootmode=40700,user_id=0,group_id=0", device.as_raw_fd());

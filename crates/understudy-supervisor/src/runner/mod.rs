@@ -5,7 +5,7 @@ mod replay;
 mod transcript;
 mod transfer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -29,7 +29,8 @@ pub use self::replay::{ReplayError, Replayer};
 pub use self::transcript::{PlayerTranscript, Transcript};
 pub use self::transfer::{stage_pages, transfer_snapshot};
 use crate::{
-    ContentCache, ContentPolicy, HostFiles, Launcher, MatchProcess, ProcessError, SnapshotError,
+    ContentCache, ContentPolicy, HostFiles, Launcher, MatchProcess, ProcessError, Progress,
+    SnapshotError,
 };
 
 /// The wall clock at the start of a run in virtual time: 2024-01-01T00:00:00Z.
@@ -116,6 +117,9 @@ pub struct RunnerOptions {
     /// Whether steps take their real duration until the program listens on all its ports, as in a
     /// cluster. Two such runs differ.
     pub measures_start_up: bool,
+    /// Whether the declared paths are copied at the start, as in a cluster. Otherwise each file is copied
+    /// when it is first opened, and the log names it.
+    pub captures_declared_paths: bool,
     /// Moves the match to a fresh process after every step whose number is a multiple of this.
     pub restore_interval: Option<u64>,
     /// Asks for a memory digest in every step whose number is a multiple of this.
@@ -130,6 +134,8 @@ pub struct LocalRunner {
     options: RunnerOptions,
     host: Arc<LocalHost>,
     files: HostFiles,
+    /// The answers to the next file requests.
+    declarations: VecDeque<FileResult>,
     process: MatchProcess,
     clock: MatchClock,
     started_at: Instant,
@@ -154,8 +160,14 @@ impl LocalRunner {
         } else {
             VIRTUAL_START_TIME
         };
+        let files = HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]);
+        let declarations = (options.captures_declared_paths)
+            .then(|| files.capture_declared_paths(true, &Progress::default()))
+            .transpose()
+            .map_err(RunnerError::HostFile)?;
         let mut runner = Self {
-            files: HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]),
+            files,
+            declarations: declarations.unwrap_or_default().into(),
             process: host.launcher.spawn_process()?,
             host,
             options,
@@ -320,7 +332,10 @@ impl LocalRunner {
     /// Queues the file result and the acknowledgements that the latest step calls for.
     fn queue_responses(&mut self) -> Result<(), RunnerError> {
         if let Some(request) = &self.transcript.status.file_request {
-            let result = self.files.resolve_request(request).map_err(RunnerError::HostFile)?;
+            let result = match self.declarations.pop_front() {
+                Some(declaration) => declaration,
+                None => self.files.resolve_request(request).map_err(RunnerError::HostFile)?,
+            };
             if let (FileRequest::Metadata(path), FileResult::Error(_)) = (request, &result) {
                 self.missing_paths.insert(OsStr::from_bytes(path).into());
             }

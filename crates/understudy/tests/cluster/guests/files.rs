@@ -55,8 +55,16 @@ async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
     fs::create_dir(&directory).unwrap();
     let paths =
         ["overwritten", "renamed-over", "truncated", "removed"].map(|it| directory.join(it));
+    let declared_directory = context.output_directory.join("declared");
+    fs::create_dir(&declared_directory).unwrap();
+    for round in 0..3 {
+        fs::write(declared_directory.join(format!("small-{round}")), round.to_string()).unwrap();
+        let large_content = create_content(&round.to_string()).repeat(2);
+        fs::write(declared_directory.join(format!("large-{round}")), large_content).unwrap();
+    }
     let mut program = build_tcp_server(&context, "storage_server.py");
-    program.read_paths.push(directory.to_str().unwrap().into());
+    // Files that only `/` covers are captured when they are first opened.
+    program.read_paths.extend(["/", declared_directory.to_str().unwrap()].map(String::from));
     let mut server = ProxiedMatch::start_match(context, &program).await;
     let mut client = server.connect_client().await;
     for (index, path) in paths.iter().enumerate() {
@@ -71,8 +79,15 @@ async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
     fs::rename(directory.join("update"), &paths[1]).unwrap();
     fs::write(&paths[2], "").unwrap();
     fs::remove_file(&paths[3]).unwrap();
-    for _ in 0..3 {
+    fs::write(declared_directory.join("small-2"), "9").unwrap();
+    fs::write(declared_directory.join("large-1"), create_content("new").repeat(2)).unwrap();
+    fs::remove_file(declared_directory.join("large-2")).unwrap();
+    for round in 0..3 {
         server.fail_host(Member::Primary).await;
+        for (name, expected) in [("small", round.to_string()), ("large", format!("{round:_>16}"))] {
+            let request = format!("read {}/{name}-{round}", declared_directory.display());
+            assert_eq!(client.fetch_reply(&request).await, expected, "{request}");
+        }
         for (index, path) in paths.iter().enumerate() {
             for command in ["map", "read"] {
                 let tail = client.fetch_reply(&format!("{command} {}", path.display())).await;
@@ -101,8 +116,9 @@ async fn a_host_that_cannot_cache_a_file_hands_the_match_over() {
     let path = context.output_directory.join("map");
     fs::write(&path, "content of a new map").unwrap();
     let mut program = build_tcp_server(&context, "storage_server.py");
-    program.read_paths.push(path.to_str().unwrap().into());
-    let server = ProxiedMatch::start_match(context, &program).await;
+    program.read_paths.push("/".into());
+    let testbed = context.start_testbed(4).await;
+    let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
     let mut client = server.connect_client().await;
     let primary = server.get_details().await.summary.primary.unwrap();
     let host_directory = server.testbed.get_directory().join("hosts").join(&primary);

@@ -1,5 +1,6 @@
 //! Unmodified servers on a cluster, with clients that reach them through the proxy.
 
+mod disks;
 mod drift;
 mod endings;
 mod files;

@@ -1,0 +1,306 @@
+//! A match sees its declared paths as they were at its start, without a log record for each file.
+
+use std::collections::HashSet;
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use understudy_protocol::files::{ContentReference, FileResult, PathSource};
+use understudy_protocol::log::Record;
+use understudy_protocol::program::{ExitStatus, ProgramSpec};
+use understudy_protocol::recording::RecordingReader;
+use understudy_supervisor::runner::{
+    LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions, transfer_snapshot,
+};
+use understudy_supervisor::{ContentCache, ContentPolicy, HostFiles, Launcher, Progress};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Larger than any file in a pack.
+const LARGE_FILE_BYTES: usize = 5 << 20;
+
+/// Prints all that a program can learn about the directory in its argument, changes it, and does so again.
+const DESCRIBE_SCRIPT: &str = r#"
+import hashlib, mmap, os, sys
+def describe(path):
+    status = os.lstat(path)
+    print(path, oct(status.st_mode), status.st_size, status.st_uid)
+    if os.path.islink(path):
+        print(os.readlink(path), os.path.exists(path))
+    elif os.path.isdir(path):
+        for name in os.listdir(path):
+            describe(f"{path}/{name}")
+    else:
+        with open(path, "rb") as file:
+            content = file.read()
+            print(hashlib.md5(content).hexdigest())
+            assert not content or mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[:] == content
+os.chdir(sys.argv[1])
+print(os.stat("current/maps/0").st_mtime, os.path.exists("game/maps/0/x"), os.path.exists("game/absent"))
+describe(".")
+os.rename("game/maps", "game/moved")
+os.remove("game/empty")
+open("game/moved/1", "a").write("appended")
+describe("game")
+"#;
+
+struct Fixture(TempDir);
+
+impl Fixture {
+    /// Creates `game`, with `map_count` files of different lengths in `game/maps`.
+    fn new(map_count: usize) -> Self {
+        let fixture =
+            Self(TempDir::new_in(fs::canonicalize(std::env::temp_dir()).unwrap()).unwrap());
+        for index in 0..map_count {
+            fixture.write_file(
+                &format!("game/maps/{index}"),
+                format!("{index:>8}").repeat(index % 700 + 1),
+            );
+        }
+        fixture.write_file("game/empty", "");
+        fixture.write_file("game/deep/er/large", "large".repeat(LARGE_FILE_BYTES / 5));
+        fixture.write_file("game/deep/copy", format!("{:>8}", 0));
+        fixture.write_file("settings", "settings");
+        fixture.write_file("undeclared", "undeclared");
+        fs::set_permissions(fixture.get_path("game/empty"), fs::Permissions::from_mode(0o700))
+            .unwrap();
+        symlink("../undeclared", fixture.get_path("game/outside")).unwrap();
+        symlink("maps/1", fixture.get_path("game/inside")).unwrap();
+        symlink("game", fixture.get_path("current")).unwrap();
+        fixture
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        let path = self.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+
+    fn create_program(&self, command: &[&str]) -> ProgramSpec {
+        let arguments = command[1..].iter().map(|argument| argument.to_string());
+        let arguments = arguments.chain([self.0.path().display().to_string()]).collect();
+        let read_paths = ["current", "game/maps", "settings"];
+        let read_paths = read_paths.map(|name| self.get_path(name).display().to_string()).into();
+        ProgramSpec { read_paths, ..ProgramSpec::new(command[0], arguments) }
+    }
+
+    /// Returns a program that runs `script` in a shell, with the root directory as `$0`.
+    fn create_shell(&self, script: &str) -> ProgramSpec {
+        self.create_program(&["/bin/sh", "-c", script])
+    }
+
+    fn capture_tree(
+        &self,
+        cache: &Arc<ContentCache>,
+        hidden_paths: &[PathBuf],
+    ) -> ContentReference {
+        let files = HostFiles::new(&self.create_shell(""), cache.clone(), hidden_paths);
+        let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
+        let trees = results.iter().filter_map(FileResult::get_content).filter(|it| it.is_tree());
+        let [tree] = trees.cloned().collect::<Vec<_>>().try_into().unwrap();
+        tree
+    }
+}
+
+fn create_cache() -> (Arc<ContentCache>, TempDir) {
+    let directory = TempDir::new().unwrap();
+    (Arc::new(ContentCache::open_directory(directory.path()).unwrap()), directory)
+}
+
+fn start_capturing(program: ProgramSpec) -> LocalRunner {
+    let options = RunnerOptions { captures_declared_paths: true, ..RunnerOptions::default() };
+    LocalRunner::new(program, options).unwrap()
+}
+
+fn read_output(runner: &mut LocalRunner) -> String {
+    let status = runner.run_to_exit(TIMEOUT).unwrap();
+    let transcript = runner.get_transcript();
+    assert_eq!(status, ExitStatus::Exited(0), "{}", String::from_utf8_lossy(&transcript.stderr));
+    String::from_utf8(transcript.stdout.clone()).unwrap()
+}
+
+fn list_logged_contents(runner: &LocalRunner) -> Vec<ContentReference> {
+    let (mut reader, mut contents) =
+        (RecordingReader::new(runner.get_recording()).unwrap(), Vec::new());
+    while let Some(entry) = reader.read_entry().unwrap() {
+        contents.extend(Record::decode_bytes(entry.record).unwrap().find_content());
+    }
+    contents
+}
+
+fn replay_recording(runner: &LocalRunner, directories: &[&Path]) -> Result<(), ReplayError> {
+    let directories = directories.iter().map(PathBuf::from).collect();
+    let mut replayer =
+        Replayer::new(runner.get_recording(), LocalHost::new().unwrap(), directories)?;
+    while replayer.replay_step()?.is_some() {}
+    Ok(())
+}
+
+#[test]
+fn captured_paths_look_like_those_of_the_host_whatever_happens_to_them_later() {
+    let fixture = Fixture::new(50);
+    let program = fixture.create_program(&["/usr/bin/python3", "-uc", DESCRIBE_SCRIPT]);
+    let expected =
+        read_output(&mut LocalRunner::new(program.clone(), RunnerOptions::default()).unwrap());
+    assert!(
+        expected.contains("game/moved/49") && !expected.contains("\n./undeclared"),
+        "{expected}"
+    );
+
+    let mut runner = start_capturing(program);
+    fixture.write_file("game/maps/0", "overwritten");
+    fixture.write_file("game/maps/added", "added");
+    fs::rename(fixture.get_path("undeclared"), fixture.get_path("settings")).unwrap();
+    fs::remove_file(fixture.get_path("current")).unwrap();
+    fs::remove_dir_all(fixture.get_path("game/deep")).unwrap();
+    runner.run_until(TIMEOUT, |transcript| !transcript.stdout.is_empty()).unwrap();
+    runner.restore_in_fresh_process().unwrap();
+    fs::remove_dir_all(fixture.0.path()).unwrap();
+    assert_eq!(read_output(&mut runner), expected);
+}
+
+#[test]
+fn the_log_does_not_grow_with_the_number_of_opened_files() {
+    let [few, many] = [3, 3000].map(|map_count| {
+        let fixture = Fixture::new(map_count);
+        let script = "n=0; for map in $0/game/maps/*; do : <$map; n=$((n + 1)); done; echo $n";
+        let mut runner = start_capturing(fixture.create_shell(script));
+        let mut request_count = 0;
+        runner
+            .run_until(TIMEOUT, |transcript| {
+                request_count += usize::from(transcript.status.file_request.is_some());
+                transcript.status.exit_status.is_some()
+            })
+            .unwrap();
+        assert_eq!(read_output(&mut runner), format!("{map_count}\n"));
+        (request_count, list_logged_contents(&runner).len())
+    });
+    assert_eq!(few, many);
+}
+
+#[test]
+fn a_packed_executable_runs_in_a_process_that_is_granted_only_its_tree() {
+    let fixture = Fixture::new(20);
+    fs::copy("/bin/sh", fixture.get_path("game/shell")).unwrap();
+    let shell = fixture.get_path("current/shell").display().to_string();
+    let mut runner = start_capturing(fixture.create_program(&[&shell, "-c", "echo packed"]));
+    assert_eq!(read_output(&mut runner), "packed\n");
+
+    let cache = runner.get_launcher().get_content_cache().clone();
+    let spare = Launcher::new(cache, ContentPolicy::Isolated).unwrap().spawn_process().unwrap();
+    let (trees, files): (Vec<_>, Vec<_>) =
+        list_logged_contents(&runner).into_iter().partition(ContentReference::is_tree);
+    spare.steps.grant_contents(&files);
+    let error = transfer_snapshot(&runner.get_process().snapshots, &spare.snapshots).unwrap_err();
+    assert!(error.to_string().contains("Permission denied"), "{error}");
+    spare.steps.grant_contents(&trees);
+    transfer_snapshot(&runner.get_process().snapshots, &spare.snapshots).unwrap();
+}
+
+#[test]
+fn a_replay_needs_only_the_files_that_the_match_read() {
+    let fixture = Fixture::new(20);
+    let mut runner = start_capturing(fixture.create_shell("read map <$0/game/maps/1; echo $map"));
+    assert_eq!(read_output(&mut runner), "1 1\n");
+    let copies = TempDir::new().unwrap();
+    fs::copy(fixture.get_path("game/maps/1"), copies.path().join("1")).unwrap();
+    fs::remove_dir_all(fixture.0.path()).unwrap();
+
+    replay_recording(&runner, &[copies.path()]).unwrap();
+    let error = replay_recording(&runner, &[]).unwrap_err();
+    let is_named =
+        matches!(&error, ReplayError::MissingContent { path, .. } if path.ends_with("maps/1"));
+    assert!(is_named, "{error}");
+}
+
+#[test]
+fn another_host_builds_the_unchanged_parts_of_a_tree_from_its_own_files() {
+    let fixture = Fixture::new(2);
+    for index in 0..24 {
+        fixture.write_file(&format!("game/textures/{index}"), vec![index; 2 << 20]);
+    }
+    let ((source, _source_directory), (target, _target_directory)) =
+        (create_cache(), create_cache());
+    let tree = fixture.capture_tree(&source, &[]);
+    assert_eq!(fixture.capture_tree(&source, &[]), tree);
+    fixture.write_file("game/textures/7", vec![0xff; 2 << 20]);
+
+    let copy_entry = |content: &ContentReference| {
+        let mut writer = target.begin_insert(content).unwrap();
+        std::io::copy(&mut source.open_content(&content.hash).unwrap(), &mut writer).unwrap();
+        writer.flush().and_then(|()| writer.finish_insert()).unwrap();
+    };
+    copy_entry(&tree);
+    let parts = target.list_tree_parts(&tree).unwrap();
+    let (imported, missing): (Vec<_>, Vec<_>) =
+        parts.iter().partition(|part| target.import_part(part, &Progress::default()));
+    assert!(
+        imported.len() > 2 && missing.len() == 1,
+        "{} parts; missing: {missing:?}",
+        parts.len()
+    );
+    assert!(target.insert_tree(&tree, &parts).is_err() && !target.contains_content(&tree));
+    copy_entry(&missing[0].content);
+    target.insert_tree(&tree, &parts).unwrap();
+    assert!(target.contains_content(&tree));
+
+    // The new version shares all other parts with the old one, and outlives it.
+    let new_tree = fixture.capture_tree(&source, &[]);
+    source.remove_unused(&HashSet::from([new_tree.hash]), Duration::ZERO).unwrap();
+    assert!(source.contains_content(&new_tree) && !source.contains_content(&tree));
+    assert!(imported.iter().all(|part| source.contains_hash(&part.content.hash)));
+    assert!(!source.contains_hash(&missing[0].content.hash));
+    source.remove_unused(&HashSet::new(), Duration::ZERO).unwrap();
+    assert_eq!(fs::read_dir(source.get_directory()).unwrap().count(), 0);
+}
+
+#[test]
+fn hidden_paths_and_special_files_stay_out_of_a_tree() {
+    let fixture = Fixture::new(1);
+    fixture.write_file("game/state/key", "secret-key");
+    let _socket =
+        std::os::unix::net::UnixListener::bind(fixture.get_path("game/secret-socket")).unwrap();
+    let (cache, _directory) = create_cache();
+    let tree = fixture.capture_tree(&cache, &[fixture.get_path("game/state")]);
+    let parts = cache.list_tree_parts(&tree).unwrap();
+    for hash in parts.iter().map(|part| part.content.hash).chain([tree.hash]) {
+        let mut bytes = Vec::new();
+        cache.open_content(&hash).unwrap().read_to_end(&mut bytes).unwrap();
+        assert!(!bytes.windows(6).any(|window| window == b"secret"));
+    }
+    assert_eq!(parts.iter().map(|part| part.members.len().max(1)).sum::<usize>(), 4);
+}
+
+#[test]
+fn system_directories_are_not_copied_but_a_directory_within_them_is() {
+    let (cache, _directory) = create_cache();
+    let read_paths = ["/", "/usr", "/usr/share", "/etc", "/usr/share/common-licenses"];
+    let program = ProgramSpec {
+        read_paths: read_paths.map(String::from).into(),
+        ..ProgramSpec::new("/usr/bin/true", Vec::new())
+    };
+    let files = HostFiles::new(&program, cache, &[]);
+    let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
+    let describe_result = |result: &FileResult| {
+        let FileResult::Declaration(declaration) = result else { panic!("{result:?}") };
+        format!("{} {}", declaration.path.escape_ascii(), declaration.source == PathSource::Host)
+    };
+    let expected = [
+        "/usr/share/common-licenses false",
+        "/usr/share true",
+        "/usr/bin/true false",
+        "/usr/bin true",
+        "/usr true",
+        "/etc true",
+        "/ true",
+    ];
+    assert_eq!(results.iter().map(describe_result).collect::<Vec<_>>(), expected);
+}
