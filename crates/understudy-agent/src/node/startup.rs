@@ -88,7 +88,7 @@ impl Node {
             name: config.name.clone(),
             rack: config.rack.clone(),
             peer_address: config.get_advertised_address(peer_sockets.local_address),
-            player_address: config.get_advertised_address(locator_socket.local_addr()?),
+            player_address: config.get_public_address(locator_socket.local_addr()?),
         };
         let record = HostRecord {
             identity: identity.clone(),
