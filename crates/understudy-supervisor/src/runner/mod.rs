@@ -272,7 +272,11 @@ impl LocalRunner {
         if is_starting {
             self.virtual_time = self.virtual_time + started_at.elapsed();
         }
-        eprint!("{}", self.process.steps.take_diagnostics());
+        let diagnostics = self.process.steps.take_diagnostics();
+        // Even an empty print waits for the lock of standard error, which a blocked log writer holds.
+        if !diagnostics.is_empty() {
+            eprint!("{diagnostics}");
+        }
         self.transcript.apply_output(StepOutput::decode_bytes(&self.output)?)?;
         recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
         self.queue_responses()?;

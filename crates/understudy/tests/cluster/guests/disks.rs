@@ -1,12 +1,17 @@
 //! A hung disk or a blocked log stops no match.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 
+use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat};
+use understudy_bench::testbed::DiskContent;
 use understudy_bench::testbed::disk::DiskHang;
+use understudy_bench::wait::wait_until;
 use understudy_operator::api::MatchInfo;
 use understudy_testing::enter_wrapper;
 
-use super::proxied_match::{Member, ProxiedMatch, build_tcp_server};
+use super::proxied_match::{Member, ProxiedMatch, TIMEOUT, build_tcp_server};
 use crate::harness::TestContext;
 
 fn hang_disk(server: &ProxiedMatch, host: &Option<String>) -> DiskHang {
@@ -73,4 +78,44 @@ async fn declared_files_and_a_failover_need_no_disk() {
     server.testbed.stop_host(primary_index).unwrap();
     assert_eq!(read_file("large").await, format!("{:_>16}", "large"));
     server.assert_no_drift().await;
+}
+
+#[tokio::test]
+async fn agents_whose_log_is_a_full_pipe_fail_over() {
+    let context = TestContext::acquire_context("blocked-log");
+    let mut testbed = context.start_testbed(3).await;
+    let hosts_directory = testbed.get_directory().join("hosts");
+    let log_paths: Vec<_> = testbed
+        .list_hosts()
+        .iter()
+        .map(|it| hosts_directory.join(&it.name).join("agent.log"))
+        .collect();
+    let mut pipes = Vec::new();
+    for (host_index, path) in log_paths.iter().enumerate() {
+        testbed.kill_host(host_index, DiskContent::Empty).unwrap();
+        fs::remove_file(path).unwrap();
+        fs::remove_file(path.with_file_name("pid")).unwrap();
+        mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(OFlags::NONBLOCK.bits() as i32);
+        let mut pipe = options.open(path).unwrap();
+        while pipe.write(&[b'\n'; 4096]).is_ok() {}
+        pipes.push(pipe);
+    }
+    // The testbed reads the logs after a failure and at its end, so they become files again.
+    let restore_logs = async {
+        for path in log_paths {
+            let check_start = async || Ok(fs::metadata(path.with_file_name("pid"))?);
+            wait_until(check_start, TIMEOUT).await.unwrap();
+            fs::remove_file(&path).and_then(|()| fs::write(&path, "")).unwrap();
+        }
+    };
+    tokio::join!(testbed.restart_hosts(), restore_logs).0.unwrap();
+
+    let program = build_tcp_server(&context, "storage_server.py");
+    let mut server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
+    let mut client = server.connect_client().await;
+    assert_eq!(client.fetch_reply("store 1").await, "1");
+    server.fail_host(Member::Primary).await;
+    assert_eq!(client.fetch_reply("store 2").await, "2");
 }
