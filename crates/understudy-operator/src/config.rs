@@ -89,7 +89,7 @@ pub struct HostLimits {
     /// How long the record, output and files of an ended match are kept. The default is 1 hour.
     #[serde(default, with = "humantime_serde")]
     pub retention: Option<Duration>,
-    /// How long the drain that SIGTERM starts may take. The default is 60 s.
+    /// How long the drain that SIGTERM starts may go on after the last replica has left. The default is 60 s.
     #[serde(default, with = "humantime_serde")]
     pub drain_timeout: Option<Duration>,
 }

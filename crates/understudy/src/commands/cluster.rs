@@ -96,7 +96,7 @@ struct LimitArguments {
     /// How long an ended match is kept, such as 1h
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retention: Option<Duration>,
-    /// How long the drain that SIGTERM starts may take, such as 60s
+    /// How long the drain that SIGTERM starts may go on after the last replica has left, such as 60s
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     drain_timeout: Option<Duration>,
 }

@@ -8,11 +8,12 @@ use understudy_network::datagram::{DatagramOpener, DatagramSealer};
 use understudy_network::link::{LinkPool, Priority, TlsIdentity};
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::codec::{decode_value, encode_value};
-use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId};
+use understudy_protocol::ids::{AgentId, ContentHash, Epoch, MatchId, ReplicaId};
 use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::ClusterKey;
+use understudy_supervisor::runner::LocalHost;
 use understudy_testing::assert_success;
 
 use crate::harness::TestContext;
@@ -86,6 +87,8 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         peer_address: info.peer_address,
         player_address: info.peer_address,
     };
+    let runtime_hash =
+        LocalHost::new().unwrap().launcher.get_runtimes().get_embedded_runtime().get_hash();
     let mut random = fastrand::Rng::with_seed(1);
     let mut success_count = 0;
     for _ in 0..600 {
@@ -104,8 +107,10 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         };
         // Most exchanges start with a well-formed request for a seeding or a staging.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..2));
-        let request =
-            encode_value(&(0u8, descriptor, epoch, kind, kind == 0, draw_integer(&mut random)));
+        let request = (0u8, descriptor, epoch, kind, kind == 0, draw_integer(&mut random));
+        // The agent asks itself for an unknown runtime, and is refused.
+        let hash = if epoch == 2 { ContentHash([0; 32]) } else { runtime_hash };
+        let request = encode_value(&(request, hash, &target));
         let request = (random.u8(..8) != 0).then_some(request);
         for frame in request.into_iter().chain([(); 6].map(|()| draw_frame(&mut random))) {
             // The agent closes the link after a refusal.
