@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use tokio::sync::Mutex;
 use understudy_supervisor::runner::probe_host;
 
@@ -15,29 +15,43 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// The interval between checks while the host has a fault.
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The time after which a check has failed, such as on a hung disk.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Held by the thread that runs the test program, even past `CHECK_TIMEOUT`. All checks use one
+/// directory, and a hung one must not accumulate threads.
+static PROBE_LOCK: Mutex<()> = Mutex::const_new(());
+
 /// Runs a test program as a match, and restores its snapshots. The error names the cause.
 pub(crate) async fn run_test_program(state_directory: &Path) -> anyhow::Result<()> {
     let directory = state_directory.join("probe");
-    tokio::task::spawn_blocking(move || probe_host(&directory)).await?.with_context(|| {
-        format!("a test program in state_directory {} failed", state_directory.display())
-    })
+    let probe = async {
+        let guard = PROBE_LOCK.lock().await;
+        let task = tokio::task::spawn_blocking(move || {
+            let _guard = guard;
+            probe_host(&directory)
+        });
+        anyhow::Ok(task.await??)
+    };
+    let result = tokio::time::timeout(CHECK_TIMEOUT, probe).await;
+    result.unwrap_or_else(|_| Err(anyhow!("it did not end within {CHECK_TIMEOUT:?}"))).with_context(
+        || format!("a test program in state_directory {} failed", state_directory.display()),
+    )
 }
 
 pub(crate) struct HostChecker {
-    /// Locked during a check, since all checks use one directory.
-    state_directory: Mutex<PathBuf>,
+    state_directory: PathBuf,
     membership: Membership,
 }
 
 impl HostChecker {
     pub fn new(state_directory: PathBuf, membership: Membership) -> Self {
-        Self { state_directory: Mutex::new(state_directory), membership }
+        Self { state_directory, membership }
     }
 
     /// Runs the test program, publishes the result, and returns the fault if there is one.
     pub async fn check_host(&self) -> Option<String> {
-        let state_directory = self.state_directory.lock().await;
-        let fault = run_test_program(&state_directory).await.err().map(|it| format!("{it:#}"));
+        let fault = run_test_program(&self.state_directory).await.err().map(|it| format!("{it:#}"));
         self.membership.set_fault(FaultSource::Processes, fault.clone());
         fault
     }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_core::detector::{Detector, PeerHealth};
 use understudy_core::placement::{
-    HostSummary, Placement, PlacementRequest, Purpose, RebalanceAdvice,
+    HostSummary, MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice,
 };
 use understudy_network::link::LinkPool;
 use understudy_protocol::ids::AgentId;
@@ -214,6 +214,7 @@ impl Membership {
     /// Returns when `agent`, which has failed, was last heard, or else when its liveness record was first missed.
     pub fn find_failure_time(&self, agent: AgentId) -> Option<HostTime> {
         self.get_last_heard(agent)
+            .or_else(|| self.work.shared.lock_placement().get_expiry_time(agent))
     }
 
     /// Sets the load that other hosts see, and that placement counts for this one.
@@ -316,6 +317,11 @@ impl Membership {
         shared.lock_placement().choose_host(read_host_time(), request)
     }
 
+    /// Returns whether a new match on this host leaves the room that is reserved for the loss of a rack.
+    pub fn admits_pinned_match(&self, memory_bytes: u64) -> bool {
+        self.work.shared.lock_placement().admits_pinned_match(memory_bytes)
+    }
+
     /// Returns a host of this cell for a new match that an agent of another cell has admitted.
     pub fn choose_cell_primary(&self, request: &PlacementRequest) -> Option<HostIdentity> {
         self.work.shared.lock_placement().choose_cell_primary(read_host_time(), request)
@@ -336,9 +342,19 @@ impl Membership {
         self.work.shared.lock_placement().is_in_cell(agent)
     }
 
-    /// Returns the move that would even out the load of the cell, at most about every 2 s.
-    pub fn advise_rebalance(&self) -> Option<RebalanceAdvice> {
-        self.work.shared.lock_placement().advise_rebalance(read_host_time())
+    /// Returns the `read_host_time` before which [`Self::advise_rebalance`] advises nothing.
+    pub fn get_next_rebalance_time(&self) -> HostTime {
+        self.work.shared.lock_cached_placement().get_next_rebalance_time()
+    }
+
+    /// Returns the move of one of `members` that would even out the load of the cell.
+    pub fn advise_rebalance(&self, members: &[MovableMember]) -> Option<RebalanceAdvice> {
+        self.work.shared.lock_placement().advise_rebalance(read_host_time(), members)
+    }
+
+    /// Records the end of the advised move.
+    pub fn complete_move(&self) {
+        self.work.shared.lock_cached_placement().complete_move(read_host_time());
     }
 }
 

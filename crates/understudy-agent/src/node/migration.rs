@@ -1,17 +1,15 @@
-//! Planned moves: one replica, all replicas of the host, and slow rebalancing.
+//! Planned moves: one replica, or all replicas of the host.
 
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::time::MissedTickBehavior;
-use understudy_core::detector::PeerHealth;
-use understudy_core::placement::RebalanceAdvice;
 use understudy_core::replica::{ReplicaEvent, Role};
 use understudy_protocol::ids::MatchId;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{Command, Slot, collect_from_replicas};
+use crate::shard::{Command, collect_from_replicas};
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,31 +35,6 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// could still choose this host, which accepts seedings for the sake of repairs.
 const DRAIN_ANNOUNCEMENT_TIME: Duration = Duration::from_millis(250);
 
-const REBALANCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Returns whether moving the member in `slot` follows `advice`.
-fn is_movable(slot: &Slot, advice: &RebalanceAdvice) -> bool {
-    let replica = &slot.replica;
-    let Some(peer) = replica
-        .get_peer()
-        .filter(|_| replica.is_protected() && !replica.get_descriptor().is_pinned)
-    else {
-        return false;
-    };
-    match advice {
-        RebalanceAdvice::ShedPrimary { successors, target } => {
-            replica.get_role() == Role::Primary
-                && successors.contains(&peer.host.agent)
-                && peer.host.rack != target.rack
-        }
-        RebalanceAdvice::ShedBackup { target } => {
-            replica.get_role() == Role::Backup && peer.host.rack != target.rack
-        }
-    }
-}
-
 fn compute_move_interval(replica_count: usize, drain_timeout: Duration) -> Duration {
     let pacing_time = MAX_DRAIN_PACING_TIME.min(drain_timeout / 2);
     pacing_time.div_f64(replica_count.max(1) as f64).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL)
@@ -79,35 +52,6 @@ fn pace_moves(match_ids: Vec<MatchId>, drain_timeout: Duration) -> impl Stream<I
 }
 
 impl Node {
-    /// Makes the moves that placement advises, one at a time.
-    pub(super) async fn run_rebalancer(self) {
-        loop {
-            tokio::time::sleep(REBALANCE_POLL_INTERVAL).await;
-            let Some(advice) = self.host.membership.advise_rebalance() else { continue };
-            let (RebalanceAdvice::ShedPrimary { target, .. }
-            | RebalanceAdvice::ShedBackup { target }) = advice.clone();
-            let find_movable = move |slot: &Slot| {
-                is_movable(slot, &advice).then(|| slot.replica.get_descriptor().id)
-            };
-            let movable: Vec<_> = collect_from_replicas(&self.host, find_movable)
-                .await
-                .into_iter()
-                .flatten()
-                .collect();
-            let membership = self.host.membership.clone();
-            let target_failure = async move {
-                while membership.get_health(target.agent) != PeerHealth::Failed {
-                    tokio::time::sleep(TARGET_POLL_INTERVAL).await;
-                }
-            };
-            if let Some(id) = fastrand::choice(movable)
-                && let Err(error) = self.migrate_until(id, Some(target.name), target_failure).await
-            {
-                tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
-            }
-        }
-    }
-
     /// Moves the member of the match away from this host, and returns when it has left. A primary hands
     /// over to its backup. The new backup goes to `target_host`, if that is given.
     pub async fn migrate_replica(
@@ -119,7 +63,7 @@ impl Node {
     }
 
     /// Does the same, and withdraws the request when `target_failure` completes.
-    async fn migrate_until(
+    pub(super) async fn migrate_until(
         &self,
         id: MatchId,
         target_host: Option<String>,

@@ -4,6 +4,7 @@ mod commands;
 mod drain_report;
 mod errors;
 mod migration;
+mod rebalancer;
 mod results;
 mod startup;
 
@@ -138,6 +139,13 @@ impl Node {
             |reason| StartError::NoCapacity(format!("host {:?} is {reason}", host.identity.name));
         if host.membership.get_local_record().is_cordoned {
             return Err(refuse("cordoned"));
+        }
+        // Placement has admitted any other match already.
+        if descriptor.is_pinned
+            && !host.membership.admits_pinned_match(descriptor.memory_request_bytes)
+        {
+            let reason = "the cluster has no room beyond the reserve for the loss of a rack";
+            return Err(StartError::NoCapacity(reason.into()));
         }
         let reservation = host
             .load

@@ -71,8 +71,8 @@ impl Demand {
 
 /// Returns whether the running `hosts` of one compatibility class admit a match that requests
 /// `memory_bytes`. Every match must have a backup in another rack, also after the loss of any one
-/// rack. Where only one rack remains, each of its hosts counts as a rack. Nothing is reserved for
-/// a loss that leaves fewer than two hosts, since no match can be repaired then.
+/// rack. Where only one rack remains, each of its hosts counts as a rack. Nothing is reserved
+/// where fewer than two hosts remain, since no match can be repaired then.
 pub(super) fn admits_match(hosts: &[&Host], memory_bytes: u64) -> bool {
     let demand = Demand::new(hosts, memory_bytes);
     let mut racks: BTreeMap<u64, Vec<FailureDomain>> = BTreeMap::new();
@@ -95,7 +95,7 @@ pub(super) fn admits_match(hosts: &[&Host], memory_bytes: u64) -> bool {
         remainder.len() < 2 || demand.fits_domains(&remainder)
     };
     // The worst loss for any rack is that of the largest other one.
-    domains.len() >= 2 && demand.fits_domains(&domains) && (0..2).all(fits_after_loss)
+    domains.len() < 2 || (demand.fits_domains(&domains) && (0..2).all(fits_after_loss))
 }
 
 fn sum_domains(domains: &[FailureDomain]) -> FailureDomain {

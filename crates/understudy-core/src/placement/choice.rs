@@ -43,7 +43,7 @@ impl Purpose {
     }
 
     /// Returns whether `host` may be chosen at all.
-    fn allows_host(self, host: &Host) -> bool {
+    pub(super) fn allows_host(self, host: &Host) -> bool {
         !host.is_unusable()
             && match self {
                 Self::Primary | Self::FirstBackup => !host.is_cordoned(),
@@ -78,7 +78,7 @@ impl Placement {
         }
         let mut random = self.random.fork();
         let candidates = self.list_replica_candidates(now, request);
-        let host = if request.purpose != Purpose::Spare && now >= self.repairs_end_at {
+        let host = if now >= self.repairs_end_at {
             sample_for_balance(&mut random, &candidates, request.purpose)
         } else {
             sample_for_burst(&mut random, &candidates, request.purpose)
@@ -98,6 +98,13 @@ impl Placement {
         let candidates = self.select_primary_hosts(now, request, &hosts);
         let host = sample_for_balance(&mut random, &candidates, request.purpose)?;
         self.record_choice(now, request, host.record.identity.agent)
+    }
+
+    /// Returns whether a new match on this host, which the operator has chosen, leaves the room that
+    /// is reserved for the loss of a rack.
+    pub fn admits_pinned_match(&self, memory_bytes: u64) -> bool {
+        let hosts = self.list_running_hosts(self.list_compatible_hosts());
+        admits_match(&hosts.into_iter().map(|(host, _)| host).collect::<Vec<_>>(), memory_bytes)
     }
 
     fn choose_primary(
@@ -216,13 +223,13 @@ impl Placement {
         ]
     }
 
-    /// Returns whether so many partners are avoided that the others would be overloaded if they
-    /// received every choice. That follows the start of this agent, its packet loss, or many pauses.
+    /// Returns whether over a third of the partners are avoided, so that the others would be
+    /// overloaded if they received every choice. That follows the start of this agent, its packet loss, or many pauses.
     pub(super) fn is_avoidance_general(&self, now: HostTime) -> bool {
         let partners = (self.list_partner_hosts())
             .filter(|host| host.report.is_none_or(|report| report.health != PeerHealth::Failed));
         let (avoided, others): (Vec<_>, Vec<_>) = partners.partition(|host| host.is_avoided(now));
-        avoided.len() > others.len()
+        avoided.len() * 2 > others.len()
     }
 
     /// Returns those of `hosts` that have not failed, with their health.

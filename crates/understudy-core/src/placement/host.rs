@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 use understudy_protocol::heartbeat::HostStatus;
+use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
@@ -148,8 +149,8 @@ impl Host {
         (self.class_key, self.cell_index)
     }
 
-    pub(super) fn get_rack(&self) -> &str {
-        &self.record.identity.rack
+    pub(super) fn get_agent(&self) -> AgentId {
+        self.record.identity.agent
     }
 
     pub(super) fn has_liveness(&self) -> bool {
@@ -199,20 +200,21 @@ impl Host {
         self.record.replica_capacity.max(1).into()
     }
 
-    /// Returns the expected use of the scarcer of memory and the capacity for `purpose`. Primaries
-    /// and spares each have half the replica capacity as their scale.
+    /// Returns the expected use of the scarcer of memory and the capacity for `purpose`. A third
+    /// of the processes of a balanced host are primaries, and two thirds are replicas. A spare goes
+    /// by all processes, since failures rotate the roles and every role costs about the same CPU.
     pub(super) fn get_utilization(&self, purpose: Purpose) -> f64 {
         let load = self.expected_load;
         let count = match purpose {
-            Purpose::Primary => u64::from(load.primary_count) * 2,
+            Purpose::Primary => f64::from(load.primary_count) * 2.0,
             Purpose::FirstBackup | Purpose::MigratedBackup | Purpose::Backup => {
-                count_replicas(load)
+                count_replicas(load) as f64
             }
-            Purpose::Spare => u64::from(load.spare_count) * 2,
+            Purpose::Spare => count_processes(load) as f64 / 1.5,
         };
         let memory_share =
             load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;
-        (count as f64 / self.get_capacity()).max(memory_share)
+        (count / self.get_capacity()).max(memory_share)
     }
 
     /// Returns the expected number of free replica slots, and at least 1.

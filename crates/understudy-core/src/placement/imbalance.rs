@@ -1,4 +1,4 @@
-//! Finds the hosts of a cell whose load calls for a move.
+//! Measures how far the hosts of a cell are from its mean, and what a move would gain.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,110 +6,182 @@ use std::time::Duration;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::time::HostTime;
 
-use super::host::{Host, count_replicas};
+use super::host::{Host, count_processes, count_replicas};
 
 /// A host within this fraction of the mean of its cell is balanced.
 const TOLERANCE: f64 = 0.05;
 
-/// Starts and ends alone vary a count by this much. It is tolerated up to `MAX_TOLERANCE` of the mean.
-const NOISE_COUNT: f64 = 2.0;
+/// The noise of starts and ends is tolerated up to this fraction of the mean.
 const MAX_TOLERANCE: f64 = 0.1;
 
-/// How long a host must be outside the tolerance. New matches correct a shorter imbalance.
-const IMBALANCE_DURATION: Duration = Duration::from_secs(10);
+/// Starts and ends do not cause a deviation beyond this many times the tolerance and the noise.
+const SEVERE_DEVIATION_FACTOR: f64 = 3.0;
 
-/// The fraction of the deficit of a host that its balanced partners together fill in one interval.
-/// They decide from the same loads, so each moves a replica only with a matching probability.
-const REFILL_FRACTION: f64 = 0.5;
+/// The fraction of the deviation of a host that its partners together correct in one poll. They
+/// decide from the same loads, so each moves a replica only with a matching probability.
+const CORRECTION_FRACTION: f64 = 0.5;
 
-/// The smallest difference between two hosts, in replicas, that a move reduces.
+/// The smallest difference between two hosts that a move reduces.
 const MIN_DIFFERENCE: f64 = 2.0;
 
 /// The same where one replica exceeds `MAX_TOLERANCE`, so that exact balance is not worth a freeze.
 const MIN_LIGHT_LOAD_DIFFERENCE: f64 = 4.0;
 
 /// What is balanced.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LoadMetric {
     Primaries,
+    /// Primaries and backups.
     Replicas,
+    /// Primaries, backups and spares. No change of roles affects it.
+    Processes,
 }
 
 impl LoadMetric {
-    fn get_count(self, host: &Host) -> f64 {
+    const ALL: [Self; 3] = [Self::Primaries, Self::Replicas, Self::Processes];
+
+    /// Returns how much starts and ends alone vary the count.
+    fn get_noise_count(self) -> f64 {
         match self {
-            Self::Primaries => host.get_expected_load().primary_count.into(),
-            Self::Replicas => count_replicas(host.get_expected_load()) as f64,
+            Self::Primaries | Self::Replicas => 2.0,
+            Self::Processes => 3.0,
         }
     }
 
-    /// Estimates the partners that can pass something to `host`. A primary can pass only to its
-    /// backup, and about half of the hosts have one to spare.
-    fn estimate_donor_count(self, host: &Host, partner_count: usize) -> f64 {
-        let backup_count = f64::from(host.get_expected_load().backup_count);
+    fn get_count(self, host: &Host) -> f64 {
+        let load = host.get_expected_load();
         match self {
-            Self::Primaries => (partner_count as f64).min(backup_count / 2.0),
-            Self::Replicas => partner_count as f64,
+            Self::Primaries => load.primary_count.into(),
+            Self::Replicas => count_replicas(load) as f64,
+            Self::Processes => count_processes(load) as f64,
         }
     }
 }
 
-/// Follows the imbalance of one metric in the local cell.
-#[derive(Debug)]
-pub(super) struct ImbalanceTracker {
+/// One unit of `metric` that a move passes from one host to another.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LoadShift {
+    pub metric: LoadMetric,
+    pub source: AgentId,
+    pub target: AgentId,
+}
+
+/// The distance of one host from its share of one metric.
+#[derive(Debug, Clone, Copy)]
+struct Deviation {
     metric: LoadMetric,
-    /// The hosts that are outside the tolerance.
-    unbalanced_since: BTreeMap<AgentId, HostTime>,
+    /// The share of the host, in proportion to its capacity.
+    mean: f64,
+    excess: f64,
+    /// Since when the host has been outside the tolerance, on this side of the mean.
+    unbalanced_since: Option<HostTime>,
+}
+
+impl Deviation {
+    fn get_tolerance(&self) -> f64 {
+        self.metric.get_noise_count().clamp(TOLERANCE * self.mean, MAX_TOLERANCE * self.mean)
+    }
+
+    fn is_severe(&self) -> bool {
+        self.excess.abs()
+            > SEVERE_DEVIATION_FACTOR * self.get_tolerance().max(self.metric.get_noise_count())
+    }
+}
+
+/// How long a host must be unbalanced before a move corrects it.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct CorrectionDelay {
+    pub mild: Duration,
+    pub severe: Duration,
+}
+
+/// Follows the imbalance of the local cell.
+#[derive(Debug, Default)]
+pub(super) struct ImbalanceTracker {
+    deviations: BTreeMap<(LoadMetric, AgentId), Deviation>,
+    measured_at: HostTime,
+    /// The smallest deviation of another host that this one corrects until the next measurement.
+    drawn_deviation: f64,
 }
 
 impl ImbalanceTracker {
-    pub(super) fn new(metric: LoadMetric) -> Self {
-        Self { metric, unbalanced_since: BTreeMap::new() }
-    }
-
-    /// Records the current loads, and returns the partners to which `local_host` may pass a replica:
-    /// one of the two is unbalanced, and the other is at the mean or on the other side of it.
-    pub(super) fn draw_recipients<'a>(
+    /// Records the current loads of `hosts`, among which the load is balanced.
+    pub(super) fn measure_hosts(
         &mut self,
         now: HostTime,
         random: &mut fastrand::Rng,
-        local_host: &Host,
-        partners: &[&'a Host],
-    ) -> Vec<&'a Host> {
-        let count_host = |host: &Host| self.metric.get_count(host);
-        let list_cell = || partners.iter().copied().chain([local_host]);
-        let mean_share = list_cell().map(count_host).sum::<f64>()
-            / list_cell().map(Host::get_capacity).sum::<f64>();
-        let get_mean = |host: &Host| mean_share * host.get_capacity();
-        let get_excess = |host: &Host| count_host(host) - get_mean(host);
-        let get_tolerance = |mean: f64| NOISE_COUNT.clamp(TOLERANCE * mean, MAX_TOLERANCE * mean);
-        self.unbalanced_since = list_cell()
-            .filter(|host| get_excess(host).abs() > get_tolerance(get_mean(host)))
-            .map(|host| host.record.identity.agent)
-            .map(|agent| (agent, self.unbalanced_since.get(&agent).copied().unwrap_or(now)))
-            .collect();
-        let is_unbalanced = |host: &Host| {
-            let since = self.unbalanced_since.get(&host.record.identity.agent);
-            since.is_some_and(|&since| now - since >= IMBALANCE_DURATION)
-        };
+        hosts: &[&Host],
+    ) {
+        let previous_deviations = std::mem::take(&mut self.deviations);
+        let total_capacity: f64 = hosts.iter().map(|host| host.get_capacity()).sum();
+        for metric in LoadMetric::ALL {
+            let total_count: f64 = hosts.iter().map(|host| metric.get_count(host)).sum();
+            for host in hosts {
+                let key = (metric, host.record.identity.agent);
+                let mean = total_count * host.get_capacity() / total_capacity;
+                let excess = metric.get_count(host) - mean;
+                let mut deviation = Deviation { metric, mean, excess, unbalanced_since: None };
+                if excess.abs() > deviation.get_tolerance() {
+                    let previous =
+                        previous_deviations.get(&key).filter(|it| it.excess * excess > 0.0);
+                    deviation.unbalanced_since =
+                        previous.and_then(|it| it.unbalanced_since).or(Some(now));
+                }
+                self.deviations.insert(key, deviation);
+            }
+        }
+        self.measured_at = now;
+        self.drawn_deviation = random.f64() * (hosts.len() - 1) as f64 / CORRECTION_FRACTION;
+    }
 
-        let has_light_load = MAX_TOLERANCE * get_mean(local_host) < 1.0;
-        let min_difference =
-            if has_light_load { MIN_LIGHT_LOAD_DIFFERENCE } else { MIN_DIFFERENCE };
-        let random_fraction = random.f64();
-        let is_drawn = |host: &Host| {
-            let donor_count = self.metric.estimate_donor_count(host, partners.len());
-            random_fraction * donor_count < -get_excess(host) * REFILL_FRACTION
+    /// Returns whether any measured host is outside the tolerance.
+    pub(super) fn has_unbalanced_host(&self) -> bool {
+        self.deviations.values().any(|deviation| deviation.unbalanced_since.is_some())
+    }
+
+    /// Returns whether `shift` corrects a host that has been unbalanced for `delay`.
+    pub(super) fn is_correction(
+        &self,
+        shift: LoadShift,
+        local_agent: AgentId,
+        delay: CorrectionDelay,
+    ) -> bool {
+        let (Some(source), Some(target)) = self.find_deviations(shift) else { return false };
+        let min_difference = match MAX_TOLERANCE * source.mean < 1.0 {
+            true => MIN_LIGHT_LOAD_DIFFERENCE,
+            false => MIN_DIFFERENCE.max(source.get_tolerance().min(target.get_tolerance())),
         };
-        let local_excess = get_excess(local_host);
-        let is_recipient = |host: &&Host| {
-            let excess = get_excess(host);
-            local_excess > -1.0
-                && excess < 1.0
-                // The constant absorbs rounding errors.
-                && local_excess - excess + 1e-6 >= min_difference
-                && (is_unbalanced(local_host) || (is_unbalanced(host) && is_drawn(host)))
+        let is_due = |deviation: &Deviation| {
+            let delay = if deviation.is_severe() { delay.severe } else { delay.mild };
+            deviation.unbalanced_since.is_some_and(|since| self.measured_at - since >= delay)
         };
-        partners.iter().copied().filter(is_recipient).collect()
+        // Only this agent moves the members of this host, so their moves need no draw.
+        let min_excess = if shift.source == local_agent { 0.0 } else { self.drawn_deviation };
+        // The constant absorbs rounding errors.
+        source.excess - target.excess + 1e-6 >= min_difference
+            && ((is_due(source) && source.excess > min_excess)
+                || (is_due(target) && -target.excess > self.drawn_deviation))
+    }
+
+    /// Returns whether `shift` would leave its source below the tolerance.
+    pub(super) fn causes_deficit(&self, shift: LoadShift) -> bool {
+        self.find_deviations(shift)
+            .0
+            .is_some_and(|source| source.excess - 1.0 < -source.get_tolerance())
+    }
+
+    /// Returns by how much `shift` lowers the sum of `excess² / mean` over all hosts and metrics.
+    /// Moves that each lower it cannot form a cycle.
+    pub(super) fn compute_gain(&self, shift: LoadShift) -> f64 {
+        let compute_host_gain = |deviation: Option<&Deviation>, change: f64| {
+            deviation.map_or(0.0, |it| -(2.0 * change * it.excess + 1.0) / it.mean.max(1.0))
+        };
+        let (source, target) = self.find_deviations(shift);
+        compute_host_gain(source, -1.0) + compute_host_gain(target, 1.0)
+    }
+
+    fn find_deviations(&self, shift: LoadShift) -> (Option<&Deviation>, Option<&Deviation>) {
+        let find_deviation = |agent| self.deviations.get(&(shift.metric, agent));
+        (find_deviation(shift.source), find_deviation(shift.target))
     }
 }

@@ -10,6 +10,7 @@ mod choice;
 mod host;
 mod imbalance;
 mod rebalance;
+mod rebalance_schedule;
 mod refusal;
 mod sampling;
 
@@ -25,9 +26,9 @@ use understudy_protocol::time::HostTime;
 use self::cell_choice::CellChooser;
 pub use self::choice::{PlacementRequest, Purpose};
 use self::host::Host;
-use self::imbalance::{ImbalanceTracker, LoadMetric};
-pub use self::rebalance::RebalanceAdvice;
-use self::rebalance::RebalanceSchedule;
+use self::imbalance::ImbalanceTracker;
+pub use self::rebalance::{MovableMember, RebalanceAdvice};
+use self::rebalance_schedule::RebalanceSchedule;
 pub use self::refusal::{RefusalReason, find_refusal_reason};
 use crate::detector::{Detector, PeerHealth, PeerReport};
 
@@ -75,8 +76,7 @@ pub struct Placement {
     /// Until when a choice of a backup is presumed to be one of a burst of repairs.
     repairs_end_at: HostTime,
     rebalance_schedule: RebalanceSchedule,
-    primary_imbalance: ImbalanceTracker,
-    replica_imbalance: ImbalanceTracker,
+    imbalance: ImbalanceTracker,
     random: fastrand::Rng,
 }
 
@@ -100,8 +100,7 @@ impl Placement {
             observed_agents: Vec::new(),
             repairs_end_at: now,
             rebalance_schedule: RebalanceSchedule::new(now),
-            primary_imbalance: ImbalanceTracker::new(LoadMetric::Primaries),
-            replica_imbalance: ImbalanceTracker::new(LoadMetric::Replicas),
+            imbalance: ImbalanceTracker::default(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -272,7 +271,7 @@ impl Placement {
                     self.repairs_end_at = now + REPAIR_DURATION;
                     self.rebalance_schedule.handle_failure(now, host);
                 }
-                (true, false) => self.rebalance_schedule.handle_recovery(now, agent),
+                (true, false) => self.rebalance_schedule.handle_recovery(agent),
                 _ => {}
             }
         }
@@ -282,6 +281,11 @@ impl Placement {
     /// would have renewed it, and no scan has found it since.
     pub fn has_earlier_expiry(&self, now: HostTime, agent: AgentId) -> bool {
         self.hosts.get(&agent).is_some_and(|host| host.has_earlier_expiry(now))
+    }
+
+    /// Returns when a scan first missed the liveness record of `agent`, unless one has found it since.
+    pub fn get_expiry_time(&self, agent: AgentId) -> Option<HostTime> {
+        self.hosts.get(&agent)?.liveness_missing_since
     }
 
     /// Returns the index of the cell of this host, and the number of cells of its compatibility class.

@@ -1,133 +1,257 @@
-//! Advice to move one replica from this host to a less loaded partner.
+//! Advice to move one member of a match away from this host.
+//!
+//! In a move the other member is primary, the target is backup, and this host holds the spare. If
+//! the target held the spare, that is only a change of roles. Any other target needs a copy of the
+//! match, and the former spare is dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::HostTime;
 
-use super::host::{Host, count_replicas};
-use super::sampling::sample_for_balance;
+use super::host::Host;
+use super::imbalance::{CorrectionDelay, LoadMetric, LoadShift};
 use super::{Placement, Purpose};
 
-/// No advice is given for this long after the start or after a failure in the cell, so that
-/// rebalancing does not compete with repairs and restaging.
-const SETTLING_TIME: Duration = Duration::from_secs(30);
+/// New matches correct a mild imbalance that is shorter than this.
+const IMBALANCE_DURATION: Duration = Duration::from_secs(10);
 
-/// A failed host that answers again was paused. It still has the pages of its matches, so restaging
-/// is short, and its failure delays rebalancing only until this long after its recovery.
-const RECOVERY_SETTLING_TIME: Duration = Duration::from_secs(5);
+const ROLE_CHANGE_DELAY: CorrectionDelay =
+    CorrectionDelay { mild: IMBALANCE_DURATION, severe: Duration::ZERO };
+const COPY_DELAY: CorrectionDelay =
+    CorrectionDelay { mild: IMBALANCE_DURATION, severe: IMBALANCE_DURATION };
 
-/// The mean interval between two moves from one host.
-const MEAN_MOVE_INTERVAL_MILLISECONDS: u64 = 2000;
+/// A copy corrects primaries or replicas only once changes of roles have had this time to do so.
+const ROLE_CORRECTION_TIME: Duration = Duration::from_secs(60);
+const ROLE_COPY_DELAY: CorrectionDelay =
+    CorrectionDelay { mild: ROLE_CORRECTION_TIME, severe: ROLE_CORRECTION_TIME };
 
-/// One move. The caller ignores the advice if none of its matches fits.
+/// The number of random targets that are considered for the copy of each member.
+const COPY_TARGET_COUNT: usize = 4;
+
+/// A protected member on this host that the rebalancer may move.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum RebalanceAdvice {
-    /// Hand a primary over to its backup, which then seeds a new backup on `target`.
-    ShedPrimary {
-        /// Agents with too few primaries, outside the rack of `target`. The backup of the match must
-        /// be on one of them.
-        successors: Vec<AgentId>,
-        /// The host for the new backup.
-        target: HostIdentity,
-    },
-    /// Have a backup on this host, whose primary is outside the rack of `target`, replaced.
-    ShedBackup {
-        /// The host for the new backup.
-        target: HostIdentity,
-    },
+pub struct MovableMember {
+    /// Whether it is the primary.
+    pub is_primary: bool,
+    /// The agent of the other member.
+    pub peer: AgentId,
+    /// The name of the host of the spare, if that is ready.
+    pub spare_host: Option<String>,
+    /// The memory that the match reserves on each host.
+    pub memory_bytes: u64,
 }
 
-/// The times at which this host may advise a move.
-#[derive(Debug)]
-pub(super) struct RebalanceSchedule {
-    next_move_at: HostTime,
-    /// The end of the settling time of each watched host that has failed lately.
-    settled_at: BTreeMap<AgentId, HostTime>,
+/// One move.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RebalanceAdvice {
+    /// The index of the member that leaves.
+    pub member_index: usize,
+    /// The host of the new backup.
+    pub target: HostIdentity,
+    /// Whether `target` holds the spare, so that nothing is copied.
+    pub is_role_change: bool,
 }
 
-impl RebalanceSchedule {
-    pub(super) fn new(now: HostTime) -> Self {
-        Self { next_move_at: now + SETTLING_TIME, settled_at: BTreeMap::new() }
+/// Why a move is made, in increasing order of priority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MoveReason {
+    /// Primaries or replicas are uneven, and changes of roles have not corrected that.
+    CopyForRoles,
+    /// Primaries or replicas are uneven.
+    RoleChange,
+    /// Processes are uneven. Copies have their own interval, so changes of roles go on between them.
+    CopyForProcesses,
+    /// A repair that found no other room has left both members in one rack.
+    SharedRack,
+}
+
+/// A move that is under consideration.
+#[derive(Clone, Copy)]
+struct Move<'a> {
+    member_index: usize,
+    member: &'a MovableMember,
+    local: &'a Host,
+    peer: &'a Host,
+    spare: Option<&'a Host>,
+    target: &'a Host,
+}
+
+impl Move<'_> {
+    fn is_role_change(&self) -> bool {
+        self.spare.is_some_and(|spare| spare.get_agent() == self.target.get_agent())
     }
 
-    /// A host without replicas causes no repair, so one that keeps failing delays nothing.
-    pub(super) fn handle_failure(&mut self, now: HostTime, host: &Host) {
-        self.settled_at.retain(|_, settled_at| now < *settled_at);
-        if count_replicas(host.get_reported_load()) > 0 {
-            self.settled_at.insert(host.record.identity.agent, now + SETTLING_TIME);
-        }
+    /// Returns whether the target has room, and the match ends in at least as many racks as before.
+    fn is_possible(&self) -> bool {
+        let count_racks = |third: Option<&Host>| {
+            let hosts = [self.local, self.peer].into_iter().chain(third);
+            hosts.map(|host| host.rack_key).collect::<BTreeSet<_>>().len()
+        };
+        let memory_bytes = if self.is_role_change() { 0 } else { self.member.memory_bytes };
+        self.target.get_agent() != self.peer.get_agent()
+            && self.target.has_room(
+                self.target.get_expected_load(),
+                Purpose::MigratedBackup,
+                memory_bytes,
+            )
+            && count_racks(Some(self.target)) >= count_racks(self.spare)
     }
 
-    pub(super) fn handle_recovery(&mut self, now: HostTime, agent: AgentId) {
-        if let Some(settled_at) = self.settled_at.get_mut(&agent) {
-            *settled_at = (now + RECOVERY_SETTLING_TIME).min(*settled_at);
-        }
-    }
-
-    /// Returns whether a move is due, and schedules the next one if so.
-    fn take_turn(&mut self, now: HostTime, random: &mut fastrand::Rng) -> bool {
-        let is_due = self.settled_at.values().chain([&self.next_move_at]).all(|&time| now >= time);
-        if is_due {
-            let interval = MEAN_MOVE_INTERVAL_MILLISECONDS;
-            self.next_move_at =
-                now + Duration::from_millis(random.u64(interval / 2..interval * 3 / 2));
-        }
-        is_due
+    fn list_shifts(&self) -> impl Iterator<Item = LoadShift> {
+        let create_shift = |metric, source: &Host, target: &Host| LoadShift {
+            metric,
+            source: source.get_agent(),
+            target: target.get_agent(),
+        };
+        let dropped_spare = self.spare.filter(|_| !self.is_role_change());
+        [
+            self.member
+                .is_primary
+                .then(|| create_shift(LoadMetric::Primaries, self.local, self.peer)),
+            Some(create_shift(LoadMetric::Replicas, self.local, self.target)),
+            dropped_spare.map(|spare| create_shift(LoadMetric::Processes, spare, self.target)),
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 
 impl Placement {
-    /// Returns the move that this host should make now, if any. It limits its own rate, and is
-    /// called about every second.
-    pub fn advise_rebalance(&mut self, now: HostTime) -> Option<RebalanceAdvice> {
-        let local_host = &self.hosts[&self.local_agent];
-        let partners: Vec<_> = (self.partners.iter().filter_map(|agent| self.hosts.get(agent)))
-            .filter(|host| {
-                host.is_heard()
-                    && !host.is_cordoned()
-                    && !host.is_unusable()
-                    && !host.is_avoided(now)
-            })
-            .collect();
-        let mut random = self.random.fork();
-        let [successors, mut targets] = [&mut self.primary_imbalance, &mut self.replica_imbalance]
-            .map(|tracker| tracker.draw_recipients(now, &mut random, local_host, &partners));
-        if !self.rebalance_schedule.take_turn(now, &mut random) {
+    /// Returns the time before which [`Self::advise_rebalance`] advises nothing.
+    pub fn get_next_rebalance_time(&self) -> HostTime {
+        self.rebalance_schedule.get_next_turn()
+    }
+
+    /// Returns the move that this host should make now, if any. The caller makes one move at a time,
+    /// and calls [`Self::complete_move`] after each.
+    pub fn advise_rebalance(
+        &mut self,
+        now: HostTime,
+        members: &[MovableMember],
+    ) -> Option<RebalanceAdvice> {
+        if now < self.get_next_rebalance_time() {
             return None;
         }
+        let mut random = self.random.fork();
+        let mut imbalance = std::mem::take(&mut self.imbalance);
+        let hosts: Vec<_> = self.list_open_partners().chain([self.get_local_host()]).collect();
+        imbalance.measure_hosts(now, &mut random, &hosts);
+        self.imbalance = imbalance;
 
-        let prefers_primary = random.bool();
-        let local_load = local_host.get_reported_load();
-        let replica_count = count_replicas(local_load) + u64::from(local_load.spare_count);
-        let mean_memory_bytes = local_load.memory_bytes / replica_count.max(1);
-        let has_room = |host: &&Host| {
-            host.has_room(host.get_expected_load(), Purpose::Backup, mean_memory_bytes)
-        };
-
-        // A host that has just joined holds no backup that could succeed a primary, so the two
-        // kinds of move are mixed when both apply.
-        let is_primary_turn = targets.is_empty() || local_load.backup_count == 0 || prefers_primary;
-        if !successors.is_empty() && is_primary_turn {
-            let list_successors = |rack: &str| -> Vec<_> {
-                let hosts = successors.iter().filter(|host| host.get_rack() != rack);
-                hosts.map(|host| host.record.identity.agent).collect()
-            };
-            // The target is uniformly random. If the least loaded were preferred, two refilled
-            // hosts would share most of their matches, and one would seed them all after a failure.
-            let mut hosts = partners;
-            hosts.retain(|host| has_room(host) && !list_successors(host.get_rack()).is_empty());
-            let target = random.choice(hosts)?.record.identity.clone();
-            let successors = list_successors(&target.rack);
-            Some(RebalanceAdvice::ShedPrimary { successors, target })
-        } else if local_load.backup_count > 0 {
-            targets.retain(has_room);
-            let target = sample_for_balance(&mut random, &targets, Purpose::Backup)?;
-            Some(RebalanceAdvice::ShedBackup { target: target.record.identity.clone() })
-        } else {
-            None
+        let advice = self.choose_move(now, &mut random, members).map(|chosen| RebalanceAdvice {
+            member_index: chosen.member_index,
+            target: chosen.target.record.identity.clone(),
+            is_role_change: chosen.is_role_change(),
+        });
+        match &advice {
+            Some(advice) => {
+                self.rebalance_schedule.start_move(now, !advice.is_role_change, self.hosts.len())
+            }
+            None => self.rebalance_schedule.skip_turn(now),
         }
+        advice
+    }
+
+    /// Records the end of the advised move, whose duration determines the time of the next.
+    pub fn complete_move(&mut self, now: HostTime) {
+        self.rebalance_schedule.complete_move(now);
+    }
+
+    fn list_open_partners(&self) -> impl Iterator<Item = &Host> {
+        self.list_partner_hosts()
+            .filter(|host| host.is_heard() && Purpose::Primary.allows_host(host))
+    }
+
+    /// Returns the possible move with the most important reason, and then with the largest gain.
+    fn choose_move<'a>(
+        &'a self,
+        now: HostTime,
+        random: &mut fastrand::Rng,
+        members: &'a [MovableMember],
+    ) -> Option<Move<'a>> {
+        let moves = self.list_moves(now, random, members).into_iter().filter_map(|candidate| {
+            let gain: f64 =
+                candidate.list_shifts().map(|shift| self.imbalance.compute_gain(shift)).sum();
+            let reason = self.find_reason(now, &candidate, gain)?;
+            candidate.is_possible().then_some((reason, gain, candidate))
+        });
+        let best =
+            moves.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        best.map(|(.., chosen)| chosen)
+    }
+
+    /// Returns the move of each member to its spare, and to some random hosts if a copy is due.
+    fn list_moves<'a>(
+        &'a self,
+        now: HostTime,
+        random: &mut fastrand::Rng,
+        members: &'a [MovableMember],
+    ) -> Vec<Move<'a>> {
+        let local = self.get_local_host();
+        let ignores_avoidance = self.is_avoidance_general(now);
+        let targets: Vec<_> = self
+            .list_open_partners()
+            .filter(|host| ignores_avoidance || !host.is_avoided(now))
+            .collect();
+        let target_agents: BTreeSet<_> = targets.iter().map(|host| host.get_agent()).collect();
+        let hosts_by_name: BTreeMap<_, _> =
+            self.list_partner_hosts().map(|host| (&host.record.identity.name, host)).collect();
+        let has_other_rack = self.list_partner_hosts().any(|host| host.rack_key != local.rack_key);
+        let copy_count =
+            if self.rebalance_schedule.allows_copy(now) { COPY_TARGET_COUNT } else { 0 };
+        let has_unbalanced_host = self.imbalance.has_unbalanced_host();
+
+        let mut moves = Vec::new();
+        for (member_index, member) in members.iter().enumerate() {
+            let Some(peer) = self.hosts.get(&member.peer) else { continue };
+            let spare =
+                member.spare_host.as_ref().and_then(|name| hosts_by_name.get(name).copied());
+            let is_movable = match has_other_rack && peer.rack_key == local.rack_key {
+                true => !member.is_primary,
+                false => {
+                    has_unbalanced_host
+                        && spare.is_some()
+                        && (!member.is_primary || target_agents.contains(&member.peer))
+                }
+            };
+            if is_movable {
+                let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
+                let spare_target = spare.filter(|spare| target_agents.contains(&spare.get_agent()));
+                moves.extend(
+                    (spare_target.into_iter().chain(copy_targets))
+                        .filter(|target| !has_other_rack || target.rack_key != peer.rack_key)
+                        .map(|target| Move { member_index, member, local, peer, spare, target }),
+                );
+            }
+        }
+        moves
+    }
+
+    fn find_reason(&self, now: HostTime, candidate: &Move<'_>, gain: f64) -> Option<MoveReason> {
+        let Move { local, peer, target, .. } = candidate;
+        if local.rack_key == peer.rack_key && target.rack_key != peer.rack_key {
+            return Some(MoveReason::SharedRack);
+        }
+        // A host with too many primaries must be able to shed them. It gets backups back cheaply.
+        let causes_deficit = |shift: LoadShift| {
+            (shift.metric == LoadMetric::Primaries || !candidate.is_role_change())
+                && self.imbalance.causes_deficit(shift)
+        };
+        if gain <= 0.0 || candidate.list_shifts().any(causes_deficit) {
+            return None;
+        }
+        let find_shift_reason = |shift: LoadShift| {
+            let (reason, delay) = match shift.metric {
+                _ if candidate.is_role_change() => (MoveReason::RoleChange, ROLE_CHANGE_DELAY),
+                LoadMetric::Processes => (MoveReason::CopyForProcesses, COPY_DELAY),
+                _ if self.rebalance_schedule.has_recent_failure(now) => return None,
+                _ => (MoveReason::CopyForRoles, ROLE_COPY_DELAY),
+            };
+            self.imbalance.is_correction(shift, self.local_agent, delay).then_some(reason)
+        };
+        candidate.list_shifts().filter_map(find_shift_reason).max()
     }
 }

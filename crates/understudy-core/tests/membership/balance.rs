@@ -17,8 +17,8 @@ fn create_loaded_workload(host_count: usize, matches_per_host: usize) -> Workloa
     workload
 }
 
-/// Pauses `host` for 2 s, which costs it all its replicas.
-fn pause_host(workload: &mut Workload, host: usize) {
+/// Restarts `host` within 2 s, which costs it all its replicas and spares.
+fn restart_host(workload: &mut Workload, host: usize) {
     workload.fleet.fail_hosts(&[host]);
     workload.fleet.health[host] = PeerHealth::Alive;
 }
@@ -62,7 +62,7 @@ fn balances_900_hosts_with_12_matches_each_and_ignores_churn() {
         workload.run_rebalancer(60);
         workload.fleet.assert_balanced(&format!("{entry_count} of 900 entry hosts"));
         workload.run_churn(30, 50);
-        assert!(workload.move_count <= 50, "{} moves", workload.move_count);
+        assert!(workload.count_moves() <= 50, "{} moves", workload.count_moves());
     }
 }
 
@@ -83,12 +83,12 @@ fn uses_one_delegate_in_each_other_cell() {
 }
 
 #[test]
-fn refills_paused_hosts_while_others_keep_pausing() {
-    for (matches_per_host, pause_interval_seconds) in [(12, 25), (150, 40)] {
+fn refills_restarted_hosts_while_others_keep_restarting() {
+    for (matches_per_host, restart_interval_seconds) in [(12, 25), (150, 40)] {
         let mut workload = create_loaded_workload(40, matches_per_host);
         for host in 0..12 {
-            pause_host(&mut workload, host);
-            workload.run_rebalancer(pause_interval_seconds - 2);
+            restart_host(&mut workload, host);
+            workload.run_rebalancer(restart_interval_seconds - 2);
             let loads = workload.fleet.compute_loads();
             for (host, load) in loads.iter().enumerate().take(host.saturating_sub(2)) {
                 let primary_count = load.primary_count as usize;
@@ -104,7 +104,9 @@ fn refills_paused_hosts_while_others_keep_pausing() {
         let largest_count = pair_counts.into_values().max().unwrap();
         println!("at most {largest_count} matches on one pair of hosts");
         assert!(largest_count <= 30, "{largest_count} matches on one pair of hosts");
-        workload.fleet.assert_balanced(&format!("{} moves after 12 pauses", workload.move_count));
+        workload
+            .fleet
+            .assert_balanced(&format!("{} moves after 12 restarts", workload.count_moves()));
     }
 }
 
@@ -112,23 +114,23 @@ fn refills_paused_hosts_while_others_keep_pausing() {
 fn empty_host_that_keeps_failing_does_not_delay_rebalancing() {
     let mut workload = create_loaded_workload(40, 50);
     workload.fleet.unstable_hosts.push(1);
-    pause_host(&mut workload, 0);
+    restart_host(&mut workload, 0);
     for _ in 0..40 {
-        pause_host(&mut workload, 1);
+        restart_host(&mut workload, 1);
         workload.run_rebalancer(3);
     }
     assert_refilled(&workload, 0, 50);
 }
 
 #[test]
-fn dead_host_delays_rebalancing_for_30_seconds() {
+fn dead_host_delays_copies_for_30_seconds() {
     let mut workload = create_loaded_workload(40, 50);
-    pause_host(&mut workload, 0);
+    restart_host(&mut workload, 0);
     workload.fleet.exchange_heartbeats(Duration::ZERO);
     workload.fleet.fail_hosts(&[1]);
-    workload.move_count = 0;
+    workload.copy_count = 0;
     workload.run_rebalancer(27);
-    assert_eq!(workload.move_count, 0);
+    assert_eq!(workload.copy_count, 0);
     workload.run_rebalancer(120);
     assert_refilled(&workload, 0, 50);
 }
@@ -145,4 +147,23 @@ fn stays_balanced_under_churn_and_refills_a_rack() {
     rack.into_iter().for_each(|host| workload.fleet.health[host] = PeerHealth::Alive);
     workload.run_rebalancer(120);
     workload.fleet.assert_balanced("after the return of a rack");
+}
+
+#[test]
+fn refills_a_restarted_host_and_then_stops() {
+    for host_count in [4, 25] {
+        let mut workload = Workload::with_racks(host_count, host_count, 1, 1, 1);
+        workload.start_matches(host_count * 100, 10);
+        workload.run_rebalancer(60);
+        assert_eq!(workload.count_moves(), 0);
+        restart_host(&mut workload, 0);
+        workload.run_rebalancer(300);
+        let Workload { role_change_count, copy_count, .. } = workload;
+        let label =
+            format!("{host_count} hosts, {role_change_count} role changes, {copy_count} copies");
+        workload.fleet.assert_balanced(&label);
+        assert!(copy_count <= 330 && role_change_count <= 500, "{label}");
+        workload.run_rebalancer(60);
+        assert_eq!(workload.count_moves(), role_change_count + copy_count);
+    }
 }

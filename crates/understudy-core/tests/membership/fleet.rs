@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
-use understudy_core::placement::{Placement, PlacementRequest, Purpose, RebalanceAdvice};
+use understudy_core::placement::{
+    MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice,
+};
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord};
@@ -13,7 +15,7 @@ use understudy_protocol::time::HostTime;
 pub const MATCH_MEMORY_BYTES: u64 = 32 << 20;
 
 /// The host indexes of one match.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Match {
     pub primary: usize,
     pub backup: usize,
@@ -27,7 +29,6 @@ pub struct Fleet {
     pub health: Vec<PeerHealth>,
     pub unstable_hosts: Vec<usize>,
     pub now: HostTime,
-    random: fastrand::Rng,
 }
 
 impl Fleet {
@@ -47,7 +48,6 @@ impl Fleet {
             unstable_hosts: Vec::new(),
             now: HostTime(0),
             records,
-            random,
         };
         fleet.exchange_heartbeats(Duration::ZERO);
         fleet
@@ -210,9 +210,9 @@ impl Fleet {
         spare
     }
 
-    /// Fails `hosts`, repairs all their matches in one burst, and then replaces the spares.
-    /// Returns the number of new backups per host.
-    pub fn fail_hosts(&mut self, hosts: &[usize]) -> Vec<u32> {
+    /// Fails `hosts`, and repairs all their matches in one burst. Returns the number of new backups
+    /// per host, and the indexes of the matches that have lost or promoted their spare.
+    pub fn repair_hosts(&mut self, hosts: &[usize]) -> (Vec<u32>, Vec<usize>) {
         hosts.iter().for_each(|&host| self.health[host] = PeerHealth::Failed);
         self.exchange_heartbeats(Duration::from_millis(100));
         let mut loads = self.compute_loads();
@@ -234,45 +234,77 @@ impl Fleet {
             unstaged_indexes.extend((had_spare && spare.is_none()).then_some(index));
             self.matches[index] = Match { primary, backup, spare };
         }
+        (seeded_counts, unstaged_indexes)
+    }
+
+    /// Chooses the spares of the matches at `indexes` in one burst.
+    pub fn replace_spares(&mut self, indexes: &[usize]) {
         self.exchange_heartbeats(Duration::from_millis(300));
-        for index in unstaged_indexes {
+        let mut loads = self.compute_loads();
+        for &index in indexes {
             let Match { primary, backup, .. } = self.matches[index];
             self.matches[index].spare =
                 self.reserve_process(&mut loads, Purpose::Spare, &[primary, backup]);
         }
+    }
+
+    /// Fails `hosts` for good. Returns the number of new backups per host.
+    pub fn fail_hosts(&mut self, hosts: &[usize]) -> Vec<u32> {
+        let (seeded_counts, unstaged_indexes) = self.repair_hosts(hosts);
+        self.replace_spares(&unstaged_indexes);
         self.exchange_heartbeats(Duration::from_millis(1700));
         seeded_counts
     }
 
-    /// Makes the move that `host` advises, and returns whether there was one that a match fits.
-    pub fn follow_advice(&mut self, host: usize) -> bool {
-        let (successors, target) = match self.placements[host].advise_rebalance(self.now) {
-            Some(RebalanceAdvice::ShedPrimary { successors, target }) => (Some(successors), target),
-            Some(RebalanceAdvice::ShedBackup { target }) => (None, target),
-            None => return false,
+    /// Returns the index of the match that `host` advises to move now, and the advice.
+    pub fn advise_move(&mut self, host: usize) -> Option<(usize, RebalanceAdvice)> {
+        if self.now < self.placements[host].get_next_rebalance_time() {
+            return None;
+        }
+        let describe_member = |(index, placed): (usize, &Match)| {
+            let is_primary = placed.primary == host;
+            let member = (is_primary || placed.backup == host).then(|| MovableMember {
+                is_primary,
+                peer: AgentId(if is_primary { placed.backup } else { placed.primary } as u64),
+                spare_host: placed.spare.map(|spare| self.records[spare].identity.name.clone()),
+                memory_bytes: MATCH_MEMORY_BYTES,
+            });
+            Some((index, member?))
         };
-        let find_remaining_member = |placed: &Match| match &successors {
-            Some(agents) => (placed.primary == host
-                && agents.contains(&AgentId(placed.backup as u64)))
-            .then_some(placed.backup),
-            None => (placed.backup == host).then_some(placed.primary),
-        };
-        let movable = self.matches.iter().enumerate().filter_map(|(index, placed)| {
-            let primary = find_remaining_member(placed)?;
-            (self.get_rack(primary) != target.rack).then_some((index, primary))
-        });
-        let Some((index, primary)) = self.random.choice(movable.collect::<Vec<_>>()) else {
-            return false;
-        };
-        self.matches[index] = Match { primary, backup: target.agent.0 as usize, spare: None };
-        true
+        let (indexes, members): (Vec<_>, Vec<_>) =
+            self.matches.iter().enumerate().filter_map(describe_member).unzip();
+        let advice = self.placements[host].advise_rebalance(self.now, &members)?;
+        Some((indexes[advice.member_index], advice))
+    }
+
+    /// Rotates the roles of a match: the member on `host` becomes the spare, and `target` the backup.
+    pub fn move_member(&mut self, index: usize, host: usize, target: usize) {
+        let Match { primary, backup, .. } = self.matches[index];
+        let primary = if primary == host { backup } else { primary };
+        self.matches[index] = Match { primary, backup: target, spare: Some(host) };
+    }
+
+    #[track_caller]
+    pub fn assert_distinct_racks(&self) {
+        for &Match { primary, backup, spare } in &self.matches {
+            let racks = [primary, backup, spare.unwrap()].map(|host| self.get_rack(host));
+            assert!(
+                racks[0] != racks[1] && racks[1] != racks[2] && racks[2] != racks[0],
+                "{racks:?}"
+            );
+        }
     }
 
     #[track_caller]
     pub fn assert_balanced(&self, label: &str) {
         let replicas = self.measure_imbalance(|load| load.primary_count + load.backup_count);
         let primaries = self.measure_imbalance(|load| load.primary_count);
-        println!("{label}: imbalance of replicas {replicas:.3}, of primaries {primaries:.3}");
+        let processes = self
+            .measure_imbalance(|load| load.primary_count + load.backup_count + load.spare_count);
+        println!(
+            "{label}: imbalance of processes {processes:.3}, replicas {replicas:.3}, primaries {primaries:.3}"
+        );
+        assert!(processes <= 0.1, "{label}: the processes of a host differ by {processes}");
         assert!(replicas <= 0.1, "{label}: the replicas of a host differ by {replicas}");
         assert!(primaries <= 0.1, "{label}: the primaries of a host differ by {primaries}");
     }

@@ -7,6 +7,7 @@ mod detection;
 mod fleet;
 mod network;
 mod placement;
+mod storm;
 mod workload;
 
 use std::net::SocketAddr;

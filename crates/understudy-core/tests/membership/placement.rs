@@ -17,11 +17,11 @@ fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<u
 }
 
 fn assert_members_are_partners_in_distinct_racks(fleet: &Fleet) {
+    fleet.assert_distinct_racks();
     for &Match { primary, backup, spare } in &fleet.matches {
         let spare = spare.unwrap();
         for (host, other) in [(primary, backup), (backup, spare), (spare, primary)] {
             assert!(fleet.is_partner(host, other), "hosts {host} and {other}");
-            assert_ne!(fleet.get_rack(host), fleet.get_rack(other));
             assert_eq!(fleet.health[host], PeerHealth::Alive);
         }
     }
@@ -180,32 +180,4 @@ fn leaves_the_cell_only_when_it_has_no_room() {
     let choices = list_choices(&mut fleet, Purpose::Backup, &[0]);
     assert!(!choices.is_empty());
     assert!(choices.iter().all(|&host| !fleet.is_partner(0, host) && host % 20 != 0));
-}
-
-/// Follows the advice of every host for `second_count` seconds, and returns the number of moves.
-fn rebalance_fleet(fleet: &mut Fleet, second_count: u64) -> usize {
-    let mut move_count = 0;
-    for _ in 0..second_count {
-        fleet.exchange_heartbeats(Duration::from_secs(1));
-        for host in 0..fleet.records.len() {
-            move_count += usize::from(fleet.follow_advice(host));
-        }
-    }
-    move_count
-}
-
-#[test]
-fn refills_a_returned_host_slowly_and_then_stops() {
-    for host_count in [4, 25] {
-        let mut fleet = Fleet::new(create_records(host_count, host_count), 1);
-        fleet.start_matches(100, 1);
-        assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
-        fleet.fail_hosts(&[0]);
-        fleet.health[0] = PeerHealth::Alive;
-        assert_eq!(rebalance_fleet(&mut fleet, 10), 0);
-        let move_count = rebalance_fleet(&mut fleet, 300);
-        fleet.assert_balanced(&format!("{host_count} hosts after {move_count} moves"));
-        assert!(move_count < 450, "{move_count}");
-        assert_eq!(rebalance_fleet(&mut fleet, 60), 0);
-    }
 }

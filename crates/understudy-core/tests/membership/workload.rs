@@ -6,9 +6,10 @@ use std::time::Duration;
 use understudy_core::detector::PeerHealth;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad};
+use understudy_protocol::time::HostTime;
 
 use crate::create_records;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Match};
 
 /// One step is the longest heartbeat interval.
 const STEP_DURATION: Duration = Duration::from_millis(100);
@@ -21,9 +22,22 @@ const BOOT_STEP_COUNT: usize = 10 * STEPS_PER_SECOND;
 const CHURN_LIFETIME_STEP_COUNT: usize = 5 * STEPS_PER_SECOND;
 const DEFAULT_REPLICA_CAPACITY: u32 = 512;
 
+/// The duration of a move. The loads reflect it only at the next step after its end.
+const ROLE_CHANGE_DURATION: Duration = Duration::from_millis(25);
+const COPY_DURATION: Duration = Duration::from_millis(250);
+
+struct PendingMove {
+    match_index: usize,
+    /// The hosts of the match when the move started. It fails if they change.
+    placed: Match,
+    target: usize,
+    ends_at: HostTime,
+}
+
 pub struct Workload {
     pub fleet: Fleet,
-    pub move_count: usize,
+    pub role_change_count: usize,
+    pub copy_count: usize,
     /// The starts whose primary is outside the cell of their entry host.
     pub remote_start_count: usize,
     /// The entry hosts of each load process.
@@ -32,6 +46,8 @@ pub struct Workload {
     scan_phases: Vec<usize>,
     /// The requests of each host since its latest scan.
     request_counts: Vec<usize>,
+    /// The move that each host is making.
+    moves: Vec<Option<PendingMove>>,
     start_count: usize,
     step: usize,
 }
@@ -39,8 +55,18 @@ pub struct Workload {
 impl Workload {
     /// Divides `entry_count` random hosts among `share_count` load processes with equal rates.
     pub fn new(host_count: usize, entry_count: usize, share_count: usize, seed: u64) -> Self {
+        Self::with_racks(host_count, (host_count / 20).max(20), entry_count, share_count, seed)
+    }
+
+    pub fn with_racks(
+        host_count: usize,
+        rack_count: usize,
+        entry_count: usize,
+        share_count: usize,
+        seed: u64,
+    ) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
-        let mut records = create_records(host_count, (host_count / 20).max(20));
+        let mut records = create_records(host_count, rack_count);
         records.iter_mut().for_each(|record| record.replica_capacity = DEFAULT_REPLICA_CAPACITY);
         let mut hosts: Vec<_> = (0..host_count).collect();
         random.shuffle(&mut hosts);
@@ -49,7 +75,9 @@ impl Workload {
         let first_scan_step = random.usize(..host_count);
         Self {
             fleet: Fleet::new(records, seed),
-            move_count: 0,
+            role_change_count: 0,
+            copy_count: 0,
+            moves: (0..host_count).map(|_| None).collect(),
             remote_start_count: 0,
             shares: (0..share_count).map(list_share).collect(),
             liveness: (0..host_count as u64)
@@ -89,7 +117,7 @@ impl Workload {
             }
             while end_steps.front() == Some(&self.step) {
                 end_steps.pop_front();
-                self.fleet.matches.remove(permanent_count);
+                self.end_match(permanent_count);
             }
             self.run_rebalancing_step();
         }
@@ -100,19 +128,67 @@ impl Workload {
     pub fn replace_matches(&mut self, match_count: usize) {
         for _ in 0..STEPS_PER_SECOND {
             for _ in 0..match_count / STEPS_PER_SECOND {
-                self.fleet.matches.remove(0);
+                self.end_match(0);
                 self.start_match();
             }
             self.run_rebalancing_step();
         }
     }
 
+    /// Pauses `host` for 2 s. It returns as the spare of `retained_fraction` of its matches, and the
+    /// others get a spare elsewhere meanwhile.
+    pub fn pause_host(&mut self, host: usize, retained_fraction: f64) {
+        let (_, indexes) = self.fleet.repair_hosts(&[host]);
+        let (retained, replaced) =
+            indexes.split_at((indexes.len() as f64 * retained_fraction) as usize);
+        self.fleet.replace_spares(replaced);
+        (0..16).for_each(|_| self.run_rebalancing_step());
+        self.fleet.health[host] = PeerHealth::Alive;
+        retained.iter().for_each(|&index| self.fleet.matches[index].spare = Some(host));
+        self.run_step();
+    }
+
+    pub fn count_moves(&self) -> usize {
+        self.role_change_count + self.copy_count
+    }
+
+    fn end_match(&mut self, index: usize) {
+        self.fleet.matches.remove(index);
+        for pending in self.moves.iter_mut().flatten().filter(|it| it.match_index > index) {
+            pending.match_index -= 1;
+        }
+    }
+
     fn run_rebalancing_step(&mut self) {
-        // Half of the hosts decide from the same loads, as if a move took 0.5 s.
-        if self.step.is_multiple_of(5) {
-            for host in (self.step / 5 % 2..self.liveness.len()).step_by(2) {
-                self.move_count += usize::from(self.fleet.follow_advice(host));
+        for host in 0..self.moves.len() {
+            if self.moves[host].is_none()
+                && self.fleet.health[host] == PeerHealth::Alive
+                && let Some((match_index, advice)) = self.fleet.advise_move(host)
+            {
+                let duration =
+                    if advice.is_role_change { ROLE_CHANGE_DURATION } else { COPY_DURATION };
+                self.moves[host] = Some(PendingMove {
+                    match_index,
+                    placed: self.fleet.matches[match_index],
+                    target: advice.target.agent.0 as usize,
+                    ends_at: self.fleet.now + duration,
+                });
             }
+        }
+        let step_ends_at = self.fleet.now + STEP_DURATION;
+        for host in 0..self.moves.len() {
+            let Some(pending) = self.moves[host].take_if(|it| it.ends_at <= step_ends_at) else {
+                continue;
+            };
+            let PendingMove { match_index, placed, target, ends_at } = pending;
+            if self.fleet.matches.get(match_index) == Some(&placed)
+                && self.fleet.health[target] == PeerHealth::Alive
+            {
+                self.fleet.move_member(match_index, host, target);
+                self.role_change_count += usize::from(placed.spare == Some(target));
+                self.copy_count += usize::from(placed.spare != Some(target));
+            }
+            self.fleet.placements[host].complete_move(ends_at);
         }
         self.run_step();
     }

@@ -1,9 +1,8 @@
 //! Cordoned and drained hosts as the last resort, and hosts that cannot run matches.
 
-use std::fs;
 use std::process::Command;
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
 use understudy_testing::{expect_failure, wait_until};
 
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, get_text, is_process_alive};
@@ -41,22 +40,24 @@ fn a_drained_host_takes_a_repair_that_no_other_can() {
 #[test]
 fn starts_go_elsewhere_while_a_host_cannot_run_matches() {
     let cluster = TestCluster::start_cluster("--hosts 3");
-    // The check of a host needs this directory, and a failed start causes a check.
-    let probe_path = cluster.get_path("cluster/hosts/host-3/state/probe");
-    fs::remove_dir_all(&probe_path).unwrap();
-    fs::write(&probe_path, "").unwrap();
+    // Match processes inherit the limit, and die of it at once. The agent has its stacks already.
+    let pid = Some(cluster.read_agent_pid("host-3"));
+    let limit = Rlimit { current: Some(0), ..getrlimit(Resource::Stack) };
+    let previous_limit = prlimit(pid, Resource::Stack, limit).unwrap();
+    let mut match_count = 0;
+    let start_until_unusable = || {
+        match_count += 1;
+        cluster.start_match(&format!("match-{match_count}"), "");
+        cluster.get_host_state("host-3") == "unusable"
+    };
+    wait_until(start_until_unusable, TIMEOUT);
+    assert!(get_text(&cluster.list_items("host list")[2]["fault"]).contains("match process"));
     cluster.expect_failure(
-        "match start --name pinned --udp 7000 --primary-host host-3 -- /bin/false",
-        "the host is unusable: a test program in state_directory",
+        "match start --name pinned --udp 7000 --primary-host host-3 -- ./counter handling",
+        "host host-3 is unusable: ",
     );
-    wait_until(|| cluster.get_host_state("host-3") == "unusable", TIMEOUT);
-    assert!(get_text(&cluster.list_items("host list")[2]["fault"]).contains("Not a directory"));
-    for index in 0..6 {
-        cluster.start_match(&format!("match-{index}"), "");
-    }
-    assert!(cluster.list_items("host replicas host-3").is_empty());
 
-    fs::remove_file(&probe_path).unwrap();
+    prlimit(pid, Resource::Stack, previous_limit).unwrap();
     wait_until(|| cluster.get_host_state("host-3") == "up", TIMEOUT);
     cluster.start_match("pinned", "--primary-host host-3");
     cluster.expect_failure(
@@ -77,5 +78,16 @@ fn an_agent_does_not_start_on_a_noexec_state_directory() {
     expect_failure(
         command.current_dir(cluster.get_path("cluster/hosts/host-2")),
         "this host cannot run matches",
+    );
+}
+
+#[test]
+fn a_start_on_named_hosts_leaves_the_reserve() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --replica-capacity 2");
+    cluster.start_match("one", PINNED_HOSTS);
+    cluster.start_match("two", "--primary-host host-2 --backup-host host-3");
+    cluster.expect_failure(
+        "match start --name three --udp 7000 --primary-host host-3 --backup-host host-1 -- ./counter handling",
+        "beyond the reserve for the loss of a rack",
     );
 }

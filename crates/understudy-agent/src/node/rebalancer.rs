@@ -1,0 +1,58 @@
+//! Makes the moves that placement advises, one at a time.
+
+use std::time::Duration;
+
+use understudy_core::detector::PeerHealth;
+use understudy_core::placement::{MovableMember, RebalanceAdvice};
+use understudy_core::replica::Role;
+use understudy_protocol::ids::MatchId;
+
+use super::Node;
+use crate::clock::read_host_time;
+use crate::shard::{Slot, collect_from_replicas};
+
+const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the member in `slot`, unless it is under repair or the operator has chosen its host.
+fn describe_movable_member(slot: &Slot) -> Option<(MatchId, MovableMember)> {
+    let replica = &slot.replica;
+    let descriptor = replica.get_descriptor();
+    let peer = replica.get_peer().filter(|_| replica.is_protected() && !descriptor.is_pinned)?;
+    let member = MovableMember {
+        is_primary: replica.get_role() == Role::Primary,
+        peer: peer.host.agent,
+        spare_host: replica.get_status().spare_host,
+        memory_bytes: descriptor.memory_request_bytes,
+    };
+    Some((descriptor.id, member))
+}
+
+impl Node {
+    pub(super) async fn run_rebalancer(self) {
+        let membership = &self.host.membership;
+        loop {
+            tokio::time::sleep(membership.get_next_rebalance_time() - read_host_time()).await;
+            let members = collect_from_replicas(&self.host, describe_movable_member).await;
+            let (match_ids, members): (Vec<_>, Vec<_>) = members.into_iter().flatten().unzip();
+            if let Some(advice) = membership.advise_rebalance(&members) {
+                self.follow_advice(match_ids[advice.member_index], advice).await;
+                membership.complete_move();
+            }
+        }
+    }
+
+    async fn follow_advice(&self, id: MatchId, advice: RebalanceAdvice) {
+        let RebalanceAdvice { target, is_role_change, .. } = advice;
+        let membership = self.host.membership.clone();
+        let target_failure = async move {
+            while membership.get_health(target.agent) != PeerHealth::Failed {
+                tokio::time::sleep(TARGET_POLL_INTERVAL).await;
+            }
+        };
+        // Without a name, a spare that has just moved is followed instead of being copied back.
+        let target_host = (!is_role_change).then_some(target.name);
+        if let Err(error) = self.migrate_until(id, target_host, target_failure).await {
+            tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
+        }
+    }
+}

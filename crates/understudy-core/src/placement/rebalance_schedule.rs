@@ -1,0 +1,110 @@
+//! The times at which this host may make a rebalancing move.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::time::HostTime;
+
+use super::host::{Host, count_replicas};
+
+/// The time that an agent has to learn the loads after its start, and that new spares have the
+/// links to themselves after the death of a host.
+const SETTLING_TIME: Duration = Duration::from_secs(30);
+
+/// A failed host counts as dead after this time. Until then it is presumed to be paused, and to
+/// return with its copies.
+const MAX_PAUSE_DURATION: Duration = Duration::from_secs(5);
+
+/// The time after a failure in which its claims have the arbiter to themselves.
+const CLAIM_BURST_DURATION: Duration = Duration::from_millis(500);
+
+/// The interval between searches for a move while none is found.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The shortest intervals between two moves of one host, and between two of its copies.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_COPY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The first is at least this for each host of the fleet, which bounds the claims of all
+/// rebalancers to 1,000 a second.
+const MIN_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
+
+/// Each is at least this multiple of the duration of the latest move of its kind, up to
+/// `MAX_MOVE_INTERVAL`. A large match, a slow link or a busy arbiter thus lowers the rate.
+const MOVE_DURATION_FACTOR: u32 = 4;
+const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(20);
+
+#[derive(Debug)]
+pub(super) struct RebalanceSchedule {
+    next_turn_at: HostTime,
+    next_copy_at: HostTime,
+    move_started_at: HostTime,
+    is_copying: bool,
+    latest_failure_at: Option<HostTime>,
+    /// The watched hosts that have failed lately and have not answered since.
+    failed_at: BTreeMap<AgentId, HostTime>,
+}
+
+impl RebalanceSchedule {
+    pub(super) fn new(now: HostTime) -> Self {
+        Self {
+            next_turn_at: now + SETTLING_TIME,
+            next_copy_at: now,
+            move_started_at: now,
+            is_copying: false,
+            latest_failure_at: None,
+            failed_at: BTreeMap::new(),
+        }
+    }
+
+    /// A host without replicas causes no repair, so one that keeps failing delays nothing.
+    pub(super) fn handle_failure(&mut self, now: HostTime, host: &Host) {
+        self.failed_at.retain(|_, failed_at| now - *failed_at < SETTLING_TIME);
+        if count_replicas(host.get_reported_load()) > 0 {
+            self.failed_at.insert(host.record.identity.agent, now);
+            self.latest_failure_at = Some(now);
+            self.next_turn_at = self.next_turn_at.max(now + CLAIM_BURST_DURATION);
+        }
+    }
+
+    pub(super) fn handle_recovery(&mut self, agent: AgentId) {
+        self.failed_at.remove(&agent);
+    }
+
+    pub(super) fn get_next_turn(&self) -> HostTime {
+        self.next_turn_at
+    }
+
+    /// Returns whether a copy is due, and no matches of a dead host may still be copying to new spares.
+    pub(super) fn allows_copy(&self, now: HostTime) -> bool {
+        let is_restoring =
+            |&time: &HostTime| (MAX_PAUSE_DURATION..SETTLING_TIME).contains(&(now - time));
+        now >= self.next_copy_at && !self.failed_at.values().any(is_restoring)
+    }
+
+    pub(super) fn has_recent_failure(&self, now: HostTime) -> bool {
+        self.latest_failure_at.is_some_and(|time| now - time < SETTLING_TIME)
+    }
+
+    pub(super) fn skip_turn(&mut self, now: HostTime) {
+        self.next_turn_at = now + POLL_INTERVAL;
+        if now < self.next_copy_at {
+            self.next_turn_at = self.next_turn_at.min(self.next_copy_at);
+        }
+    }
+
+    pub(super) fn start_move(&mut self, now: HostTime, is_copying: bool, host_count: usize) {
+        (self.move_started_at, self.is_copying) = (now, is_copying);
+        self.next_turn_at = now + MIN_MOVE_INTERVAL.max(MIN_INTERVAL_PER_HOST * host_count as u32);
+    }
+
+    pub(super) fn complete_move(&mut self, now: HostTime) {
+        let interval = MAX_MOVE_INTERVAL.min((now - self.move_started_at) * MOVE_DURATION_FACTOR);
+        if self.is_copying {
+            self.next_copy_at = self.move_started_at + interval.max(MIN_COPY_INTERVAL);
+        } else {
+            self.next_turn_at = self.next_turn_at.max(self.move_started_at + interval);
+        }
+    }
+}
