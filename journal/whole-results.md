@@ -24,6 +24,8 @@ true length, so every member is asked, and the command fails after the last byte
 
 The serving agent takes each MiB from the first host that has it, so two partial copies can make a whole one. The same search fills
 the gaps of a running match once its disk works again. A transfer can therefore give up on a slow disk, and no failover waits for one.
+A seeding for which players wait also leaves out an artifact of over 256 KiB. It used to send up to 576 MiB during the freeze. The price is
+about one more second in which the earlier output is on the survivor and the failed host only.
 
 ## Drains
 

@@ -1,7 +1,7 @@
 //! The handler that signals a match, and the delivery of a signal through failovers.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode};
@@ -23,6 +23,8 @@ use crate::node::CommandError;
 const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
 /// How long a signal waits for a match that is recovering.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A primary answers within a second, unless the thread that runs it hangs.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Send a signal to the program, through the log.
 #[utoipa::path(
@@ -106,30 +108,32 @@ pub(super) async fn deliver_signal(
     command: SignalCommand,
     frozen_timeout: Duration,
 ) -> ApiResult<()> {
-    let name = view.get_record().descriptor.name.clone();
-    let deliver = async {
-        loop {
-            let record = view.get_record();
-            // The signal may have ended the match before its commit was reported.
-            if record.end.as_ref().is_some_and(|end| end.latest_signal == Some(command.id)) {
-                return Ok(());
-            }
-            view.require_running()?;
-            if view.hosts.get_condition(&record.primary.host) == AgentCondition::Live {
-                match signal_primary(state, &view, command).await {
-                    Err(error) if error.has_code(ErrorCode::HostUnavailable) => {}
-                    result => return result,
-                }
-            }
-            sleep(POLL_INTERVAL).await;
-            view = state.reread_match(&view).await?;
+    let deadline = Instant::now() + frozen_timeout;
+    loop {
+        // Only an attempt after the deadline shows that the match is frozen, and not this agent.
+        let is_last_attempt = Instant::now() >= deadline;
+        let record = view.get_record();
+        // The signal may have ended the match before its commit was reported.
+        if record.end.as_ref().is_some_and(|end| end.latest_signal == Some(command.id)) {
+            return Ok(());
         }
-    };
-    timeout(frozen_timeout, deliver).await.unwrap_or_else(|_| {
-        let message = format!(
-            "match {name} had no protected primary for {frozen_timeout:?}; it may receive the signal \
-             when it resumes"
-        );
-        Err(RequestError::new(ErrorCode::Timeout, message))
-    })
+        view.require_running()?;
+        if view.hosts.get_condition(&record.primary.host) == AgentCondition::Live {
+            match timeout(ATTEMPT_TIMEOUT, signal_primary(state, &view, command)).await {
+                Ok(Err(error)) if error.has_code(ErrorCode::HostUnavailable) => {}
+                Ok(result) => return result,
+                Err(_) => {}
+            }
+        }
+        if is_last_attempt {
+            let message = format!(
+                "match {} had no protected primary for {frozen_timeout:?}; it may receive the \
+                 signal when it resumes",
+                record.descriptor.name
+            );
+            return Err(RequestError::new(ErrorCode::Timeout, message));
+        }
+        sleep(POLL_INTERVAL).await;
+        view = state.reread_match(&view).await?;
+    }
 }

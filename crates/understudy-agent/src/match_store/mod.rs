@@ -54,6 +54,7 @@ enum Job {
     /// Its sender is dropped once all earlier jobs are done.
     Barrier {
         _done: oneshot::Sender<()>,
+        _permit: OwnedSemaphorePermit,
     },
 }
 
@@ -95,7 +96,7 @@ impl Default for QueueReservation {
 
 pub(crate) struct MatchStore {
     root: PathBuf,
-    /// Bounded by `queue_space`, the reservations, and one barrier per waiting task.
+    /// Bounded by `queue_space` and the reservations.
     jobs: mpsc::UnboundedSender<Job>,
     queue_space: Arc<Semaphore>,
     writer: Arc<WriterState>,
@@ -228,14 +229,14 @@ impl MatchStore {
         }
     }
 
-    /// Queues a write once the queue has room, or drops it if the disk makes no progress for `timeout`.
+    /// Queues a write once the queue has room, or drops it after `timeout`.
     pub async fn write_bytes(&self, path: PathBuf, offset: u64, bytes: Vec<u8>, timeout: Duration) {
         let timeout = if self.is_stalled() { Duration::ZERO } else { timeout };
-        match self.acquire_space(bytes.len(), timeout).await {
-            Ok(_permit) => {
+        match tokio::time::timeout(timeout, self.acquire_space(bytes.len(), timeout)).await {
+            Ok(Ok(_permit)) => {
                 self.queue_job(Job::Write(Write { path, offset, bytes, reply: None, _permit }));
             }
-            Err(_) => self.report_gap(path),
+            _ => self.report_gap(path),
         }
     }
 
@@ -276,10 +277,11 @@ impl MatchStore {
 
     /// Returns once all writes queued so far have been attempted. It fails if the disk makes no
     /// progress for `timeout`.
-    pub async fn wait_for_writes(&self, timeout: Duration) -> Result<(), DiskTimeout> {
+    pub async fn wait_for_writes(&self, timeout: Duration) -> anyhow::Result<()> {
+        let _permit = self.acquire_space(0, timeout).await?;
         let (_done, barrier) = oneshot::channel();
-        self.queue_job(Job::Barrier { _done });
-        self.wait_for_writer(barrier, timeout).await.map(drop)
+        self.queue_job(Job::Barrier { _done, _permit });
+        Ok(self.wait_for_writer(barrier, timeout).await.map(drop)?)
     }
 
     /// Returns once a started export of the final files has ended. It fails if the disk is hung.
@@ -304,20 +306,19 @@ impl MatchStore {
         let _ = self.jobs.send(job);
     }
 
-    /// Saves the files of a match that is over as `files/`, and returns that path.
+    /// Saves the files of a match that is over as `files/`.
     pub async fn export_files(
         &self,
         match_id: MatchId,
         snapshots: SnapshotPort,
-    ) -> anyhow::Result<PathBuf> {
+    ) -> anyhow::Result<()> {
         let directory = self.get_directory(match_id);
         let path = self.get_files_path(match_id);
         let guard = self.export_locks.lock_match(match_id).await;
         start_file_operation(Arc::default(), move |_| {
             let _guard = guard;
             create_private_directory(&directory)?;
-            snapshots.export_files(&path)?;
-            anyhow::Ok(path)
+            anyhow::Ok(snapshots.export_files(&path)?)
         })
         .await
     }
@@ -373,7 +374,8 @@ mod tests {
                 panic!("the stopped process answered with {result:?}")
             }
             result = timeout(Duration::from_secs(60), export_healthy) => {
-                assert!(result.unwrap().unwrap().join("tmp/score").exists());
+                result.unwrap().unwrap();
+                assert!(store.get_files_path(MatchId(2)).join("tmp/score").exists());
             }
         }
     }
@@ -382,11 +384,12 @@ mod tests {
     async fn a_full_queue_drops_only_writes_beyond_a_reservation() {
         let directory = tempfile::tempdir().unwrap();
         let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
-        let _backlog = store.queue_space.acquire_many(MAX_QUEUED_BYTES as u32).await.unwrap();
+        let backlog = store.queue_space.acquire_many(MAX_QUEUED_BYTES as u32).await.unwrap();
         let [flood_path, line_path] = ["flood", "line"].map(|name| directory.path().join(name));
         let flood = vec![1; RESERVED_QUEUE_BYTES];
         store.try_write(&QueueReservation::default(), flood_path.clone(), 0, &flood);
         store.try_write(&QueueReservation::default(), line_path.clone(), 0, b"line");
+        drop(backlog);
         store.wait_for_writes(Duration::MAX).await.unwrap();
         assert!(!flood_path.exists());
         assert_eq!(fs::read(line_path).unwrap(), b"line");

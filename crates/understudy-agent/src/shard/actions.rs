@@ -138,9 +138,6 @@ impl Slot {
                 self.export = Some(return_path.host.runtime.spawn(async move {
                     if let Err(error) = host.store.export_files(match_id, snapshots).await {
                         tracing::error!(name, "cannot save the written files: {error:#}");
-                        // An export from before the exit, if there is one, would pass for the final one.
-                        let _ =
-                            tokio::fs::remove_dir_all(host.store.get_files_path(match_id)).await;
                     }
                 }));
             }

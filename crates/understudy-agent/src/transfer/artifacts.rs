@@ -16,6 +16,9 @@ use crate::match_store::{MatchStore, Segments};
 /// The time without progress after which a transfer does without the disk.
 pub(super) const DISK_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The most of one artifact for which players wait. The target fetches more once the match plays.
+pub(super) const MAX_URGENT_BYTES: u64 = 256 << 10;
+
 /// Returns the offset from which this host wants each artifact. It wants nothing if its disk fails.
 pub(super) async fn read_artifact_lengths(store: &MatchStore, match_id: MatchId) -> [u64; 2] {
     let paths = ArtifactKind::ALL.map(|kind| store.get_artifact_path(match_id, kind));
@@ -38,7 +41,8 @@ pub(super) async fn read_artifact_frame(
     if range.is_empty() || store.is_stalled() {
         return None;
     }
-    store.wait_for_writes(DISK_TIMEOUT).await.ok()?;
+    // A disk with a long queue may have the start of the range.
+    let _ = tokio::time::timeout(DISK_TIMEOUT, store.wait_for_writes(DISK_TIMEOUT)).await;
     let read_frame = move |_: &_| {
         let segments = Segments::list_segments(&path)?;
         let offset = segments.find_stored_offset(range.start).unwrap_or(range.end);

@@ -13,7 +13,7 @@ use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, ReconfigurationCause};
 use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, Snapshot, SnapshotPort};
 
-use super::artifacts::read_artifact_frame;
+use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::content::{ContentOffer, wait_for_contents};
 use super::messages::{Inventory, Item, Reply, Request, TransferKind};
 use super::pacer::StagingPacer;
@@ -234,6 +234,9 @@ impl<'a> Transfer<'a> {
             let path = store.get_artifact_path(self.source.descriptor.id, kind);
             let mut range = self.artifact_lengths[index]..prerequisites.artifact_lengths[index];
             self.artifact_lengths[index] = range.start.max(range.end);
+            if self.is_urgent && range.end.saturating_sub(range.start) > MAX_URGENT_BYTES {
+                continue;
+            }
             while let Some((offset, frame)) =
                 read_artifact_frame(store, path.clone(), range.clone()).await
             {

@@ -32,6 +32,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The silence after which the first backup of a match assumes that its seeder will never claim.
 const ABANDONED_START_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// The number of characters of the failure of a process that enter the record.
+const MAX_FAILURE_LENGTH: usize = 500;
+
 /// How a match ends that is aborted before its program has.
 const ABORT_REASON: &str = "the match was stopped while it was frozen";
 
@@ -139,7 +142,7 @@ impl Replica {
             let (host, peer) = (&self.identity.host.name, self.peer.as_ref()?);
             let peer_host = &peer.member.host.name;
             Some(format!(
-                "the replica on host {peer_host} is gone, and the process on host {host} failed: {failure}"
+                "the replica on host {peer_host} is gone, and the process on host {host} failed: {failure:.MAX_FAILURE_LENGTH$}"
             ))
         };
         let end = MatchEnd {

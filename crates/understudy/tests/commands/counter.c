@@ -5,6 +5,7 @@
 //   ignoring   ignores SIGTERM
 //   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
+// It first prints $PADDING_BYTES spaces, if that is set.
 #include <netinet/in.h>
 #include <poll.h>
 #include <signal.h>
@@ -42,6 +43,7 @@ int main(int argument_count, char **arguments) {
         signal(SIGUSR1, report_signal);
     }
     setvbuf(stdout, NULL, _IOLBF, 0);
+    if (getenv("PADDING_BYTES")) printf("%*s", atoi(getenv("PADDING_BYTES")), "");
     mkdir("saves", 0755);
     write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");
 

@@ -68,6 +68,23 @@ fn fills_a_gap_from_the_other_member() {
 }
 
 #[test]
+fn a_new_backup_fetches_long_output_after_the_failover() {
+    const PADDING_BYTES: u64 = 3 << 20;
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --env PADDING_BYTES={PADDING_BYTES}"));
+    cluster.signal_host("host-2", Signal::KILL);
+    fs::remove_dir_all(cluster.get_path("cluster/hosts/host-2")).unwrap();
+    cluster.restart_dead_agents();
+    let path = get_match_directory(&cluster, "host-2").join("console");
+    wait_until(|| fs::metadata(&path).is_ok_and(|file| file.len() > PADDING_BYTES), TIMEOUT);
+    cluster.run_command("match stop one");
+    cluster.signal_host("host-1", Signal::KILL);
+    let output = cluster.run_command("match logs one");
+    assert_eq!((output.len() - output.trim_start().len()) as u64, PADDING_BYTES);
+    assert_complete_output(output.trim_start());
+}
+
+#[test]
 fn joins_partial_copies_and_names_what_no_copy_has() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", MEMBER_OPTIONS);

@@ -3,10 +3,13 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use rustix::process::Signal;
+use futures_util::{StreamExt, stream};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
+use understudy_operator::ApiClient;
 use understudy_testing::wait_until;
 
+use crate::api::load_admin_config;
 use crate::support::{TIMEOUT, TestCluster, get_text};
 
 fn start_reporting_match(cluster: &TestCluster) {
@@ -110,4 +113,49 @@ fn a_match_that_is_stopped_or_removed_while_both_members_pause_does_not_play_on(
     };
     wait_until(|| ["host-1", "host-2", "host-3"].into_iter().all(has_no_member), TIMEOUT);
     assert_eq!(cluster.get_match("stopped")["state"], "lost");
+}
+
+#[tokio::test]
+async fn refuses_signals_beyond_the_limit_but_not_a_retry_or_a_stop() {
+    const MAX_SIGNAL_COUNT: usize = 1_024;
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    start_reporting_match(&cluster);
+    let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
+    let send_signal =
+        async |key: usize| client.signal_match("one", 10, &key.to_string()).await.unwrap();
+    stream::iter(0..MAX_SIGNAL_COUNT).for_each_concurrent(32, &send_signal).await;
+    cluster.expect_failure("match signal one 10", "its limit of 1024 signals");
+    send_signal(0).await;
+    cluster.run_command("match stop one --timeout 1s");
+    let counts = ["SIGUSR1", "SIGTERM"].map(|name| count_signals(&cluster, name));
+    assert_eq!(counts, [MAX_SIGNAL_COUNT, 1]);
+}
+
+fn signal_process(cluster: &TestCluster, host: &str, signal: Signal) {
+    let replicas = cluster.list_items(&format!("host replicas {host}"));
+    let pid = Pid::from_raw(replicas[0]["process_id"].as_i64().unwrap() as i32);
+    kill_process(pid.unwrap(), signal).unwrap();
+}
+
+#[test]
+fn stops_a_match_whose_processes_both_hang() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    start_reporting_match(&cluster);
+    for host in ["host-1", "host-2"] {
+        signal_process(&cluster, host, Signal::STOP);
+    }
+    assert!(cluster.read_json("match stop one --timeout 0s")["ended_at"].is_string());
+    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
+}
+
+#[test]
+fn a_signal_fails_and_the_reason_names_the_hosts_once_both_processes_have_died() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    start_reporting_match(&cluster);
+    for signal in [Signal::STOP, Signal::KILL] {
+        ["host-1", "host-2"].into_iter().for_each(|host| signal_process(&cluster, host, signal));
+    }
+    cluster.expect_failure("match signal one 10", "match one is lost");
+    let reason = get_text(&cluster.get_match("one")["reason"]).to_owned();
+    assert!(["host-1", "host-2", "the process"].iter().all(|it| reason.contains(it)), "{reason}");
 }

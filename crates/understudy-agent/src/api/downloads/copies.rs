@@ -85,7 +85,7 @@ async fn repair_copy(
     kind: ArtifactKind,
 ) -> ApiResult<()> {
     let store = state.node.get_store();
-    store.wait_for_writes(FILE_TIMEOUT).await.map_err(anyhow::Error::from)?;
+    store.wait_for_writes(FILE_TIMEOUT).await?;
     let path = store.get_artifact_path(replica.id, kind);
     if store.list_segments(path).await?.find_missing_offset(0) >= replica.lengths[kind as usize] {
         return Ok(());
@@ -101,7 +101,7 @@ pub async fn run_repairs(state: Arc<ApiState>) {
     let mut checked_epochs = HashSet::new();
     loop {
         tokio::time::sleep(REPAIR_INTERVAL).await;
-        if store.is_stalled() {
+        if store.is_stalled() && store.wait_for_writes(FILE_TIMEOUT).await.is_err() {
             continue;
         }
         let paths = store.take_paths_with_gaps();
