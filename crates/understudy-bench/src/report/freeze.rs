@@ -308,7 +308,7 @@ impl fmt::Display for FreezeReport {
         self.whole_run.write_row(formatter, "every match, whole run")?;
         self.paused.write_row(formatter, &format!("matches hit by {} pauses", self.pause_count))?;
         for (kind, summary) in self.by_kind.iter().filter(|_| self.by_kind.len() > 1) {
-            let label = format!("{} ({} times)", kind.get_label(), summary.failure_count);
+            let label = format!("{} (failures: {})", kind.get_label(), summary.failure_count);
             summary.affected.write_row(formatter, &label)?;
             summary.unaffected.write_row(formatter, "  unaffected")?;
         }
