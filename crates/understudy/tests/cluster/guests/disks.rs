@@ -94,7 +94,6 @@ async fn agents_whose_log_is_a_full_pipe_fail_over() {
     for (host_index, path) in log_paths.iter().enumerate() {
         testbed.kill_host(host_index, DiskContent::Empty).unwrap();
         fs::remove_file(path).unwrap();
-        fs::remove_file(path.with_file_name("pid")).unwrap();
         mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
         let mut options = File::options();
         options.read(true).write(true).custom_flags(OFlags::NONBLOCK.bits() as i32);
