@@ -47,10 +47,7 @@ pub fn build_server(
             create_program(&executable)?
         }
         ServerKind::Python => create_interpreted_program(PYTHON_PATH, &get_source("server.py"))?,
-        ServerKind::Node => {
-            let node_path = run_tool(Command::new("node").args(["--print", "process.execPath"]))?;
-            create_interpreted_program(node_path.trim_end(), &get_source("server.mjs"))?
-        }
+        ServerKind::Node => create_node_program(&get_source("server.mjs"))?,
         ServerKind::Tokio => {
             let mut command = Command::new(env!("CARGO"));
             command.args(["build", "--offline", "--package", "tokio-tick-server", "--target-dir"]);
@@ -71,6 +68,44 @@ pub fn build_server(
     let transports = [Transport::Udp, Transport::Tcp];
     program.ports = transports.map(|transport| Port { transport, number: port_number }).into();
     Ok(program)
+}
+
+/// The programs of `servers/outbound`.
+#[derive(Debug, Clone)]
+pub struct OutboundPrograms {
+    /// The HTTPS and gRPC services.
+    pub backend: ProgramSpec,
+    /// The servers that call the services and Redis, each with the name of its language.
+    pub servers: [(&'static str, ProgramSpec); 3],
+}
+
+/// Builds `servers/outbound` in `output_directory`. The first call installs the packages of Node.
+pub fn build_outbound_programs(output_directory: &Path) -> Result<OutboundPrograms> {
+    let directory = get_crate_directory().join("servers/outbound");
+    if !directory.join("node_modules/.package-lock.json").exists() {
+        run_tool(Command::new("npm").arg("ci").current_dir(&directory))?;
+    }
+    let node_server = ProgramSpec {
+        read_paths: vec![convert_path(&directory)?],
+        ..create_node_program(&directory.join("server.mjs"))?
+    };
+    let executable = output_directory.join("go");
+    let mut command = Command::new("go");
+    command.args(["build", "-o"]).arg(&executable).arg(directory.join("server.go"));
+    // Debian installs the sources of Go libraries there.
+    command.env("GOPATH", "/usr/share/gocode").env("GO111MODULE", "off");
+    run_tool(command.env("CGO_ENABLED", "0"))?;
+    Ok(OutboundPrograms {
+        backend: create_interpreted_program(PYTHON_PATH, &directory.join("backend.py"))?,
+        servers: [
+            ("go", create_program(&executable)?),
+            ("node", node_server),
+            (
+                "python",
+                create_interpreted_program(PYTHON_PATH, &directory.join("calling_server.py"))?,
+            ),
+        ],
+    })
 }
 
 /// Builds `programs/FILE_NAME` in `output_directory`. `options` are for the C or C++ compiler.
@@ -106,6 +141,11 @@ fn create_program(executable: &Path) -> Result<ProgramSpec> {
 fn create_interpreted_program(interpreter: &str, source: &Path) -> Result<ProgramSpec> {
     let read_paths = vec![convert_path(source)?];
     Ok(ProgramSpec { read_paths: read_paths.clone(), ..ProgramSpec::new(interpreter, read_paths) })
+}
+
+fn create_node_program(source: &Path) -> Result<ProgramSpec> {
+    let node_path = run_tool(Command::new("node").args(["--print", "process.execPath"]))?;
+    create_interpreted_program(node_path.trim_end(), source)
 }
 
 fn convert_path(path: &Path) -> Result<String> {

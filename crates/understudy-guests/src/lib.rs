@@ -4,6 +4,7 @@
 //! server for each language runtime; all speak the protocol of [`protocol`]. None of them links
 //! anything of Understudy. They are built from this source tree when they are needed.
 
+pub mod backend;
 pub mod build;
 pub mod driver;
 pub mod protocol;

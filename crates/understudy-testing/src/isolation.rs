@@ -20,9 +20,10 @@ pub fn enter_wrapper(wrapper: &[&str]) -> bool {
     false
 }
 
-/// Like [`enter_wrapper`], for a network namespace that has only a loopback interface.
+/// Like [`enter_wrapper`], for a network namespace that has only a loopback interface, and a mount
+/// namespace.
 pub fn enter_network_namespace() -> bool {
-    if !enter_wrapper(&["unshare", "--map-root-user", "--net"]) {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--net", "--mount"]) {
         return false;
     }
     let routes = std::fs::read_to_string("/proc/self/net/route").expect("/proc is mounted");
