@@ -11,6 +11,7 @@ use super::Placement;
 use super::admission::admits_match;
 use super::cell_choice::{CellKey, CellLoad};
 use super::host::Host;
+use super::release::retain_preferred_release;
 use super::sampling::{sample_for_balance, sample_for_burst};
 use crate::detector::PeerHealth;
 
@@ -114,7 +115,8 @@ impl Placement {
     ) -> Option<HostIdentity> {
         let mut random = self.random.fork();
         let mut cell_chooser = std::mem::take(&mut self.cell_chooser);
-        let hosts = self.list_admitting_hosts(request.memory_bytes);
+        let mut hosts = self.list_admitting_hosts(request.memory_bytes);
+        retain_preferred_release(&mut hosts, self.get_local_host(), &request.exclude_agents);
         let mut candidates = self.select_primary_hosts(now, request, &hosts);
         let cells = sum_cell_loads(&hosts, &candidates);
         let local_cell = self.get_local_host().get_cell_key();

@@ -12,6 +12,7 @@ mod imbalance;
 mod rebalance;
 mod rebalance_schedule;
 mod refusal;
+mod release;
 mod sampling;
 
 use std::collections::{BTreeMap, BTreeSet};

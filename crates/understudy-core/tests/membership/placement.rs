@@ -163,6 +163,23 @@ fn skips_cordoned_incompatible_and_unstable_hosts() {
 }
 
 #[test]
+fn prefers_its_own_release_unless_another_has_more_racks() {
+    let create_fleet = |rack_count, own_indexes: &[usize]| {
+        let mut records = create_records(8, rack_count);
+        for (index, record) in records.iter_mut().enumerate() {
+            let version = if own_indexes.contains(&index) { 2 } else { 1 };
+            record.compatibility_class = format!("peer{version}-cpu-a");
+        }
+        Fleet::new(records, 1)
+    };
+    let mut fleet = create_fleet(8, &[0, 1, 2]);
+    assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [0, 1, 2]);
+    assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[0, 1, 2]), [3, 4, 5, 6, 7]);
+    let mut fleet = create_fleet(4, &[0, 4]);
+    assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [1, 2, 3, 5, 6, 7]);
+}
+
+#[test]
 fn spreads_primaries_when_most_partners_are_unstable() {
     let mut fleet = Fleet::new(create_records(5, 5), 1);
     fleet.unstable_hosts.extend(1..5);

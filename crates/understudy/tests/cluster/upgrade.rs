@@ -18,6 +18,7 @@ use understudy_bench::testbed::{DiskContent, Testbed, TestbedOptions};
 use understudy_bench::wait::wait_until;
 use understudy_operator::client::transport::{ApiRequest, Transport};
 use understudy_operator::{AdminConfig, ClientError, LocalClusterOptions};
+use understudy_protocol::compatibility::CPU_SEPARATOR;
 
 use crate::harness::{TestContext, assert_passed};
 
@@ -28,7 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The name that the runtime gives its process, as far as `/proc` shows it.
 const PROCESS_NAME: &str = "understudy-matc";
-const UPGRADED_PROCESS_NAME: &str = "Understudy-matc";
+const UPGRADED_PROCESS_NAME: &str = "UNDERSTUDY-MATC";
 
 /// The installed `understudy` command, which an upgrade replaces under running agents.
 struct Installation {
@@ -49,18 +50,14 @@ impl Installation {
         (Self { directory, path }, context.environment.start_testbed(options).await.unwrap())
     }
 
-    /// Installs a copy of the command in which `prefix` is capitalised wherever `suffix` closely follows it.
-    fn install_modified_copy(&self, prefix: &str, suffix: &str) {
+    /// Installs a copy of the command in which each occurrence of `text` is in upper case.
+    fn install_modified_copy(&self, text: &str) {
         let mut bytes = fs::read(&self.path).unwrap();
-        let is_match = |window: &[u8]| {
-            let remainder = window.strip_prefix(prefix.as_bytes());
-            remainder.is_some_and(|it| it.windows(suffix.len()).any(|it| it == suffix.as_bytes()))
-        };
-        let windows = bytes.windows(prefix.len() + suffix.len() + 4).enumerate();
+        let windows = bytes.windows(text.len()).enumerate();
         let offsets: Vec<_> =
-            windows.filter(|(_, window)| is_match(window)).map(|(offset, _)| offset).collect();
-        assert!(!offsets.is_empty(), "the executable lacks {prefix:?} before {suffix:?}");
-        offsets.into_iter().for_each(|offset| bytes[offset].make_ascii_uppercase());
+            windows.filter(|(_, window)| *window == text.as_bytes()).map(|it| it.0).collect();
+        assert!(!offsets.is_empty(), "the executable lacks {text:?}");
+        offsets.into_iter().for_each(|offset| bytes[offset..][..text.len()].make_ascii_uppercase());
         let copy_path = self.directory.path().join("copy");
         fs::write(&copy_path, bytes).unwrap();
         fs::set_permissions(&copy_path, fs::Permissions::from_mode(0o755)).unwrap();
@@ -143,7 +140,7 @@ async fn matches_keep_their_runtime_through_a_rolling_upgrade_and_a_host_death()
     let (installation, mut testbed) = Installation::start_testbed(&mut context).await;
     let (mut experiment, options) = start_load(&mut testbed).await;
 
-    installation.install_modified_copy("understudy-", "match\0");
+    installation.install_modified_copy("understudy-match\0");
     for host_index in 0..HOST_COUNT {
         upgrade_host(experiment.testbed, host_index).await;
     }
@@ -160,4 +157,41 @@ async fn matches_keep_their_runtime_through_a_rolling_upgrade_and_a_host_death()
         assert_eq!(Vec::from_iter(names), [expected], "{match_name}");
     }
     assert_promises_held(experiment).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_to_other_protocols_waits_for_the_old_matches() {
+    let mut context = TestContext::acquire_context("upgrade-protocols");
+    let (installation, mut testbed) = Installation::start_testbed(&mut context).await;
+    let (experiment, options) = start_load(&mut testbed).await;
+    let starter = experiment.load.starter.clone();
+
+    // The protocol versions end at this separator, so the copy appears to have other ones.
+    installation.install_modified_copy(CPU_SEPARATOR);
+    upgrade_host(experiment.testbed, 0).await;
+    restart_agent(experiment.testbed, 1).await;
+    let error = check_readiness(experiment.testbed, 1).await.unwrap_err().to_string();
+    assert!(error.contains("matches of another release"), "{error}");
+
+    let upgraded_starter = starter.prefer_agent(experiment.testbed.list_hosts()[1].api_address);
+    for plan in options.plan_matches("new", MATCH_COUNT) {
+        let info = upgraded_starter.start_program(&plan).await.unwrap();
+        assert!(experiment.testbed.find_host(info.primary.as_deref()).unwrap() < 2, "{info:?}");
+    }
+
+    // An operator who ignores the readiness check loses nothing either.
+    [2, 3].into_iter().for_each(|host_index| terminate_agent(experiment.testbed, host_index));
+    tokio::time::sleep(DRAIN_TIMEOUT * 4).await;
+    experiment.testbed.check_agents().unwrap();
+    assert_promises_held(experiment).await;
+
+    for plan in options.plan_matches("old", MATCH_COUNT) {
+        starter.stop_match(&plan.name).await.unwrap();
+    }
+    wait_until_ready(&testbed, 1).await;
+    for host_index in [2, 3] {
+        wait_for_exit(&mut testbed, host_index).await;
+    }
+    testbed.restart_hosts().await.unwrap();
+    assert_eq!(testbed.wait_until_settled().await.unwrap().len(), MATCH_COUNT);
 }
