@@ -24,6 +24,8 @@ could not be stopped at all, because a signal needs a commit.
 - Each signal gets a step of its own. The earlier bit mask merged two requests for the same number, although both had succeeded.
 - The history has 1,024 entries. Dropping the oldest without a condition would end the guarantee silently under a flood, so a
   new signal is refused while the oldest is under five minutes old.
+- A signal also goes through the host of the backup. An agent that was cut off from the primary alone would otherwise take a match
+  that plays for frozen, and abort it without a SIGTERM.
 - A signal that ends the match can remove the replica before the commit is reported. The end record has the latest identifier.
 
 ## Frozen matches

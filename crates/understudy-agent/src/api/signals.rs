@@ -11,6 +11,7 @@ use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, SignalRequest}
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::ids::SignalId;
+use understudy_protocol::records::Member;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName};
@@ -54,10 +55,13 @@ pub(super) async fn signal_match(
     let forwarded_id = key.filter(|_| is_forwarded).and_then(|key| key.to_str().ok()?.parse().ok());
     let derive_id = || derive_signal_id(key.map(|key| key.as_bytes()), number);
     let command = SignalCommand { id: forwarded_id.map_or_else(derive_id, SignalId), number };
-    if is_forwarded {
-        signal_locally(&state, &view, command).await?;
-    } else {
+    let record = view.get_record();
+    if !is_forwarded {
         deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
+    } else if record.backup.host.name == state.host_name {
+        signal_member(&state, &view, &record.primary, command).await?;
+    } else {
+        signal_locally(&state, &view, command).await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -84,20 +88,31 @@ async fn signal_locally(
     })
 }
 
-async fn signal_primary(
+/// Gives `command` to the host of `member`. That of the backup passes it to the primary.
+async fn signal_member(
     state: &ApiState,
     view: &MatchView,
+    Member { host, .. }: &Member,
     command: SignalCommand,
 ) -> ApiResult<()> {
-    let (descriptor, primary) = (&view.get_record().descriptor, &view.get_record().primary.host);
-    if primary.name == state.host_name {
-        return signal_locally(state, view, command).await;
+    let create_error = || {
+        RequestError::new(ErrorCode::HostUnavailable, format!("host {} does not answer", host.name))
+    };
+    if view.hosts.get_condition(host) != AgentCondition::Live {
+        return Err(create_error());
     }
+    let descriptor = &view.get_record().descriptor;
     let request = ApiRequest::new(Method::POST, format_match_path(&descriptor.name, "/signal")?)
         .set_body(&SignalRequest { signal: command.number, id: Some(descriptor.id.to_string()) })
         .set_idempotency_key(command.id.0.to_string());
-    let host = &view.hosts.0[&primary.name].record.value;
-    state.forward_request(host, request, SHORT_PROBE_TIMEOUT).await.map(drop)
+    let attempt = async {
+        if host.name == state.host_name {
+            return signal_locally(state, view, command).await;
+        }
+        let record = &view.hosts.0[&host.name].record.value;
+        state.forward_request(record, request, SHORT_PROBE_TIMEOUT).await.map(drop)
+    };
+    timeout(ATTEMPT_TIMEOUT, attempt).await.map_err(|_| create_error())?
 }
 
 /// Repeats `command` to the primary and to its successors until it is committed. It fails with
@@ -118,11 +133,11 @@ pub(super) async fn deliver_signal(
             return Ok(());
         }
         view.require_running()?;
-        if view.hosts.get_condition(&record.primary.host) == AgentCondition::Live {
-            match timeout(ATTEMPT_TIMEOUT, signal_primary(state, &view, command)).await {
-                Ok(Err(error)) if error.has_code(ErrorCode::HostUnavailable) => {}
-                Ok(result) => return result,
-                Err(_) => {}
+        // This agent may be cut off from a primary that plays.
+        for member in [&record.primary, &record.backup] {
+            match signal_member(state, &view, member, command).await {
+                Err(error) if error.has_code(ErrorCode::HostUnavailable) => {}
+                result => return result,
             }
         }
         if is_last_attempt {

@@ -5,8 +5,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// The first bytes of the output, which are stored as they are produced. A member without a spare
-/// sends them all during a freeze.
+/// The first bytes of the output, which are stored as they are produced.
 const HEAD_BYTES: u64 = 64 << 20;
 
 /// The last bytes of a longer output, which are stored when the program ends.

@@ -7,6 +7,8 @@ use futures_util::{StreamExt, stream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use understudy_operator::ApiClient;
+use understudy_operator::api::SignalRequest;
+use understudy_operator::client::transport::{ApiRequest, Transport};
 use understudy_testing::wait_until;
 
 use crate::api::load_admin_config;
@@ -158,4 +160,20 @@ fn a_signal_fails_and_the_reason_names_the_hosts_once_both_processes_have_died()
     cluster.expect_failure("match signal one 10", "match one is lost");
     let reason = get_text(&cluster.get_match("one")["reason"]).to_owned();
     assert!(["host-1", "host-2", "the process"].iter().all(|it| reason.contains(it)), "{reason}");
+}
+
+/// An agent that is cut off from the host of the primary sends this request.
+#[tokio::test]
+async fn the_host_of_the_backup_passes_a_forwarded_signal_to_the_primary() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    let config = load_admin_config(&cluster);
+    let address = get_text(&cluster.list_items("host list")[1]["api_address"]).parse().unwrap();
+    let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches/one/signal")
+        .set_body(&SignalRequest { signal: 15, id: None })
+        .mark_forwarded();
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    // The signal ends the match, so only the effect is certain.
+    let _ = transport.send_request(address, &request).await;
+    wait_until(|| cluster.get_match("one")["exit_status"] == json!({"exited": 7}), TIMEOUT);
 }
