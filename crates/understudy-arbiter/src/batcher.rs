@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use understudy_protocol::ids::Revision;
 
 use crate::backend::Backend;
@@ -35,21 +35,12 @@ const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(20);
 /// The time for which the latency of a batch applies.
 const LATENCY_LIFETIME: Duration = Duration::from_millis(200);
 
-/// How a transaction is sent.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct CallOptions {
-    pub time_to_live: Option<Duration>,
-    /// The time for which the transaction waits for others to share its request.
-    pub max_delay: Duration,
-}
-
 /// The outcome of a transaction, and the revision of the store after it.
 type Reply = Result<(Outcome, Revision), ArbiterError>;
 
 struct Call {
     transaction: Transaction,
     time_to_live: Option<Duration>,
-    send_at: Instant,
     reply: oneshot::Sender<Reply>,
 }
 
@@ -65,7 +56,11 @@ impl Batcher {
     pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
-        tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
+        if crate::read_switch("INFLIGHT", 1) > 1 {
+            tokio::spawn(dispatch_concurrently(backend.clone(), receiver, idle_sender));
+        } else {
+            tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
+        }
         Self { queue, backend, is_idle }
     }
 
@@ -79,7 +74,7 @@ impl Batcher {
     pub(crate) async fn execute_transaction(
         &self,
         transaction: Transaction,
-        CallOptions { time_to_live, max_delay }: CallOptions,
+        time_to_live: Option<Duration>,
     ) -> Reply {
         let create_error = |cause: &dyn std::fmt::Display| {
             ArbiterError::Unavailable(format!(
@@ -89,12 +84,7 @@ impl Batcher {
         };
         let (reply, receiver) = oneshot::channel();
         self.queue
-            .try_send(Call {
-                transaction,
-                time_to_live,
-                send_at: Instant::now() + max_delay,
-                reply,
-            })
+            .try_send(Call { transaction, time_to_live, reply })
             .map_err(|error| create_error(&error))?;
         receiver.await.map_err(|error| create_error(&error))?
     }
@@ -114,10 +104,20 @@ async fn dispatch_batches(
             is_idle.send_replace(false);
             pending.push_back(call);
         }
-        if latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
+        if crate::read_switch("LINGER", 0) > 0 {
+            sleep(Duration::from_millis(crate::read_switch("LINGER", 0) - 1)).await;
+        }
+        if crate::read_switch("COLLECT", 1) == 1
+            && latency >= SLOW_BATCH_LATENCY
+            && answered_at.elapsed() < LATENCY_LIFETIME
+        {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
-        collect_calls(&mut queue, &mut pending).await;
+        while pending.len() < MAX_OPERATION_COUNT
+            && let Ok(call) = queue.try_recv()
+        {
+            pending.push_back(call);
+        }
         let (batch, mut calls) = take_batch(&mut pending);
         if calls.is_empty() {
             continue;
@@ -126,7 +126,7 @@ async fn dispatch_batches(
         tokio::select! {
             biased;
             // The resend also carries the calls that have arrived during the election.
-            () = backend.wait_for_election() => {
+            () = backend.wait_for_election(), if crate::read_switch("REFORM",1)==1 => {
                 calls.into_iter().rev().for_each(|call| pending.push_front(call));
             }
             () = wait_for_cancellation(&mut calls) => {}
@@ -138,19 +138,30 @@ async fn dispatch_batches(
     }
 }
 
-/// Moves calls from `queue` to `pending` until one of them is due or they fill a batch.
-async fn collect_calls(queue: &mut mpsc::Receiver<Call>, pending: &mut VecDeque<Call>) {
-    let Some(mut send_at) = pending.iter().map(|call| call.send_at).min() else { return };
-    while pending.len() < MAX_OPERATION_COUNT {
-        // A timer that is already due would still wait for the next millisecond.
-        let call = if send_at <= Instant::now() {
-            queue.try_recv().ok()
-        } else {
-            timeout_at(send_at, queue.recv()).await.ok().flatten()
-        };
-        let Some(call) = call else { return };
-        send_at = send_at.min(call.send_at);
-        pending.push_back(call);
+async fn dispatch_concurrently(
+    backend: Arc<Backend>,
+    mut queue: mpsc::Receiver<Call>,
+    is_idle: watch::Sender<bool>,
+) {
+    let mut pending = VecDeque::new();
+    let mut in_flight = tokio::task::JoinSet::new();
+    loop {
+        is_idle.send_replace(in_flight.is_empty() && pending.is_empty() && queue.is_empty());
+        tokio::select! {
+            Some(_) = in_flight.join_next() => {}
+            call = queue.recv() => { let Some(call) = call else { return }; pending.push_back(call); }
+        }
+        while let Ok(call) = queue.try_recv() {
+            pending.push_back(call);
+        }
+        while !pending.is_empty() && (in_flight.len() as u64) < crate::read_switch("INFLIGHT", 1) {
+            let (batch, calls) = take_batch(&mut pending);
+            let backend = backend.clone();
+            if !calls.is_empty() {
+                in_flight
+                    .spawn(async move { send_replies(calls, backend.execute_batch(batch).await) });
+            }
+        }
     }
 }
 

@@ -16,7 +16,7 @@ pub enum ArbiterError {
     /// The configuration cannot be used.
     #[error("invalid arbiter configuration: {0}")]
     InvalidConfig(String),
-    /// An argument is outside its limits. Nothing was sent.
+    /// An argument is outside its limits. No record was changed.
     #[error("invalid arbiter request: {0}")]
     InvalidRequest(String),
     /// A stored value could not be decoded.

@@ -1,7 +1,7 @@
 //! Paged listing and counting of the records of one type.
 
 use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::{JoinError, JoinHandle, JoinSet};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
@@ -23,7 +23,8 @@ pub struct ListOptions {
     pub start_after: Option<String>,
     /// The largest number of records to return.
     pub limit: Option<usize>,
-    /// Selects records written after this revision. Deletions are not reported.
+    /// Selects records written after this revision. Deletions are not reported, nor are changes outside
+    /// shard 0.
     pub changed_since: Option<Revision>,
 }
 
@@ -43,7 +44,7 @@ pub struct RecordList<T> {
 
 /// A page that has been read.
 struct FetchedPage<T> {
-    decoder: JoinHandle<RecordList<T>>,
+    decoder: JoinHandle<Result<RecordList<T>, ArbiterError>>,
     is_last: bool,
 }
 
@@ -64,7 +65,7 @@ impl<T> RecordPages<T> {
         let create_error = || ArbiterError::Unavailable("the listing was cancelled".into());
         let page = self.pages.recv().await.ok_or_else(create_error)??;
         self.is_complete = page.is_last;
-        page.decoder.await.map(Some).map_err(|error| ArbiterError::Unavailable(error.to_string()))
+        page.decoder.await.map_err(convert_join_error)?.map(Some)
     }
 }
 
@@ -122,8 +123,8 @@ impl Arbiter {
             remaining_count = remaining_count.saturating_sub(page.entries.len());
             let last_entry = page.entries.last().filter(|_| page.has_more && remaining_count > 0);
             let next_start = last_entry.map(|entry| format!("{}\0", entry.key));
-            // Decoding overlaps the next request, and does not stall the runtime's other tasks.
-            let decoder = tokio::task::spawn_blocking(move || decode_page(page));
+            // The other shards and the decoding overlap the next request.
+            let decoder = tokio::spawn(self.clone().complete_page(page));
             permit.send(Ok(FetchedPage { decoder, is_last: next_start.is_none() }));
             let Some(next_start) = next_start else { break };
             start = next_start;
@@ -131,7 +132,26 @@ impl Arbiter {
         Ok(())
     }
 
-    /// Returns the number of records of type `T`.
+    /// Adds the records of the other shards to a `page` of shard 0, and decodes it.
+    async fn complete_page<T: StoredRecord + Send + 'static>(
+        self,
+        page: ScanResult,
+    ) -> Result<RecordList<T>, ArbiterError> {
+        let ScanResult { entries, has_more, revision, .. } = page;
+        let last_name = entries.last().map(extract_name::<T>);
+        let entries = self.shards.follow_pointers(entries).await?;
+        let decoder = tokio::task::spawn_blocking(move || decode_entries(entries));
+        let records = decoder.await.map_err(convert_join_error)?;
+        Ok(RecordList { records, last_name, has_more, revision })
+    }
+
+    async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, ArbiterError> {
+        self.yield_to_claims().await;
+        self.shards.root.scan_keys(scan).await
+    }
+
+    /// Returns the number of records of type `T`, including any whose creation in another shard than 0
+    /// has not finished.
     pub async fn count_records<T: StoredRecord>(&self) -> Result<u64, ArbiterError> {
         let scan = create_scan::<T>(T::KEY_PREFIX.to_owned(), Selection::Count);
         Ok(self.scan_keys(scan).await?.key_count)
@@ -149,14 +169,17 @@ fn extract_name<T: StoredRecord>(entry: &Entry) -> String {
     entry.key.strip_prefix(T::KEY_PREFIX).unwrap_or(&entry.key).to_owned()
 }
 
-fn decode_page<T: StoredRecord>(page: ScanResult) -> RecordList<T> {
+fn convert_join_error(error: JoinError) -> ArbiterError {
+    ArbiterError::Unavailable(error.to_string())
+}
+
+fn decode_entries<T: StoredRecord>(entries: Vec<Entry>) -> Vec<(String, Versioned<T>)> {
     let decode_named_entry = |entry: &Entry| {
         let record = decode_entry(entry)
             .inspect_err(|error| tracing::warn!(%error, "omitting a record from a listing"));
         Some((extract_name::<T>(entry), record.ok()?))
     };
-    let last_name = page.entries.last().map(extract_name::<T>);
-    let mut records = Vec::with_capacity(page.entries.len());
-    records.extend(page.entries.into_iter().filter_map(|entry| decode_named_entry(&entry)));
-    RecordList { records, last_name, has_more: page.has_more, revision: page.revision }
+    let mut records = Vec::with_capacity(entries.len());
+    records.extend(entries.into_iter().filter_map(|entry| decode_named_entry(&entry)));
+    records
 }

@@ -160,7 +160,7 @@ impl Node {
             )?;
         }
         tokio::spawn(run_locator(arbiter.create_advisory_client(), locator_socket, locate_queue));
-        tokio::spawn(arbiter.run_probes());
+        tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));
         tokio::spawn(run_spare_expiry(host.clone()));

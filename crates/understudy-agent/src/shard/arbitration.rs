@@ -15,13 +15,14 @@ impl Host {
     /// Returns whether the arbiter of the match has answered this host, with a quorum, within
     /// [`understudy_arbiter::ANSWER_VALIDITY`]. It takes no lock.
     #[allow(dead_code, reason = "the replica does not call it yet")]
-    pub(crate) fn is_arbiter_answering(&self, _descriptor: &MatchDescriptor) -> bool {
-        self.arbiter.is_answering()
+    pub(crate) fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {
+        self.arbiter.is_answering(descriptor.arbiter_shard)
     }
 
     /// Reads the record of the match.
     pub(super) async fn read_match_record(&self, descriptor: &MatchDescriptor) -> ReplicaEvent {
-        convert_result(&descriptor.name, self.arbiter.get_record(&descriptor.name).await)
+        let MatchDescriptor { name, arbiter_shard, .. } = descriptor;
+        convert_result(name, self.arbiter.get_record_from_shard(*arbiter_shard, name).await)
     }
 
     /// Stores `record` if the stored record of its match has the revision `expected`.

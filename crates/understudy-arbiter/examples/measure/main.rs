@@ -1,13 +1,13 @@
-//! Measures claim bursts, listing and member loss on a local etcd cluster and the built-in server.
-//! Every result is checked. Usage:
-//! `measure [bursts | listing | member-loss | fleet-start CLIENTS | rack-loss CLIENTS CLAIMS]`.
+//! Measures the arbiter on etcd and on the built-in server. Every result is checked.
 
 mod rack_loss;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use clap::Parser;
 use tokio::task::JoinSet;
 use understudy_arbiter::{
     Arbiter, ArbiterConfig, ArbiterError, ListOptions, LocalEtcd, LocalEtcdOptions, serve_builtin,
@@ -16,7 +16,7 @@ use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId, Revision};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::records::{
     HostIdentity, HostLiveness, HostLoad, HostRecord, MatchDescriptor, MatchRecord, Member,
-    ReconfigurationCause, StoredRecord,
+    ReconfigurationCause,
 };
 use understudy_protocol::time::WallTime;
 
@@ -28,44 +28,35 @@ const PHASE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The calls that have failed as unavailable.
 static TIMEOUT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
+#[derive(Parser)]
+enum Measurement {
+    /// The latency of the claims after a failure
+    Claims(rack_loss::RackLossArguments),
+    /// The time to list 60,000 matches
+    Listing,
+    /// The time until clients that start at once have registered
+    FleetStart { client_count: usize },
+}
+
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    if let [mode, client_count] = &arguments[..]
-        && mode == "fleet-start"
-    {
-        return measure_fleet_start(client_count.parse()?).await;
+    match Measurement::parse() {
+        Measurement::Claims(arguments) => rack_loss::measure_rack_loss(arguments).await,
+        Measurement::Listing => {
+            let etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?;
+            let directory = tempfile::tempdir()?;
+            measure_listing("etcd", &etcd.get_config()).await?;
+            Ok(measure_listing("built-in", &start_builtin(directory.path())).await?)
+        }
+        Measurement::FleetStart { client_count } => measure_fleet_start(client_count).await,
     }
-    if let [mode, client_count, claim_count] = &arguments[..]
-        && mode == "rack-loss"
-    {
-        return rack_loss::measure_rack_loss(client_count.parse()?, claim_count.parse()?).await;
-    }
-    let mut etcd = LocalEtcd::start_cluster(LocalEtcdOptions::default()).await?;
-    let directory = tempfile::tempdir()?;
-    let socket_path = directory.path().join("socket");
-    let database_path = directory.path().join("database");
-    let builtin = ArbiterConfig::Builtin { socket_path: socket_path.clone() };
+}
+
+fn start_builtin(directory: &Path) -> ArbiterConfig {
+    let (socket_path, database_path) = (directory.join("socket"), directory.join("database"));
+    let config = ArbiterConfig::Builtin { socket_path: socket_path.clone() };
     tokio::spawn(async move { serve_builtin(&socket_path, &database_path).await });
-    let backends = [("etcd", etcd.get_config()), ("built-in", builtin)];
-    println!("record size: {} bytes", create_record(0, Epoch(1)).encode_record().len());
-    match arguments.first().map(String::as_str) {
-        Some("bursts") => {
-            for (backend, config) in &backends {
-                for (client_count, claim_count) in [(1, 1), (20, 300), (380, 6000)] {
-                    measure_bursts(backend, config, client_count, claim_count).await?;
-                }
-            }
-        }
-        Some("listing") => {
-            for (backend, config) in &backends {
-                measure_listing(backend, config).await?;
-            }
-        }
-        Some("member-loss") => measure_member_loss(&mut etcd).await?,
-        _ => return Err("expected bursts, listing, member-loss, fleet-start or rack-loss".into()),
-    }
-    Ok(())
+    config
 }
 
 fn create_identity() -> HostIdentity {
@@ -105,7 +96,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
     }
 }
 
-/// Does the arbiter calls of a takeover: one read, then one compare-and-swap, which must win.
+/// Reads the record of a match and stores its next epoch, which must win.
 async fn claim_next_epoch(arbiter: &Arbiter, index: usize) {
     let name = format!("match{index:05}");
     let current = retry_call(|| arbiter.get_record::<MatchRecord>(&name)).await;
@@ -152,25 +143,6 @@ async fn connect_clients(
     Ok(clients)
 }
 
-async fn measure_bursts(
-    backend: &str,
-    config: &ArbiterConfig,
-    client_count: usize,
-    claim_count: usize,
-) -> Result<(), ArbiterError> {
-    let clients = connect_clients(config, client_count).await?;
-    run_claims(&clients, claim_count, claim_count).await;
-    let (mut single, mut batched) = (Vec::new(), Vec::new());
-    for _ in 0..TRIAL_COUNT {
-        single.push(run_claims(&clients, claim_count, client_count).await);
-        batched.push(run_claims(&clients, claim_count, claim_count).await);
-    }
-    let label = format!("{backend}, {claim_count} claims by {client_count} clients");
-    print_summary(&format!("{label}, single"), single);
-    print_summary(&format!("{label}, batched"), batched);
-    Ok(())
-}
-
 async fn measure_listing(backend: &str, config: &ArbiterConfig) -> Result<(), ArbiterError> {
     let clients = connect_clients(config, 4).await?;
     run_claims(&clients, LISTED_RECORD_COUNT, 1000).await;
@@ -183,38 +155,6 @@ async fn measure_listing(backend: &str, config: &ArbiterConfig) -> Result<(), Ar
         assert!(list.records.iter().all(|(name, record)| *name == record.value.descriptor.name));
     }
     print_summary(&format!("{backend}, listing {LISTED_RECORD_COUNT} records"), durations);
-    Ok(())
-}
-
-async fn measure_member_loss(etcd: &mut LocalEtcd) -> Result<(), Box<dyn std::error::Error>> {
-    for (role, leader_offset, signal, client_count, claim_count) in [
-        ("follower", 1, "SIGSTOP", 20, 300),
-        ("leader", 0, "SIGKILL", 20, 300),
-        ("leader", 0, "SIGSTOP", 20, 300),
-        ("leader", 0, "SIGSTOP", 380, 6000),
-    ] {
-        let mut durations = Vec::new();
-        for _ in 0..TRIAL_COUNT {
-            let index = (etcd.find_leader().await? + leader_offset) % etcd.get_endpoints().len();
-            let clients = connect_clients(&etcd.get_config(), client_count).await?;
-            run_claims(&clients, claim_count, claim_count).await;
-            if signal == "SIGKILL" {
-                etcd.kill_member(index)?;
-            } else {
-                etcd.stop_member(index)?;
-            }
-            durations.push(run_claims(&clients, claim_count, claim_count).await);
-            etcd.restart_member(index)?;
-            // A read through the restarted member shows that it has caught up.
-            let endpoints = vec![etcd.get_endpoints().swap_remove(index)];
-            let config = ArbiterConfig::Etcd { endpoints, key_prefix: String::new(), tls: None };
-            let member = Arbiter::connect_client(&config).await?;
-            retry_call(|| member.count_records::<MatchRecord>()).await;
-        }
-        let label =
-            format!("{signal} of the {role}, {claim_count} claims by {client_count} clients");
-        print_summary(&label, durations);
-    }
     Ok(())
 }
 
@@ -249,6 +189,7 @@ async fn measure_fleet_start(client_count: usize) -> Result<(), Box<dyn std::err
     let etcd = LocalEtcd::start_cluster(options).await?;
     let started_at = Instant::now();
     let clients = connect_clients(&etcd.get_config(), client_count).await?;
+    let _monitors: JoinSet<_> = clients.iter().cloned().map(Arbiter::monitor_shards).collect();
     let joins: JoinSet<_> = clients
         .iter()
         .cloned()

@@ -1,101 +1,256 @@
-//! The calls of a fleet that loses a rack, over TLS and on top of the calls of normal play.
+//! The claims of a fleet that loses a host or a rack, on top of the calls of normal play.
 
+use std::error::Error;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use understudy_arbiter::{Arbiter, ListOptions, LocalEtcd, LocalEtcdOptions};
-use understudy_protocol::ids::{AgentId, Revision};
-use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord, MatchRecord};
+use understudy_arbiter::{
+    Arbiter, ArbiterConfig, DEFAULT_KEY_PREFIX, ListOptions, LocalEtcd, LocalEtcdOptions, TlsFiles,
+    Versioned,
+};
+use understudy_protocol::ids::{AgentId, Epoch, Revision};
+use understudy_protocol::records::{
+    HostLiveness, HostLoad, HostRecord, MatchRecord, MatchStatus, StoredRecord,
+};
 
-use crate::{claim_next_epoch, create_host_record, create_record, retry_call, run_claims};
+use crate::{create_host_record, create_record, retry_call, start_builtin};
 
-const TRIAL_COUNT: usize = 3;
 /// A burst that takes longer has collapsed.
 const BURST_TIMEOUT: Duration = Duration::from_secs(15);
-/// Long enough for clients to return to a member that was stopped.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(5);
-/// 50 starts and 50 stops a second make as many requests as this many claims a second.
-const CHURN_CLAIM_RATE: f64 = 500.0;
-/// The partners that a host has in the lost rack.
-const LOST_PARTNER_COUNT: usize = 2;
-/// The delay that the agents of a large fleet allow for a read on suspicion.
-const READ_DELAY: Duration = Duration::from_millis(25);
+/// The time from a failure to the first claim.
+const DETECTION_DELAY: Duration = Duration::from_millis(50);
+/// The matches that each host starts and ends a second, as 50 do on 400 hosts.
+const CHURN_RATE: f64 = 0.125;
 
-fn draw_milliseconds(range: std::ops::Range<u64>) -> Duration {
-    Duration::from_micros(fastrand::u64(range.start * 1000..range.end * 1000))
+#[derive(clap::Args)]
+pub struct RackLossArguments {
+    /// The number of surviving hosts
+    #[arg(long = "clients", default_value_t = 380)]
+    client_count: usize,
+    /// The number of claims in a burst
+    #[arg(long = "claims", default_value_t = 6000)]
+    claim_count: usize,
+    /// The number of stored matches
+    #[arg(long = "matches", default_value_t = 60_000)]
+    match_count: usize,
+    /// The number of bursts for each value of --stop
+    #[arg(long = "trials", default_value_t = 5)]
+    trial_count: usize,
+    /// The milliseconds over which the claims of a burst begin
+    #[arg(long, default_value_t = 10)]
+    spread: u64,
+    /// The bytes of labels in each record
+    #[arg(long, default_value_t = 0)]
+    label_bytes: usize,
+    /// The milliseconds after a claim at which its status is read and written [default: never]
+    #[arg(long)]
+    status_delay: Option<u64>,
+    /// The member that stops with the rack
+    #[arg(long, value_delimiter = ',', default_value = "none")]
+    stop: Vec<StoppedMember>,
+    /// Use the built-in arbiter
+    #[arg(long, conflicts_with_all = ["stop", "etcd"])]
+    builtin: bool,
+    /// The comma-separated URLs of a running etcd cluster; repeat it for each shard
+    /// [default: three members on this machine]
+    #[arg(long, conflicts_with = "stop", requires = "credentials")]
+    etcd: Vec<String>,
+    /// The credentials directory of a host, from `understudy cluster init`
+    #[arg(long)]
+    credentials: Option<PathBuf>,
 }
 
-/// Prints the time from the failure until a claim has won, with and without a lost member.
-pub async fn measure_rack_loss(
-    client_count: usize,
-    claim_count: usize,
-) -> Result<(), Box<dyn std::error::Error>> {
-    let options = LocalEtcdOptions { use_tls: true, ..LocalEtcdOptions::default() };
-    let etcd = LocalEtcd::start_cluster(options).await?;
+#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
+enum StoppedMember {
+    None,
+    Follower,
+    Leader,
+}
+
+/// A match that a burst claims, and the client of its survivor.
+type Claimant = (Arbiter, Versioned<MatchRecord>);
+
+fn draw_milliseconds(range: std::ops::Range<u64>) -> Duration {
+    Duration::from_micros(fastrand::u64(range.start * 1000..=range.end * 1000))
+}
+
+/// Prints the latency of the claims, pooled over the trials.
+pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<dyn Error>> {
+    let directory = tempfile::tempdir()?;
+    let mut etcd = None;
+    let config = if arguments.builtin {
+        start_builtin(directory.path())
+    } else if let Some(credentials) = &arguments.credentials {
+        connect_shards(&arguments.etcd, credentials).await?
+    } else {
+        let options = LocalEtcdOptions { use_tls: true, ..LocalEtcdOptions::default() };
+        etcd.insert(LocalEtcd::start_cluster(options).await?).get_config()
+    };
     let mut clients = Vec::new();
-    for index in 0..client_count {
-        let arbiter = Arbiter::connect_client(&etcd.get_config()).await?;
+    let mut background_tasks = JoinSet::new();
+    for index in 0..arguments.client_count {
+        let arbiter = Arbiter::connect_client(&config).await?;
         let record = create_host_record(index);
         retry_call(|| arbiter.put_record(&record.identity.name, &record)).await;
+        background_tasks.spawn(arbiter.clone().monitor_shards());
         clients.push(arbiter);
     }
-    run_claims(&clients[..1], 60_000.max(claim_count), 1000).await;
-    let mut background_tasks = JoinSet::new();
+    let mut claimants = create_matches(&clients, &arguments).await;
+    println!("record size: {} bytes", claimants[0].1.value.encode_record().len());
     for (index, arbiter) in clients.iter().enumerate() {
+        let shard_index = get_shard_index(&arguments, index);
         background_tasks.spawn(renew_liveness(arbiter.create_advisory_client(), index));
-        background_tasks.spawn(poll_hosts(arbiter.create_advisory_client(), client_count));
-        background_tasks.spawn(run_churn(arbiter.clone(), claim_count + index, client_count));
+        background_tasks.spawn(poll_hosts(arbiter.create_advisory_client(), clients.len()));
+        background_tasks.spawn(run_churn(
+            arbiter.clone(),
+            arguments.match_count + index,
+            shard_index,
+        ));
     }
+
     let count_requests = || clients.iter().map(Arbiter::count_etcd_requests).sum::<u64>();
-    let cases = [("no member", None), ("a follower", Some(1)), ("the leader", Some(0))];
-    for (label, leader_offset) in cases.repeat(TRIAL_COUNT) {
-        sleep(TRIAL_INTERVAL).await;
-        let leader_index = etcd.find_leader().await?;
-        let stopped_index =
-            leader_offset.map(|offset| (leader_index + offset) % etcd.get_endpoints().len());
-        stopped_index.map(|index| etcd.stop_member(index)).transpose()?;
-        let initial_count = count_requests();
-        let result = timeout(BURST_TIMEOUT, run_failovers(&clients, claim_count)).await;
-        let durations =
-            result.map_err(|_| format!("{label} stopped: no end in {BURST_TIMEOUT:?}"))?;
-        let [p50, p99] = [50, 99].map(|percent| durations[claim_count * percent / 100].as_millis());
-        let request_count = count_requests() - initial_count;
-        println!("{label} stopped: p50 {p50} ms, p99 {p99} ms, {request_count} requests");
-        stopped_index.map(|index| etcd.continue_member(index)).transpose()?;
+    let find_term = async || match &etcd {
+        Some(etcd) => etcd.find_term().await,
+        None => Ok(0),
+    };
+    for &stopped_member in &arguments.stop {
+        let (mut latencies, mut request_count, initial_term) = (Vec::new(), 0, find_term().await?);
+        for _ in 0..arguments.trial_count {
+            // Clients need the longer time to find the leader again.
+            let is_stopping = stopped_member != StoppedMember::None;
+            sleep(Duration::from_millis(if is_stopping { 4500 } else { 1000 })).await;
+            let mut stopped = None;
+            if let Some(etcd) = etcd.as_ref().filter(|_| is_stopping) {
+                let offset = usize::from(stopped_member == StoppedMember::Follower);
+                let index = (etcd.find_leader().await? + offset) % etcd.get_endpoints().len();
+                etcd.stop_member(index)?;
+                stopped = Some((etcd, index));
+            }
+            let initial_count = count_requests();
+            let results = timeout(BURST_TIMEOUT, run_burst(claimants, &arguments)).await?;
+            request_count += count_requests() - initial_count;
+            stopped.map(|(etcd, index)| etcd.continue_member(index)).transpose()?;
+            latencies.extend(results.iter().map(|(_, latency)| *latency));
+            claimants = results.into_iter().map(|(claimant, _)| claimant).collect();
+        }
+        latencies.sort();
+        let [p50, p99, maximum] =
+            [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+        println!(
+            "stopped {stopped_member:?}: p50 {p50:.1?}, p99 {p99:.1?}, max {maximum:.1?}, \
+             {} requests a burst, {} terms",
+            request_count / arguments.trial_count as u64,
+            find_term().await? - initial_term
+        );
     }
     background_tasks.shutdown().await;
     Ok(())
 }
 
-/// Returns the sorted times from now until each claim has won.
-async fn run_failovers(clients: &[Arbiter], claim_count: usize) -> Vec<Duration> {
-    let failed_at = Instant::now();
-    let suspicion_times: Vec<_> = (0..clients.len() * LOST_PARTNER_COUNT)
-        .map(|_| failed_at + draw_milliseconds(50..70))
-        .collect();
-    let mut failovers = JoinSet::new();
-    for index in 0..claim_count {
-        let arbiter = clients[index % clients.len()].clone();
-        let suspected_at = suspicion_times[index % suspicion_times.len()];
-        failovers.spawn(async move {
-            let name = format!("match{index:05}");
-            sleep_until(suspected_at + draw_milliseconds(0..1)).await;
-            let read = || arbiter.get_record_with_delay::<MatchRecord>(&name, READ_DELAY);
-            let current = retry_call(read).await;
-            let current = current.expect("the record was created");
-            // The decision and the seeding, and then the confirmation of the seal.
-            sleep_until(suspected_at + draw_milliseconds(60..90)).await;
-            sleep(draw_milliseconds(1..4)).await;
-            let record = create_record(index, current.value.epoch.get_next());
-            let swap = || arbiter.compare_and_swap(&name, current.revision, &record);
-            assert_eq!(retry_call(swap).await.map(|stored| stored.value).as_ref(), Some(&record));
-            failed_at.elapsed()
-        });
+/// Makes the clusters at `urls` the shards of a new arbiter, and returns its configuration.
+async fn connect_shards(
+    urls: &[String],
+    credentials: &std::path::Path,
+) -> Result<ArbiterConfig, Box<dyn Error>> {
+    let mut shards = urls.iter().map(|urls| urls.split(',').map(String::from).collect::<Vec<_>>());
+    let config = ArbiterConfig::Etcd {
+        endpoints: shards.next().ok_or("--credentials requires --etcd")?,
+        key_prefix: format!("{DEFAULT_KEY_PREFIX}measure-{:08x}/", fastrand::u32(..)),
+        tls: Some(TlsFiles {
+            ca_path: credentials.join("etcd-ca.pem"),
+            certificate_path: credentials.join("etcd-client.pem"),
+            key_path: credentials.join("etcd-client.key"),
+        }),
+    };
+    let arbiter = Arbiter::connect_client(&config).await?;
+    for endpoints in shards {
+        arbiter.add_shard(&endpoints).await?;
     }
-    let mut durations = failovers.join_all().await;
-    durations.sort();
-    durations
+    Ok(config)
+}
+
+/// All matches of a host share a shard, as those of a cell do.
+fn get_shard_index(arguments: &RackLossArguments, client_index: usize) -> u8 {
+    (client_index % arguments.etcd.len().max(1)) as u8
+}
+
+/// Stores all matches, and returns the random ones that the bursts claim.
+async fn create_matches(clients: &[Arbiter], arguments: &RackLossArguments) -> Vec<Claimant> {
+    let mut claimants = Vec::new();
+    let mut indexes: Vec<_> = (0..arguments.match_count.max(arguments.claim_count)).collect();
+    fastrand::shuffle(&mut indexes);
+    for indexes in indexes.chunks(500) {
+        let mut creations = JoinSet::new();
+        for &index in indexes {
+            let client_index = index % clients.len();
+            let mut record = create_record(index, Epoch(1));
+            record.descriptor.arbiter_shard = get_shard_index(arguments, client_index);
+            if arguments.label_bytes > 0 {
+                record.descriptor.labels.insert("label".into(), "x".repeat(arguments.label_bytes));
+            }
+            let (creator, survivor) = (clients[0].clone(), clients[client_index].clone());
+            creations.spawn(async move {
+                (survivor, swap_record(&creator, Revision(0), &record).await)
+            });
+        }
+        claimants.extend(creations.join_all().await);
+    }
+    claimants.truncate(arguments.claim_count);
+    claimants
+}
+
+/// Does a compare-and-swap, which must win.
+async fn swap_record(
+    arbiter: &Arbiter,
+    expected: Revision,
+    record: &MatchRecord,
+) -> Versioned<MatchRecord> {
+    let swap = || arbiter.compare_and_swap(&record.descriptor.name, expected, record);
+    retry_call(swap).await.filter(|stored| stored.value == *record).expect("the claim wins")
+}
+
+/// Claims the next epoch of each match. Returns the time from when each claim was due until it had won.
+async fn run_burst(
+    claimants: Vec<Claimant>,
+    arguments: &RackLossArguments,
+) -> Vec<(Claimant, Duration)> {
+    let RackLossArguments { spread, status_delay, .. } = *arguments;
+    let detected_at = Instant::now() + DETECTION_DELAY;
+    let claim_epoch =
+        async move |(arbiter, Versioned { value: mut record, revision }): Claimant| {
+            let due_at = detected_at + draw_milliseconds(0..spread);
+            record.epoch = record.epoch.get_next();
+            sleep_until(due_at).await;
+            let stored = swap_record(&arbiter, revision, &record).await;
+            let latency = due_at.elapsed();
+            if let Some(delay) = status_delay {
+                sleep(Duration::from_millis(delay)).await;
+                write_status(&arbiter.create_advisory_client(), &record).await;
+            }
+            ((arbiter, stored), latency)
+        };
+    let mut claims = JoinSet::new();
+    for claimant in claimants {
+        claims.spawn(async move { claim_epoch(claimant).await });
+    }
+    claims.join_all().await
+}
+
+async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
+    let name = &record.descriptor.name;
+    let stored = retry_call(|| arbiter.get_record::<MatchStatus>(name)).await;
+    let expected = stored.map(|stored| stored.revision).unwrap_or_default();
+    let status = MatchStatus {
+        id: record.descriptor.id,
+        epoch: record.epoch,
+        spare_host: None,
+        memory_drift_step: None,
+        unsupported_features: Vec::new(),
+        history: Vec::new(),
+    };
+    retry_call(|| arbiter.compare_and_swap(name, expected, &status)).await;
 }
 
 async fn renew_liveness(arbiter: Arbiter, index: usize) {
@@ -111,7 +266,7 @@ async fn renew_liveness(arbiter: Arbiter, index: usize) {
 async fn poll_hosts(arbiter: Arbiter, client_count: usize) {
     let options = ListOptions { changed_since: Some(Revision(1 << 40)), ..ListOptions::default() };
     loop {
-        sleep(draw_milliseconds(0..50 * client_count as u64)).await;
+        sleep(draw_milliseconds(0..(50 * client_count as u64).max(1000))).await;
         _ = arbiter.list_records::<HostRecord>(options.clone()).await;
         if fastrand::u8(..4) == 0 {
             _ = arbiter.list_records::<HostLiveness>(ListOptions::default()).await;
@@ -119,10 +274,20 @@ async fn poll_hosts(arbiter: Arbiter, client_count: usize) {
     }
 }
 
-async fn run_churn(arbiter: Arbiter, index: usize, client_count: usize) {
-    let mean_interval = Duration::from_secs_f64(client_count as f64 / CHURN_CLAIM_RATE);
+/// Starts, looks up, ends and removes one match after another.
+async fn run_churn(arbiter: Arbiter, match_index: usize, shard_index: u8) {
     loop {
-        sleep(mean_interval.mul_f64(2.0 * fastrand::f64())).await;
-        claim_next_epoch(&arbiter, index).await;
+        sleep(Duration::from_secs_f64(2.0 * fastrand::f64() / CHURN_RATE)).await;
+        let mut record = create_record(match_index, Epoch(1));
+        record.descriptor.arbiter_shard = shard_index;
+        let (name, mut revision) = (record.descriptor.name.clone(), Revision(0));
+        for _ in 0..2 {
+            for _ in 0..4 {
+                retry_call(|| arbiter.get_record::<MatchRecord>(&name)).await;
+            }
+            revision = swap_record(&arbiter, revision, &record).await.revision;
+            record.epoch = record.epoch.get_next();
+        }
+        assert!(retry_call(|| arbiter.delete_record::<MatchRecord>(&name, Some(revision))).await);
     }
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use understudy_protocol::ids::Revision;
 
-use super::cluster::Cluster;
-use super::hedge_delay::HedgeDelay;
+use super::cluster::{Cluster, Target};
 use super::member::create_members;
 use super::messages::{
     COMPARE_RESULT_EQUAL, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD, Compare, DeleteRangeRequest,
@@ -20,10 +19,6 @@ use crate::request::{
     Transaction, Write,
 };
 
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// Longer than `HEDGE_DELAY`, since a page is expensive and no takeover waits for one.
-const SCAN_HEDGE_DELAY: Duration = Duration::from_secs(1);
-
 const MAX_KEY_PREFIX_BYTES: usize = 256;
 
 /// The lease of a key that does not expire.
@@ -31,8 +26,6 @@ const NO_LEASE: i64 = 0;
 
 pub(crate) struct EtcdClient {
     cluster: Cluster,
-    hedge_delay: HedgeDelay,
-    scan_hedge_delay: HedgeDelay,
     key_prefix: String,
     /// The lease that holds this client's expiring records.
     lease: Mutex<Option<Lease>>,
@@ -58,13 +51,7 @@ impl EtcdClient {
         }
         let check_key = format!("{key_prefix}probe").into_bytes();
         let cluster = Cluster::start_probes(create_members(endpoints, tls).await?, check_key);
-        Ok(Self {
-            cluster,
-            hedge_delay: HedgeDelay::new(HEDGE_DELAY),
-            scan_hedge_delay: HedgeDelay::new(SCAN_HEDGE_DELAY),
-            key_prefix: key_prefix.to_owned(),
-            lease: Mutex::default(),
-        })
+        Ok(Self { cluster, key_prefix: key_prefix.to_owned(), lease: Mutex::default() })
     }
 
     pub(crate) fn describe_endpoints(&self) -> String {
@@ -87,7 +74,7 @@ impl EtcdClient {
         let transactions = batch.transactions.iter();
         let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
         let request = TxnRequest { success: success.collect(), ..Default::default() };
-        let response = self.cluster.send_hedged(&self.hedge_delay, request).await?;
+        let response = self.cluster.send_hedged(Target::Leader, request).await?;
         self.cluster.record_term(response.header.raft_term);
         let revision = Revision(response.header.revision as u64);
         let outcomes = response.responses.into_iter();
@@ -119,7 +106,7 @@ impl EtcdClient {
                 }
             }
         }
-        let response = self.cluster.send_hedged(&self.scan_hedge_delay, request).await?;
+        let response = self.cluster.send_hedged(Target::Follower, request).await?;
         Ok(ScanResult {
             entries: response.kvs.into_iter().map(|entry| self.decode_entry(entry)).collect(),
             has_more: response.more,
@@ -136,13 +123,13 @@ impl EtcdClient {
         if let Some(Lease { id, .. }) =
             current.filter(|lease| lease.requested_seconds == requested_seconds)
         {
-            let renewal = self.cluster.send_hedged(&self.hedge_delay, LeaseKeepAliveRequest { id });
+            let renewal = self.cluster.send_hedged(Target::Leader, LeaseKeepAliveRequest { id });
             if renewal.await?.ttl > 0 {
                 return Ok(id);
             }
         }
         let request = LeaseGrantRequest { ttl: requested_seconds };
-        let id = self.cluster.send_hedged(&self.hedge_delay, request).await?.id;
+        let id = self.cluster.send_hedged(Target::Leader, request).await?.id;
         *self.lease.lock().unwrap() = Some(Lease { id, requested_seconds });
         Ok(id)
     }

@@ -2,8 +2,8 @@
 //!
 //! A request to a dead member, or one that is forwarded to a dead leader, is lost without an error.
 //! Resends on a short timer would multiply the load of a cluster that is only slow. So a client that
-//! waits sends another member one linearizable read, which completes when there is a leader. It resends
-//! if the term has changed, or if that member is much faster. A long timer covers every other loss.
+//! waits checks another member with a linearizable read, which completes when there is a leader. It
+//! resends at once if the term has changed, and otherwise only if that member is much faster.
 //! Earlier attempts stay open in case they are only slow.
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
 use super::congestion::Congestion;
-use super::hedge_delay::HedgeDelay;
 use super::member::Member;
 use super::messages::{Method, RangeRequest};
 use super::route::Route;
@@ -35,13 +34,33 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A random delay of up to as much is added.
 const REPROBE_DELAY: Duration = Duration::from_secs(2);
 
-/// The wait before another member is checked, which is shorter than an election.
-const CHECK_DELAY: Duration = Duration::from_millis(200);
-/// After a check that finds no election, a request waits for this many times the latency of the check.
+/// The wait before another member is checked. With the detection of a failure before it, it ends no
+/// later than the shortest election.
+const CHECK_DELAY: Duration = Duration::from_millis(50);
+/// The wait between further checks, and before the first if the request follows a response. The
+/// leader was then alive when the failure that caused the request was over.
+const CHECK_INTERVAL: Duration = Duration::from_millis(225);
+/// A request follows a response that is more recent than this, which is shorter than detection.
+const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(30);
+/// Without an election, a request is resent only once it has taken this many times as long as a check.
 const CHECK_LATENCY_FACTOR: u32 = 4;
+/// The least wait before such a resend, if the request went to the leader, which the check proves to
+/// be alive, or if it is slow by nature.
+const SLOW_RESEND_DELAY: Duration = Duration::from_millis(500);
+/// The wait before a resend if no check succeeds.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
+
+/// The member to which a request goes first.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Target {
+    /// The leader, if it is known and answers. The loss of a follower then delays nothing.
+    Leader,
+    /// A follower, for a scan, whose work would delay the claims and heartbeats of the leader.
+    Follower,
+}
 
 /// The result of a linearizable read at a member.
 enum CheckResult {
@@ -129,19 +148,25 @@ impl Cluster {
     /// Sends `request` until a member answers or rejects it.
     pub(super) async fn send_hedged<M: Method>(
         &self,
-        hedge_delay: &HedgeDelay,
+        target: Target,
         request: M,
     ) -> Result<M::Response, Rejection> {
         let shared = &*self.shared;
         let congestion = &shared.congestion;
-        let first_index = shared.lock_route().index;
+        let first_index = match (target, shared.lock_route()) {
+            (Target::Leader, route) => route.index,
+            (Target::Follower, route) => route.select_follower(),
+        };
         congestion.record_request(Instant::now());
+        let follows_response = crate::read_switch("RECENT", 1) == 1
+            && shared.lock_route().answered_at.is_some_and(|it| it.elapsed() < RECENT_RESPONSE_AGE);
         let mut attempts = JoinSet::new();
-        let (mut hedge_count, mut failure_count) = (0_u32, 0);
+        let mut failure_count = 0;
         let mut index = first_index;
         loop {
             let term = shared.lock_route().get_term();
             let is_follower = shared.lock_route().is_follower(index);
+            let is_leader = shared.lock_route().is_leader(index);
             let other_index = shared.lock_route().select_alternative(index);
             let (member, request) = (self.members[index].clone(), request.clone());
             // A call that times out meanwhile sends nothing, which sheds load.
@@ -151,10 +176,13 @@ impl Cluster {
                 if !send_delay.is_zero() {
                     sleep(send_delay).await;
                 }
-                (index, term, Instant::now(), member.send_request(request).await)
+                (index, term, member.send_request(request).await)
             });
 
-            let delay = send_delay + add_jitter(hedge_delay.get_delay(Instant::now(), hedge_count));
+            let may_be_slow = is_leader || target == Target::Follower;
+            let resend_delay = if may_be_slow { SLOW_RESEND_DELAY } else { Duration::ZERO };
+            let check_delay =
+                if is_leader && follows_response { CHECK_INTERVAL } else { CHECK_DELAY };
             if congestion.is_stalled(Instant::now()) {
                 shared.probe_request.notify_waiters();
             }
@@ -164,11 +192,12 @@ impl Cluster {
                     &self.members[other_index],
                     &shared.check_key,
                     term,
-                    delay - send_delay,
+                    check_delay,
+                    resend_delay,
                 )
                 .await
             };
-            let (responder_index, request_term, sent_at, result) = tokio::select! {
+            let (responder_index, request_term, result) = tokio::select! {
                 biased;
                 Some(Ok(outcome)) = attempts.join_next() => outcome,
                 new_term = check => {
@@ -179,23 +208,23 @@ impl Cluster {
                     }
                     if new_term > term {
                         self.report_election(index, new_term).await;
-                    } else {
-                        hedge_count += 1;
                     }
                     continue;
                 }
-                () = sleep(delay) => {
+                () = sleep(send_delay + add_jitter(RESEND_TIMEOUT)) => {
                     shared.lock_route().record_failure(index);
-                    (index, hedge_count) = (other_index, hedge_count + 1);
+                    index = other_index;
                     continue;
                 }
             };
             let status = match result {
                 Ok(response) => {
                     congestion.record_response();
-                    hedge_delay.record_response(sent_at, Instant::now());
+                    if target == Target::Leader {
+                        shared.lock_route().answered_at = Some(Instant::now());
+                    }
                     shared.lock_route().record_response(responder_index);
-                    if responder_index != first_index {
+                    if responder_index != first_index && target == Target::Leader {
                         self.change_route(responder_index);
                     }
                     return Ok(response);
@@ -235,21 +264,30 @@ impl Cluster {
 }
 
 /// Returns the term of `member` once it shows that a request, which was sent to another member in
-/// `term`, is probably lost. `resend_delay` is the time after which the request is resent anyway.
-async fn wait_for_loss(member: &Member, key: &[u8], term: u64, resend_delay: Duration) -> u64 {
+/// `term`, is probably lost. Unless there is an election, that takes at least `resend_delay`.
+async fn wait_for_loss(
+    member: &Member,
+    key: &[u8],
+    term: u64,
+    check_delay: Duration,
+    resend_delay: Duration,
+) -> u64 {
     let started_at = Instant::now();
-    sleep(add_jitter(CHECK_DELAY.max(resend_delay / 4))).await;
-    let sent_at = Instant::now();
-    match check_member(member, key).await {
-        CheckResult::LeaderChanged => term + 1,
-        CheckResult::Serving { term: new_term } if new_term > term => new_term,
-        CheckResult::Serving { .. } => {
-            // A slow check or a long `resend_delay` shows that the request may only be slow.
-            let least_wait = (resend_delay / 2).saturating_sub(started_at.elapsed());
-            sleep(least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR)).await;
-            term
+    sleep(add_jitter(check_delay)).await;
+    loop {
+        let sent_at = Instant::now();
+        match check_member(member, key).await {
+            CheckResult::LeaderChanged => return term + 1,
+            CheckResult::Serving { term: new_term } if new_term > term => return new_term,
+            CheckResult::Serving { .. } => {}
+            CheckResult::Failed => std::future::pending().await,
         }
-        CheckResult::Failed => std::future::pending().await,
+        let least_wait = resend_delay.saturating_sub(started_at.elapsed());
+        let wait = least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR);
+        sleep(wait.min(CHECK_INTERVAL)).await;
+        if wait <= CHECK_INTERVAL {
+            return term;
+        }
     }
 }
 
@@ -282,7 +320,7 @@ async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Share
     }
 }
 
-/// Locates the leader, and returns to the home member if it serves. Returns false if a request fails.
+/// Directs requests to `member` if it is the leader. Returns false if a request fails.
 async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
     let sent_at = Instant::now();
     let Ok(status) = member.probe_status().await else {
@@ -295,15 +333,9 @@ async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
     }
     shared.lock_route().record_response(index);
     if let Some(term) = status.get_leader_term() {
+        // Requests that the election interrupts are resent to the member that this selects.
         shared.lock_route().record_leader(term, index);
         shared.record_term(term);
-    }
-    if shared.lock_route().is_unused_home(index) {
-        // A member that has a leader may still be catching up.
-        let CheckResult::Serving { .. } = check_member(member, &shared.check_key).await else {
-            return false;
-        };
-        shared.lock_route().index = index;
     }
     true
 }

@@ -3,7 +3,6 @@
 mod client;
 mod cluster;
 mod congestion;
-mod hedge_delay;
 mod member;
 mod messages;
 mod route;

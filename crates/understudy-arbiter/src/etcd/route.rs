@@ -1,13 +1,14 @@
 //! What a client knows of the members, and its choice among them.
-//!
-//! Most of etcd's work for a request is TLS and gRPC, on the member that receives it. Each client
-//! therefore has a random home member, so that a fleet uses the cores of all members.
+
+use std::time::Instant;
 
 pub(super) struct Route {
-    /// The member indexes in random order. The first is the home member.
+    /// The member indexes in random order, which spreads a fleet over the followers.
     preference: Vec<usize>,
-    /// The member to which requests go first.
+    /// The member to which requests go first: the leader, unless another one has had to answer for it.
     pub index: usize,
+    /// When a request to `index` was last answered.
+    pub answered_at: Option<Instant>,
     /// The latest term that had a leader, or 0.
     term: u64,
     /// The latest term and index of a member that reported to be the leader.
@@ -18,16 +19,23 @@ pub(super) struct Route {
 
 impl Route {
     pub(super) fn new(preference: Vec<usize>) -> Self {
-        Self { index: preference[0], preference, term: 0, leader: None, failed_indexes: Vec::new() }
+        Self {
+            index: preference[0],
+            preference,
+            answered_at: None,
+            term: 0,
+            leader: None,
+            failed_indexes: Vec::new(),
+        }
     }
 
     pub(super) fn get_term(&self) -> u64 {
         self.term
     }
 
-    /// Returns whether `index` is the home member, and requests go elsewhere.
-    pub(super) fn is_unused_home(&self, index: usize) -> bool {
-        index == self.preference[0] && index != self.index
+    /// Returns whether `index` is known to lead the latest term.
+    pub(super) fn is_leader(&self, index: usize) -> bool {
+        self.leader == Some((self.term, index))
     }
 
     /// Returns whether another member than `index` is known to lead the latest term.
@@ -46,6 +54,14 @@ impl Route {
         other_indexes.min_by_key(get_rank).unwrap_or(index)
     }
 
+    /// Returns a member that has not failed, and if possible one that is not the leader.
+    pub(super) fn select_follower(&self) -> usize {
+        let other_index = self.select_alternative(self.index);
+        let is_unsuitable =
+            self.failed_indexes.contains(&other_index) || self.is_leader(other_index);
+        if is_unsuitable { self.index } else { other_index }
+    }
+
     pub(super) fn record_response(&mut self, index: usize) {
         self.failed_indexes.retain(|&failed_index| failed_index != index);
     }
@@ -58,6 +74,9 @@ impl Route {
     /// A deposed leader may still report its old `term`, which is ignored.
     pub(super) fn record_leader(&mut self, term: u64, index: usize) {
         self.leader = self.leader.max(Some((term, index)));
+        if term >= self.term {
+            self.index = index;
+        }
     }
 
     /// Returns whether `term` shows an election that this client did not know of.
@@ -85,6 +104,19 @@ mod tests {
         route.record_response(0);
         assert_eq!(route.select_alternative(2), 0);
         assert_eq!(Route::new(vec![0]).select_alternative(0), 0);
+    }
+
+    #[test]
+    fn follows_the_leader_of_the_latest_term_and_scans_elsewhere() {
+        let mut route = Route::new(vec![0, 1, 2]);
+        route.record_leader(5, 2);
+        route.record_term(5);
+        route.record_leader(4, 1);
+        assert_eq!((route.index, route.select_follower()), (2, 0));
+        route.record_failure(0);
+        assert_eq!(route.select_follower(), 1);
+        route.record_failure(1);
+        assert_eq!(route.select_follower(), 2);
     }
 
     #[test]

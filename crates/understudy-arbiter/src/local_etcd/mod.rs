@@ -145,7 +145,12 @@ impl LocalEtcd {
 
     /// Waits until a running member is the leader, and returns its index.
     pub async fn find_leader(&self) -> io::Result<usize> {
-        self.wait_for_leader(1).await
+        Ok(self.wait_for_leader(1).await?.1)
+    }
+
+    /// Waits until a running member is the leader, and returns its term, which counts the elections.
+    pub async fn find_term(&self) -> io::Result<u64> {
+        Ok(self.wait_for_leader(1).await?.0)
     }
 
     /// Sends SIGSTOP to a member, and returns once it has stopped. Its connections stay open.
@@ -189,14 +194,14 @@ impl LocalEtcd {
         Ok(process_id)
     }
 
-    /// Returns the index of the leader, once at least `min_serving_count` members answer.
-    async fn wait_for_leader(&self, min_serving_count: usize) -> io::Result<usize> {
+    /// Returns the term and index of the leader, once at least `min_serving_count` members answer.
+    async fn wait_for_leader(&self, min_serving_count: usize) -> io::Result<(u64, usize)> {
         let members = create_members(&self.get_endpoints(), self.tls.as_ref()).await;
         let members = members.map_err(io::Error::other)?;
         let deadline = Instant::now() + LEADER_TIMEOUT;
         while Instant::now() < deadline {
-            if let Some(index) = probe_leader(&members, min_serving_count).await {
-                return Ok(index);
+            if let Some(leader) = probe_leader(&members, min_serving_count).await {
+                return Ok(leader);
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -210,7 +215,7 @@ impl LocalEtcd {
     }
 }
 
-async fn probe_leader(members: &[Member], min_serving_count: usize) -> Option<usize> {
+async fn probe_leader(members: &[Member], min_serving_count: usize) -> Option<(u64, usize)> {
     let mut leader_terms = Vec::new();
     for (index, member) in members.iter().enumerate() {
         if let Ok(Ok(leader_term)) = timeout(PROBE_TIMEOUT, member.probe_leader_term()).await {
@@ -219,7 +224,7 @@ async fn probe_leader(members: &[Member], min_serving_count: usize) -> Option<us
     }
     // A deposed leader may not know of its successor yet, so the highest term decides.
     let &(leader_term, index) = leader_terms.iter().max()?;
-    (leader_term.is_some() && leader_terms.len() >= min_serving_count).then_some(index)
+    (leader_terms.len() >= min_serving_count).then_some((leader_term?, index))
 }
 
 impl Drop for LocalEtcd {

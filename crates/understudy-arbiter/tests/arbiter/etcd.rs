@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, LocalEtcd, LocalEtcdOptions, TlsFiles,
+    Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, LocalEtcd, LocalEtcdOptions, TlsFiles,
 };
 use understudy_testing::wait_until_async;
 
@@ -210,54 +210,44 @@ async fn spreads_clients_over_members_and_returns_to_a_member_that_resumes() {
 }
 
 #[tokio::test]
-async fn sends_a_delayed_read_with_the_next_call() {
+async fn holds_advisory_calls_for_a_bounded_time_while_a_claim_waits() {
     let options = LocalEtcdOptions { member_count: 1, ..Default::default() };
     let etcd = LocalEtcd::start_cluster(options).await.unwrap();
     let arbiter = connect_client(&etcd.get_config()).await;
-    let (delayed, immediate) =
-        tokio::join!(arbiter.get_record_with_delay::<Claim>("a", TIMEOUT), async {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            arbiter.get_record::<Claim>("b").await
-        });
-    assert_eq!((delayed.unwrap(), immediate.unwrap()), (None, None));
-    assert_eq!(count_transactions(&etcd.get_endpoints()[0]), 1);
-}
-
-#[tokio::test]
-async fn holds_advisory_calls_for_a_bounded_time_while_other_calls_wait() {
-    let options = LocalEtcdOptions { member_count: 1, ..Default::default() };
-    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
-    let arbiter = connect_client(&etcd.get_config()).await;
+    etcd.stop_member(0).unwrap();
     let read_advisory = async {
         tokio::time::sleep(Duration::from_millis(10)).await;
         arbiter.create_advisory_client().get_record::<Claim>("b").await
     };
+    let claim = create_claim(1, "a");
+    let repeat_claim = async {
+        loop {
+            arbiter.compare_and_swap("a", ABSENT, &claim).await.unwrap_err();
+        }
+    };
     let started_at = std::time::Instant::now();
     tokio::select! {
-        biased;
-        result = arbiter.get_record_with_delay::<Claim>("a", TIMEOUT) => {
-            panic!("expected the advisory call to end first; the delayed read returned {result:?}")
-        }
-        result = read_advisory => assert_eq!(result.unwrap(), None),
+        _ = repeat_claim => {}
+        result = read_advisory => assert!(matches!(result, Err(ArbiterError::Unavailable(_)))),
     }
-    assert!(started_at.elapsed() >= Duration::from_secs(1));
+    assert!(started_at.elapsed() >= Duration::from_secs(1) + CALL_TIMEOUT);
 }
 
 #[tokio::test]
 async fn reports_whether_a_quorum_answers() {
     let etcd = start_etcd().await;
     let arbiter = connect_client(&etcd.get_config()).await;
-    assert!(!arbiter.is_answering());
-    tokio::spawn(arbiter.clone().run_probes());
-    wait_until_async(async || arbiter.is_answering(), TIMEOUT).await;
+    assert!(!arbiter.is_answering(0));
+    tokio::spawn(arbiter.clone().monitor_shards());
+    wait_until_async(async || arbiter.is_answering(0), TIMEOUT).await;
 
     let leader_index = etcd.find_leader().await.unwrap();
     let follower_indexes = [1, 2].map(|offset| (leader_index + offset) % 3);
     follower_indexes.iter().for_each(|&index| etcd.stop_member(index).unwrap());
-    wait_until_async(async || !arbiter.is_answering(), TIMEOUT).await;
+    wait_until_async(async || !arbiter.is_answering(0), TIMEOUT).await;
     arbiter.get_record::<Claim>("m").await.unwrap_err();
-    assert!(!arbiter.is_answering());
+    assert!(!arbiter.is_answering(0));
 
     etcd.continue_member(follower_indexes[0]).unwrap();
-    wait_until_async(async || arbiter.is_answering(), TIMEOUT).await;
+    wait_until_async(async || arbiter.is_answering(0), TIMEOUT).await;
 }

@@ -4,4 +4,5 @@ mod builtin;
 mod conformance;
 mod etcd;
 mod race;
+mod shards;
 mod support;

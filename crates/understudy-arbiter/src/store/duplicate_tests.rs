@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use understudy_protocol::records::StoredRecord;
+
 use super::*;
-use crate::{LocalEtcd, LocalEtcdOptions, serve_builtin};
+use crate::{Arbiter, LocalEtcd, LocalEtcdOptions, serve_builtin};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Counter(u32);
@@ -15,11 +17,9 @@ impl StoredRecord for Counter {
 async fn check_duplicates_change_nothing(config: &ArbiterConfig) {
     let arbiter = Arbiter::connect_client(config).await.unwrap();
     let read_counter = async || arbiter.get_record::<Counter>("c").await.unwrap();
+    let store = &arbiter.shards.root;
     let execute_write = async |transaction: Transaction| {
-        arbiter
-            .execute_transaction(&arbiter.shared.urgent, transaction, Default::default())
-            .await
-            .unwrap()
+        store.execute_transaction(Call::new(Queue::Claims), transaction).await.unwrap()
     };
     let mut executed = Vec::<Transaction>::new();
     // Whether the write expects the current revision, and its value; `None` is a delete.
@@ -34,11 +34,11 @@ async fn check_duplicates_change_nothing(config: &ArbiterConfig) {
     ];
     for (has_expected_revision, count) in writes {
         let revision = read_counter().await.map_or(Revision(0), |stored| stored.revision);
-        let transaction = create_write_transaction(
+        let transaction = create_write(
             &Counter::format_key("c"),
             has_expected_revision.then_some(revision),
-            Revision(arbiter.shared.observed_revision.load(Ordering::Acquire)),
-            count.map(|count| Counter(count).encode_record()),
+            store.get_observed_revision(),
+            count.map(|count| Counter(count).encode_record()).as_deref(),
         );
         execute_write(transaction.clone()).await;
         executed.push(transaction);

@@ -1,0 +1,226 @@
+//! One namespace over all shards.
+//!
+//! The root holds, under each key, either the record or a pointer to the shard that holds it. Whenever
+//! a record exists outside the root, its pointer exists, so no two shards hold the same key:
+//!
+//! - A creator notes a revision of its shard, writes the pointer, and then creates the record unless
+//!   the fence of the key in that shard is later than the noted revision.
+//! - A client that replaces or deletes a pointer reads it, then writes that fence if the record is
+//!   absent, and then changes the pointer unless it was written again.
+//!
+//! So a creator that is paused between its two writes cannot finish after it has lost the pointer.
+//! A pointer without a record means that the key is absent.
+
+use std::collections::{BTreeMap, HashMap};
+
+use understudy_protocol::ids::Revision;
+
+use super::{Shards, join_revision, split_revision};
+use crate::error::ArbiterError;
+use crate::request::{Entry, Outcome, Scan, Selection};
+use crate::store::{Call, Queue, create_write};
+
+/// The text of a pointer around its shard index. A release without shards reports the version.
+const POINTER_PREFIX: &str = r#"{"version":2,"value":{"shard_index":"#;
+const POINTER_SUFFIX: &str = "}}";
+
+fn encode_pointer(shard_index: u8) -> Vec<u8> {
+    format!("{POINTER_PREFIX}{shard_index}{POINTER_SUFFIX}").into_bytes()
+}
+
+/// Returns the shard index, if `entry` is a pointer.
+fn decode_pointer(entry: &Entry) -> Option<u8> {
+    let digits = entry.value.strip_prefix(POINTER_PREFIX.as_bytes())?;
+    str::from_utf8(digits).ok()?.strip_suffix(POINTER_SUFFIX)?.parse().ok()
+}
+
+fn tag_entry(shard_index: u8, entry: Entry) -> Entry {
+    Entry { revision: join_revision(shard_index, entry.revision), ..entry }
+}
+
+fn tag_outcome(shard_index: u8, outcome: Outcome) -> Outcome {
+    match outcome {
+        Outcome::Written(revision) => Outcome::Written(join_revision(shard_index, revision)),
+        Outcome::Read(entry) => Outcome::Read(entry.map(|entry| tag_entry(shard_index, entry))),
+    }
+}
+
+impl Shards {
+    /// Reads `key` in a shard, and follows a pointer.
+    pub(crate) async fn read_key(
+        &self,
+        call: Call,
+        shard_index: u8,
+        key: &str,
+    ) -> Result<Option<Entry>, ArbiterError> {
+        let entry = self.read_shard_key(call, shard_index, key).await?;
+        self.follow_pointer(call, entry).await
+    }
+
+    /// Puts `value`, or deletes `key` if it is `None`, if `expected` is the revision of `key`.
+    pub(crate) async fn replace_key(
+        &self,
+        call: Call,
+        key: &str,
+        expected: Revision,
+        value: Option<&[u8]>,
+    ) -> Result<Outcome, ArbiterError> {
+        let (shard_index, revision) = split_revision(expected);
+        let store = self.get_store(call, shard_index).await?;
+        match tag_outcome(shard_index, store.write_key(call, key, Some(revision), value).await?) {
+            Outcome::Read(entry) => Ok(Outcome::Read(self.follow_pointer(call, entry).await?)),
+            written => Ok(written),
+        }
+    }
+
+    /// Puts `value` in a shard, unless any shard holds `key`.
+    pub(crate) async fn create_key(
+        &self,
+        call: Call,
+        shard_index: u8,
+        key: &str,
+        value: &[u8],
+    ) -> Result<Outcome, ArbiterError> {
+        let store = self.get_store(call, shard_index).await?;
+        let pointer = encode_pointer(shard_index);
+        let root_value = if shard_index == 0 { value } else { &pointer };
+        let mut expected = Revision(0);
+        loop {
+            let observed = store.get_observed_revision();
+            expected =
+                match self.root.write_key(call, key, Some(expected), Some(root_value)).await? {
+                    written @ Outcome::Written(_) if shard_index == 0 => return Ok(written),
+                    Outcome::Written(revision) => {
+                        let creation = create_write(key, Some(Revision(0)), observed, Some(value));
+                        match store.execute_transaction(call, creation).await? {
+                            Outcome::Read(None) => revision,
+                            outcome => return Ok(tag_outcome(shard_index, outcome)),
+                        }
+                    }
+                    Outcome::Read(None) => Revision(0),
+                    Outcome::Read(Some(entry)) => match self.fence_pointer(call, &entry).await? {
+                        Some(record) => return Ok(Outcome::Read(Some(record))),
+                        None => entry.revision,
+                    },
+                };
+        }
+    }
+
+    /// Deletes the pointer of `key` if it has no record. Returns whether `key` was absent.
+    pub(crate) async fn release_pointer(
+        &self,
+        call: Call,
+        key: &str,
+    ) -> Result<bool, ArbiterError> {
+        let Some(entry) = self.root.read_key(call, key).await? else { return Ok(true) };
+        let is_absent = self.fence_pointer(call, &entry).await?.is_none();
+        if is_absent {
+            self.root.write_key(call, key, Some(entry.revision), None).await?;
+        }
+        Ok(is_absent)
+    }
+
+    /// Replaces the pointers among `entries`, which are a sorted page of the root, by their records.
+    /// It reads one range from each shard that they name.
+    pub(crate) async fn follow_pointers(
+        &self,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>, ArbiterError> {
+        let mut key_ranges = BTreeMap::new();
+        for entry in &entries {
+            if let Some(shard_index) = decode_pointer(entry) {
+                key_ranges.entry(shard_index).or_insert([&entry.key; 2])[1] = &entry.key;
+            }
+        }
+        let scans = key_ranges.into_iter().map(async |(shard_index, [first_key, last_key])| {
+            // The range holds little more than the records of the page, so it needs no limit.
+            let selection = Selection::Entries { limit: u32::MAX, changed_since: Revision(0) };
+            let scan = Scan { start: first_key.clone(), end: format!("{last_key}\0"), selection };
+            let store = self.get_store(Call::new(Queue::Reads), shard_index).await?;
+            let entries = store.scan_keys(scan).await?.entries.into_iter();
+            Ok(entries.map(move |it| ((shard_index, it.key.clone()), tag_entry(shard_index, it))))
+        });
+        let scans: Result<_, ArbiterError> = futures_util::future::try_join_all(scans).await;
+        let mut records: HashMap<_, _> = scans?.into_iter().flatten().collect();
+        let find_record = |entry| match decode_pointer(&entry) {
+            Some(shard_index) => records.remove(&(shard_index, entry.key)),
+            None => Some(entry),
+        };
+        Ok(entries.into_iter().filter_map(find_record).collect())
+    }
+
+    async fn read_shard_key(
+        &self,
+        call: Call,
+        shard_index: u8,
+        key: &str,
+    ) -> Result<Option<Entry>, ArbiterError> {
+        let entry = self.get_store(call, shard_index).await?.read_key(call, key).await?;
+        Ok(entry.map(|entry| tag_entry(shard_index, entry)))
+    }
+
+    async fn follow_pointer(
+        &self,
+        call: Call,
+        entry: Option<Entry>,
+    ) -> Result<Option<Entry>, ArbiterError> {
+        let Some(entry) = entry else { return Ok(None) };
+        match decode_pointer(&entry) {
+            Some(shard_index) => self.read_shard_key(call, shard_index, &entry.key).await,
+            None => Ok(Some(entry)),
+        }
+    }
+
+    /// Returns the record that `entry` of the root is or points to. If there is none, no creator that
+    /// wrote this revision of the pointer can still create it.
+    async fn fence_pointer(
+        &self,
+        call: Call,
+        entry: &Entry,
+    ) -> Result<Option<Entry>, ArbiterError> {
+        let Some(shard_index) = decode_pointer(entry) else { return Ok(Some(entry.clone())) };
+        let store = self.get_store(call, shard_index).await?;
+        // The delete of an absent key writes only its fence.
+        match store.write_key(call, &entry.key, Some(Revision(0)), None).await? {
+            Outcome::Read(Some(record)) => Ok(Some(tag_entry(shard_index, record))),
+            _ => Ok(None),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Arbiter, LocalEtcd, LocalEtcdOptions};
+
+    #[tokio::test]
+    async fn refuses_a_creator_that_was_paused_after_it_wrote_its_pointer() {
+        let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+        let start_etcd = || LocalEtcd::start_cluster(options.clone());
+        let (root, other) = tokio::try_join!(start_etcd(), start_etcd()).unwrap();
+        let arbiter = Arbiter::connect_client(&root.get_config()).await.unwrap();
+        arbiter.add_shard(&other.get_endpoints()).await.unwrap();
+        let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
+        let store = shards.get_store(create_call(), 1).await.unwrap();
+
+        for (key, is_replaced) in [("replaced", true), ("released", false)] {
+            assert!(store.read_key(create_call(), key).await.unwrap().is_none());
+            let observed = store.get_observed_revision();
+            let pointer = encode_pointer(1);
+            shards.root.write_key(create_call(), key, None, Some(&pointer)).await.unwrap();
+            assert!(shards.read_key(create_call(), 0, key).await.unwrap().is_none());
+
+            if is_replaced {
+                let outcome = shards.create_key(create_call(), 0, key, b"rival").await.unwrap();
+                assert!(matches!(outcome, Outcome::Written(_)), "{outcome:?}");
+            } else {
+                assert!(shards.release_pointer(create_call(), key).await.unwrap());
+                assert!(shards.root.read_key(create_call(), key).await.unwrap().is_none());
+            }
+
+            let creation = create_write(key, Some(Revision(0)), observed, Some(b"paused"));
+            let outcome = store.execute_transaction(create_call(), creation).await.unwrap();
+            assert!(matches!(outcome, Outcome::Read(None)), "{outcome:?}");
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The stores over which records are spread. Shard 0, the root, is the configured store. It lists the
+//! other shards, so that all clients agree on them and a running fleet can add one.
+
+mod directory;
+mod table;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+use understudy_protocol::ids::Revision;
+
+use self::table::ShardTable;
+use crate::availability::Availability;
+use crate::client::Arbiter;
+use crate::config::ArbiterConfig;
+use crate::error::ArbiterError;
+use crate::store::{Call, Queue, Store};
+
+/// The largest number of shards, including the root.
+pub const MAX_SHARD_COUNT: usize = 16;
+
+/// The mean time between reads of the shard table.
+const TABLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A revision that leaves this crate has the index of its shard in the bits from this one up.
+const SHARD_INDEX_SHIFT: u32 = 56;
+
+/// Returns the shard index in `revision`, and the revision within that shard.
+pub(crate) fn split_revision(revision: Revision) -> (u8, Revision) {
+    match revision.0 >> SHARD_INDEX_SHIFT {
+        index if index < MAX_SHARD_COUNT as u64 => {
+            (index as u8, Revision(revision.0 - (index << SHARD_INDEX_SHIFT)))
+        }
+        // No key has such a revision.
+        _ => (0, revision),
+    }
+}
+
+/// The inverse of [`split_revision`].
+fn join_revision(shard_index: u8, revision: Revision) -> Revision {
+    Revision(u64::from(shard_index) << SHARD_INDEX_SHIFT | revision.0)
+}
+
+/// The clients of all known shards.
+pub(crate) struct Shards {
+    root_config: ArbiterConfig,
+    pub root: Arc<Store>,
+    /// By shard index. The number of stores never decreases.
+    stores: watch::Sender<Vec<Arc<Store>>>,
+    /// The endpoints of `stores[1..]`. The lock admits one update at a time, in the order of the reads.
+    endpoints: Mutex<Vec<Vec<String>>>,
+    /// By shard index. It is apart from `stores` so that reading it takes no lock.
+    availabilities: [Arc<Availability>; MAX_SHARD_COUNT],
+}
+
+impl Shards {
+    pub(crate) async fn connect_root(config: &ArbiterConfig) -> Result<Self, ArbiterError> {
+        let availabilities = std::array::from_fn(|_| Arc::new(Availability::new()));
+        let root = Arc::new(Store::connect_store(config, Arc::clone(&availabilities[0])).await?);
+        Ok(Self {
+            root_config: config.clone(),
+            stores: watch::Sender::new(vec![root.clone()]),
+            root,
+            endpoints: Mutex::default(),
+            availabilities,
+        })
+    }
+
+    pub(crate) fn count_etcd_requests(&self) -> u64 {
+        self.stores.borrow().iter().map(|store| store.count_etcd_requests()).sum()
+    }
+
+    /// Returns the client of a shard, and reads the shard table if the shard is new to this client.
+    async fn get_store(&self, call: Call, shard_index: u8) -> Result<Arc<Store>, ArbiterError> {
+        let find_store = || self.stores.borrow().get(usize::from(shard_index)).cloned();
+        if let Some(store) = find_store() {
+            return Ok(store);
+        }
+        self.update_stores(call, |shard_count| shard_count <= usize::from(shard_index)).await?;
+        find_store().ok_or_else(|| {
+            ArbiterError::InvalidRequest(format!("the arbiter has no shard {shard_index}"))
+        })
+    }
+
+    /// Connects to the shards that are new or have new endpoints, if `is_outdated` holds for the number
+    /// of known shards once earlier updates have ended.
+    async fn update_stores(
+        &self,
+        call: Call,
+        is_outdated: impl FnOnce(usize) -> bool,
+    ) -> Result<(), ArbiterError> {
+        let mut known_endpoints = self.endpoints.lock().await;
+        if !is_outdated(known_endpoints.len() + 1) {
+            return Ok(());
+        }
+        let shards = ShardTable::read_endpoints(&self.root, call).await?.into_iter();
+        for (position, (endpoints, availability)) in
+            shards.zip(&self.availabilities[1..]).enumerate()
+        {
+            if known_endpoints.get(position) == Some(&endpoints) {
+                continue;
+            }
+            let store = self.connect_shard(&endpoints, availability.clone()).await?;
+            tracing::info!(shard_index = position + 1, ?endpoints, "using an arbiter shard");
+            self.stores.send_modify(|stores| set_element(stores, position + 1, Arc::new(store)));
+            set_element(&mut known_endpoints, position, endpoints);
+        }
+        Ok(())
+    }
+
+    /// Returns a client of the etcd cluster at `endpoints`, with the key prefix and TLS files of the root.
+    async fn connect_shard(
+        &self,
+        endpoints: &[String],
+        availability: Arc<Availability>,
+    ) -> Result<Store, ArbiterError> {
+        let mut config = self.root_config.clone();
+        let ArbiterConfig::Etcd { endpoints: shard_endpoints, .. } = &mut config else {
+            return Err(ArbiterError::InvalidConfig("the built-in arbiter has no shards".into()));
+        };
+        *shard_endpoints = endpoints.to_vec();
+        Store::connect_store(&config, availability).await
+    }
+}
+
+/// Replaces `elements[index]`, or appends if `index` is the length.
+fn set_element<T>(elements: &mut Vec<T>, index: usize, element: T) {
+    match elements.get_mut(index) {
+        Some(existing) => *existing = element,
+        None => elements.push(element),
+    }
+}
+
+impl Arbiter {
+    /// Returns whether a shard has answered with a quorum within [`crate::ANSWER_VALIDITY`]. It takes no
+    /// lock. [`Self::monitor_shards`] keeps it current while there are no other calls.
+    pub fn is_answering(&self, shard_index: u8) -> bool {
+        let availability = self.shards.availabilities.get(usize::from(shard_index));
+        availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
+    }
+
+    /// Returns the shard for a new record at `position`, which is between 0 and 1. Each shard has an
+    /// equal, contiguous range of positions, and the next shard takes that of one that does not answer.
+    pub fn choose_shard(&self, position: f64) -> u8 {
+        let shard_count = self.shards.stores.borrow().len();
+        let first_index = (position * shard_count as f64) as usize;
+        let mut indexes =
+            (0..shard_count).map(|offset| ((first_index + offset) % shard_count) as u8);
+        indexes.find(|&index| self.is_answering(index)).unwrap_or(0)
+    }
+
+    /// Follows the shard table, and probes each shard that has no other traffic. It never returns.
+    pub async fn monitor_shards(self) {
+        let shards = &self.shards;
+        let poll_table = async {
+            loop {
+                shards.root.yield_to_claims().await;
+                match shards.update_stores(Call::new(Queue::Advisory), |_| true).await {
+                    // The calls that need the arbiter report an outage.
+                    Ok(()) | Err(ArbiterError::Unavailable(_)) => {}
+                    Err(error) => tracing::warn!(%error, "cannot use the arbiter shard table"),
+                }
+                tokio::time::sleep(TABLE_POLL_INTERVAL.mul_f64(0.8 + 0.4 * fastrand::f64())).await;
+            }
+        };
+        let probe_stores = async {
+            let mut receiver = shards.stores.subscribe();
+            loop {
+                let stores = receiver.borrow_and_update().clone();
+                let _probes: JoinSet<_> = stores.into_iter().map(Store::run_probes).collect();
+                receiver.changed().await.expect("`shards` holds the sender");
+            }
+        };
+        tokio::join!(poll_table, probe_stores);
+    }
+}

@@ -1,0 +1,240 @@
+//! Reads and writes of keys in one store: an etcd cluster or the built-in server.
+//!
+//! A backend may execute a request twice, and the duplicate may arrive arbitrarily late. So every
+//! write has a condition that is false forever once the key has been written again:
+//!
+//! - A write that expects a nonzero revision needs nothing more, since revisions never repeat.
+//! - Any other write requires that the key was neither put nor deleted after the latest revision
+//!   that this client has seen. A deleted key has no revision, so each delete also puts a fence
+//!   key, and the write compares the revision of that. If the condition fails only because the
+//!   client's revision was stale, the write is repeated with the revision of the response.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use twox_hash::XxHash3_64;
+use understudy_protocol::ids::Revision;
+
+use crate::availability::Availability;
+use crate::backend::Backend;
+use crate::batcher::Batcher;
+use crate::config::ArbiterConfig;
+use crate::error::ArbiterError;
+use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
+
+/// The time after which a call, or one page of a listing, fails as unavailable.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The number of fence keys. It is part of the stored format.
+const FENCE_COUNT: u64 = 4096;
+
+/// Further scans wait for a slot until their timeout.
+const MAX_SCANS_IN_FLIGHT: usize = 2;
+
+/// The longest wait of a call that yields to claims.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
+
+/// A probe is sent when the latest answer is valid for this long, so a faster probe leaves no gap.
+const PROBE_LEAD_TIME: Duration = Duration::from_millis(200);
+/// The largest random delay before a probe, which keeps the probes of a fleet apart.
+const MAX_PROBE_JITTER_MILLISECONDS: u64 = 30;
+
+/// The queue of a call. Calls in different queues never wait for each other's requests.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Queue {
+    /// Compare-and-swaps, for which a frozen match may wait.
+    Claims,
+    /// Reads.
+    Reads,
+    /// The reads and compare-and-swaps of an advisory client.
+    Advisory,
+    /// Puts and deletes.
+    Background,
+}
+
+/// The settings that the requests of one call share.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Call {
+    pub queue: Queue,
+    pub deadline: Instant,
+    /// The lifetime of the values that the call puts.
+    pub time_to_live: Option<Duration>,
+}
+
+/// A client of one store.
+pub(crate) struct Store {
+    backend: Arc<Backend>,
+    /// Indexed by [`Queue`].
+    batchers: [Batcher; 4],
+    scan_slots: Semaphore,
+    availability: Arc<Availability>,
+    /// The highest revision of the store in any response.
+    observed_revision: AtomicU64,
+}
+
+impl Call {
+    /// Returns a call that times out after [`CALL_TIMEOUT`].
+    pub(crate) fn new(queue: Queue) -> Self {
+        Self { queue, deadline: Instant::now() + CALL_TIMEOUT, time_to_live: None }
+    }
+}
+
+impl Store {
+    /// Returns a client that records its answers in `availability`.
+    pub(crate) async fn connect_store(
+        config: &ArbiterConfig,
+        availability: Arc<Availability>,
+    ) -> Result<Self, ArbiterError> {
+        let backend = Arc::new(Backend::connect_backend(config).await?);
+        Ok(Self {
+            batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
+            backend,
+            scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
+            availability,
+            observed_revision: AtomicU64::new(0),
+        })
+    }
+
+    pub(crate) fn count_etcd_requests(&self) -> u64 {
+        self.backend.count_etcd_requests()
+    }
+
+    /// Returns a revision that the store has reached.
+    pub(crate) fn get_observed_revision(&self) -> Revision {
+        Revision(self.observed_revision.load(Ordering::Acquire))
+    }
+
+    /// Returns once this client has no claim in progress, or after `MAX_YIELD_DURATION`.
+    pub(crate) async fn yield_to_claims(&self) {
+        let claims = &self.batchers[Queue::Claims as usize];
+        _ = timeout(MAX_YIELD_DURATION, claims.wait_until_idle()).await;
+    }
+
+    /// Sends a linearizable read whenever the latest answer is about to expire. It never returns.
+    pub(crate) async fn run_probes(self: Arc<Self>) {
+        let batch = Batch { transactions: vec![create_read("probe")], time_to_live: None };
+        loop {
+            let jitter = Duration::from_millis(fastrand::u64(1..=MAX_PROBE_JITTER_MILLISECONDS));
+            let validity = self.availability.get_remaining_validity();
+            sleep(validity.saturating_sub(PROBE_LEAD_TIME) + jitter).await;
+            // The answer to a claim in flight serves as well.
+            self.yield_to_claims().await;
+            if self.availability.get_remaining_validity() > PROBE_LEAD_TIME {
+                continue;
+            }
+            match timeout(CALL_TIMEOUT, self.backend.execute_batch(batch.clone())).await {
+                Ok(Ok(_)) => self.availability.record_answer(),
+                Ok(Err(_)) => sleep(CALL_TIMEOUT).await,
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns the entry of `key`. The read is linearizable.
+    pub(crate) async fn read_key(
+        &self,
+        call: Call,
+        key: &str,
+    ) -> Result<Option<Entry>, ArbiterError> {
+        match self.execute_transaction(call, create_read(key)).await? {
+            Outcome::Read(entry) => Ok(entry),
+            Outcome::Written(_) => Err(ArbiterError::Rejected(format!(
+                "a read was answered as a write ({})",
+                self.backend.describe_endpoints()
+            ))),
+        }
+    }
+
+    /// Puts `value`, or deletes `key` if it is `None`, unless the revision of `key` differs from
+    /// `expected`.
+    pub(crate) async fn write_key(
+        &self,
+        call: Call,
+        key: &str,
+        expected: Option<Revision>,
+        value: Option<&[u8]>,
+    ) -> Result<Outcome, ArbiterError> {
+        loop {
+            let transaction = create_write(key, expected, self.get_observed_revision(), value);
+            let outcome = self.execute_transaction(call, transaction).await?;
+            let Outcome::Read(entry) = &outcome else { return Ok(outcome) };
+            let stored = entry.as_ref().map_or(Revision(0), |entry| entry.revision);
+            if expected.is_some_and(|expected| expected != stored) {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    pub(crate) async fn execute_transaction(
+        &self,
+        call: Call,
+        transaction: Transaction,
+    ) -> Result<Outcome, ArbiterError> {
+        let batcher = &self.batchers[call.queue as usize];
+        let execution = batcher.execute_transaction(transaction, call.time_to_live);
+        let (outcome, revision) = self.run_until_deadline(call.deadline, execution).await?;
+        self.observed_revision.fetch_max(revision.0, Ordering::AcqRel);
+        self.availability.record_answer();
+        Ok(outcome)
+    }
+
+    pub(crate) async fn scan_keys(&self, scan: Scan) -> Result<ScanResult, ArbiterError> {
+        self.run_until_deadline(Instant::now() + CALL_TIMEOUT, async {
+            let _slot = self.scan_slots.acquire().await;
+            let result = self.backend.scan_keys(scan).await;
+            result.map_err(|rejection| ArbiterError::Rejected(rejection.0))
+        })
+        .await
+    }
+
+    async fn run_until_deadline<R>(
+        &self,
+        deadline: Instant,
+        request: impl Future<Output = Result<R, ArbiterError>>,
+    ) -> Result<R, ArbiterError> {
+        timeout_at(deadline, request).await.unwrap_or_else(|_| {
+            Err(ArbiterError::Unavailable(format!(
+                "no result within {CALL_TIMEOUT:?} ({})",
+                self.backend.describe_endpoints()
+            )))
+        })
+    }
+}
+
+fn create_read(key: &str) -> Transaction {
+    Transaction { key: key.to_owned(), conditions: Vec::new(), writes: Vec::new() }
+}
+
+/// Returns a write that cannot be applied after any later write to `key`. `observed` is a revision
+/// that the store has reached.
+pub(crate) fn create_write(
+    key: &str,
+    expected: Option<Revision>,
+    observed: Revision,
+    value: Option<&[u8]>,
+) -> Transaction {
+    let format_fence_key =
+        || format!("fences/{:03x}", XxHash3_64::oneshot(key.as_bytes()) % FENCE_COUNT);
+    let key = key.to_owned();
+    let mut conditions = vec![match expected {
+        Some(revision) => Condition::Equal { key: key.clone(), revision },
+        None => Condition::AtMost { key: key.clone(), revision: observed },
+    }];
+    if matches!(expected, None | Some(Revision(0))) {
+        conditions.push(Condition::AtMost { key: format_fence_key(), revision: observed });
+    }
+    let writes = match value {
+        Some(value) => vec![Write::Put { key: key.clone(), value: value.to_vec() }],
+        None => vec![
+            Write::Delete { key: key.clone() },
+            Write::Put { key: format_fence_key(), value: Vec::new() },
+        ],
+    };
+    Transaction { key, conditions, writes }
+}
+
+#[cfg(test)]
+mod duplicate_tests;
