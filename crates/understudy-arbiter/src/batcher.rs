@@ -1,8 +1,7 @@
 //! Combines concurrent transactions into batches, and bounds the load that one client can cause.
 //!
 //! One batch is in flight at a time, since etcd's cost follows the number of requests. The next batch
-//! forms from the transactions that arrive meanwhile. It is sent at once, unless its callers allow a
-//! delay or the arbiter is slow.
+//! forms from the transactions that arrive meanwhile. It is sent at once, unless the arbiter is slow.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
@@ -56,11 +55,7 @@ impl Batcher {
     pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
-        if crate::read_switch("INFLIGHT", 1) > 1 {
-            tokio::spawn(dispatch_concurrently(backend.clone(), receiver, idle_sender));
-        } else {
-            tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
-        }
+        tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
         Self { queue, backend, is_idle }
     }
 
@@ -104,13 +99,7 @@ async fn dispatch_batches(
             is_idle.send_replace(false);
             pending.push_back(call);
         }
-        if crate::read_switch("LINGER", 0) > 0 {
-            sleep(Duration::from_millis(crate::read_switch("LINGER", 0) - 1)).await;
-        }
-        if crate::read_switch("COLLECT", 1) == 1
-            && latency >= SLOW_BATCH_LATENCY
-            && answered_at.elapsed() < LATENCY_LIFETIME
-        {
+        if latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
         while pending.len() < MAX_OPERATION_COUNT
@@ -126,40 +115,13 @@ async fn dispatch_batches(
         tokio::select! {
             biased;
             // The resend also carries the calls that have arrived during the election.
-            () = backend.wait_for_election(), if crate::read_switch("REFORM",1)==1 => {
+            () = backend.wait_for_election() => {
                 calls.into_iter().rev().for_each(|call| pending.push_front(call));
             }
             () = wait_for_cancellation(&mut calls) => {}
             result = backend.execute_batch(batch) => {
                 send_replies(calls, result);
                 (answered_at, latency) = (Instant::now(), sent_at.elapsed());
-            }
-        }
-    }
-}
-
-async fn dispatch_concurrently(
-    backend: Arc<Backend>,
-    mut queue: mpsc::Receiver<Call>,
-    is_idle: watch::Sender<bool>,
-) {
-    let mut pending = VecDeque::new();
-    let mut in_flight = tokio::task::JoinSet::new();
-    loop {
-        is_idle.send_replace(in_flight.is_empty() && pending.is_empty() && queue.is_empty());
-        tokio::select! {
-            Some(_) = in_flight.join_next() => {}
-            call = queue.recv() => { let Some(call) = call else { return }; pending.push_back(call); }
-        }
-        while let Ok(call) = queue.try_recv() {
-            pending.push_back(call);
-        }
-        while !pending.is_empty() && (in_flight.len() as u64) < crate::read_switch("INFLIGHT", 1) {
-            let (batch, calls) = take_batch(&mut pending);
-            let backend = backend.clone();
-            if !calls.is_empty() {
-                in_flight
-                    .spawn(async move { send_replies(calls, backend.execute_batch(batch).await) });
             }
         }
     }

@@ -26,16 +26,3 @@ pub use listing::{ListOptions, RecordList, RecordPages};
 pub use local_etcd::{LocalEtcd, LocalEtcdOptions};
 pub use shards::MAX_SHARD_COUNT;
 pub use store::CALL_TIMEOUT;
-
-/// Returns the value of the environment variable `ARB_{name}`, which selects a variant to measure.
-pub(crate) fn read_switch(name: &'static str, default: u64) -> u64 {
-    static SWITCHES: std::sync::LazyLock<std::collections::HashMap<String, u64>> =
-        std::sync::LazyLock::new(|| {
-            std::env::vars()
-                .filter_map(|(name, value)| {
-                    Some((name.strip_prefix("ARB_")?.to_owned(), value.parse().ok()?))
-                })
-                .collect()
-        });
-    SWITCHES.get(name).copied().unwrap_or(default)
-}

@@ -158,8 +158,8 @@ impl Cluster {
             (Target::Follower, route) => route.select_follower(),
         };
         congestion.record_request(Instant::now());
-        let follows_response = crate::read_switch("RECENT", 1) == 1
-            && shared.lock_route().answered_at.is_some_and(|it| it.elapsed() < RECENT_RESPONSE_AGE);
+        let follows_response =
+            shared.lock_route().answered_at.is_some_and(|it| it.elapsed() < RECENT_RESPONSE_AGE);
         let mut attempts = JoinSet::new();
         let mut failure_count = 0;
         let mut index = first_index;

@@ -69,7 +69,7 @@ impl Congestion {
     /// Returns the mean delay of a probe.
     pub(super) fn get_probe_delay(&self, now: Instant) -> Duration {
         let excess_latency = self.0.lock().unwrap().latency.saturating_sub(TOLERATED_LATENCY);
-        if crate::read_switch("CONGESTION", 1) == 1 && self.is_stalled(now) {
+        if self.is_stalled(now) {
             MAX_DELAY.min(excess_latency * DELAY_FACTOR)
         } else {
             Duration::ZERO
