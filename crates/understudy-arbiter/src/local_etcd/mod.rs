@@ -4,7 +4,7 @@ mod certificates;
 
 use std::fs::{File, Permissions};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
@@ -55,6 +56,8 @@ impl Default for LocalEtcdOptions {
 pub struct LocalEtcd {
     members: Vec<LocalMember>,
     tls: Option<TlsFiles>,
+    /// Sockets that are bound but do not listen. etcd can use their ports, and no `bind` to port 0 can.
+    _port_reservations: Vec<TcpSocket>,
     _directory: TempDir,
 }
 
@@ -80,20 +83,20 @@ impl LocalEtcd {
             .then(|| certificates::write_tls_files(directory.path(), client_ip))
             .transpose()?;
 
-        // The listeners stay open until every port is chosen, so that the ports differ.
-        let mut listeners = Vec::new();
+        let mut port_reservations = Vec::new();
         let mut reserve_urls = |scheme: &str, ip: IpAddr| {
             let reserve_url = |_| {
-                let listener = TcpListener::bind((ip, 0))?;
-                let url = format!("{scheme}://{}", listener.local_addr()?);
-                listeners.push(listener);
+                let socket = if ip.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+                socket.set_reuseaddr(true)?;
+                socket.bind((ip, 0).into())?;
+                let url = format!("{scheme}://{}", socket.local_addr()?);
+                port_reservations.push(socket);
                 Ok(url)
             };
             (0..options.member_count).map(reserve_url).collect::<io::Result<Vec<_>>>()
         };
         let peer_urls = reserve_urls("http", peer_ip)?;
         let client_urls = reserve_urls(if options.use_tls { "https" } else { "http" }, client_ip)?;
-        drop(listeners);
 
         let peers = peer_urls.iter().enumerate().map(|(index, url)| format!("member{index}={url}"));
         let initial_cluster = peers.collect::<Vec<_>>().join(",");
@@ -121,7 +124,8 @@ impl LocalEtcd {
             members.push(LocalMember { client_url, command, log_path, process: None });
         }
 
-        let mut etcd = Self { members, tls, _directory: directory };
+        let mut etcd =
+            Self { members, tls, _port_reservations: port_reservations, _directory: directory };
         for index in 0..options.member_count {
             etcd.restart_member(index)?;
         }

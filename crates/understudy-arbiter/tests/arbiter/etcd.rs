@@ -4,7 +4,6 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use tokio::task::JoinSet;
 use understudy_arbiter::{
     Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, LocalEtcd, LocalEtcdOptions, TlsFiles,
 };
@@ -157,20 +156,9 @@ async fn sends_few_requests_to_members_that_do_not_answer() {
     for _ in 0..2 {
         arbiter.get_record::<Claim>("m").await.unwrap_err();
     }
-    // Each call has three attempts with one check of the term, and each member has one probe.
+    // Each call has at most three attempts, each with one check of the term, and each member has one probe.
     let request_count = arbiter.count_etcd_requests() - initial_count;
     assert!(request_count <= 2 * 6 + 3, "{request_count} requests");
-}
-
-/// Returns clients that have found the leader. They are enough for each member to be the home of some.
-async fn connect_fleet(etcd: &LocalEtcd) -> Vec<Arbiter> {
-    let mut clients = Vec::new();
-    for _ in 0..40 {
-        let arbiter = connect_client(&etcd.get_config()).await;
-        put_claim(&arbiter, "m", &create_claim(1, "a")).await;
-        clients.push(arbiter);
-    }
-    clients
 }
 
 /// Returns the number of transactions that clients have sent to the member at `endpoint`.
@@ -183,30 +171,36 @@ fn count_transactions(endpoint: &str) -> u64 {
     line.rsplit(' ').next().unwrap().parse().unwrap()
 }
 
-/// Returns whether one read by each of `clients` sends a request to every member.
-async fn uses_all_members(etcd: &LocalEtcd, clients: &[Arbiter]) -> bool {
-    let endpoints = etcd.get_endpoints();
-    let initial_counts: Vec<_> = endpoints.iter().map(|url| count_transactions(url)).collect();
-    for arbiter in clients {
-        read_claim(arbiter, "m").await;
-    }
-    endpoints.iter().zip(initial_counts).all(|(url, count)| count_transactions(url) > count)
+/// Returns whether a read by `arbiter` goes to the leader, and to none of the other `member_indexes`.
+async fn reads_at_leader(etcd: &LocalEtcd, arbiter: &Arbiter, member_indexes: &[usize]) -> bool {
+    let (endpoints, leader_index) = (etcd.get_endpoints(), etcd.find_leader().await.unwrap());
+    let count_all = || member_indexes.iter().map(|&index| count_transactions(&endpoints[index]));
+    let initial_counts: Vec<_> = count_all().collect();
+    read_claim(arbiter, "m").await;
+    let are_used = count_all().zip(initial_counts).map(|(count, initial)| count > initial);
+    are_used.eq(member_indexes.iter().map(|&index| index == leader_index))
 }
 
 #[tokio::test]
-async fn spreads_clients_over_members_and_returns_to_a_member_that_resumes() {
+async fn sends_requests_to_the_leader_and_then_to_its_successor() {
     let etcd = start_etcd().await;
-    let clients = connect_fleet(&etcd).await;
-    assert!(uses_all_members(&etcd, &clients).await);
+    let mut clients = Vec::new();
+    // Each client starts at a random member.
+    for _ in 0..6 {
+        clients.push(connect_client(&etcd.get_config()).await);
+    }
+    let mut member_indexes = vec![0, 1, 2];
+    for arbiter in &clients {
+        wait_until_async(async || reads_at_leader(&etcd, arbiter, &member_indexes).await, TIMEOUT)
+            .await;
+    }
 
-    let follower_index = (etcd.find_leader().await.unwrap() + 1) % 3;
-    etcd.stop_member(follower_index).unwrap();
-    let read = |arbiter: Arbiter| async move { read_claim(&arbiter, "m").await.unwrap() };
-    clients.iter().cloned().map(read).collect::<JoinSet<_>>().join_all().await;
-    etcd.continue_member(follower_index).unwrap();
-    // The member first receives the requests that were sent while it was stopped.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    wait_until_async(async || uses_all_members(&etcd, &clients).await, TIMEOUT).await;
+    etcd.stop_member(member_indexes.remove(etcd.find_leader().await.unwrap())).unwrap();
+    futures_util::future::join_all(clients.iter().map(|it| read_claim(it, "m"))).await;
+    for arbiter in &clients {
+        wait_until_async(async || reads_at_leader(&etcd, arbiter, &member_indexes).await, TIMEOUT)
+            .await;
+    }
 }
 
 #[tokio::test]
