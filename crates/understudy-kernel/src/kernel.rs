@@ -129,8 +129,11 @@ impl Kernel {
     pub fn apply_event(&mut self, guest: &mut dyn Guest, event: &Event<'_>) {
         let mut context = Context::new(self, guest);
         match *event {
-            Event::Join { player, port, .. } => context.apply_join(player, port),
-            Event::Destinations(ref destinations) => self.allow_destinations(destinations),
+            Event::Join { player, port, identity } => context.apply_join(player, port, identity),
+            Event::Destinations(ref destinations) => {
+                self.allow_destinations(destinations);
+                self.file_system.add_player_file(guest.get_wall_time());
+            }
             Event::Input { player, payload } if context.kernel.is_gateway(player) => {
                 context.apply_gateway_frame(player, payload)
             }

@@ -46,7 +46,7 @@ pub enum Event<'a> {
         player: PlayerIndex,
         /// The port that the player joins.
         port: Port,
-        /// The identity of the session in the player protocol. The match process ignores it.
+        /// The identity of the session in the player protocol, which selects its IP address.
         #[serde(with = "serde_bytes")]
         identity: &'a [u8],
     },

@@ -23,6 +23,18 @@ pub struct Port {
     pub number: u16,
 }
 
+impl Port {
+    /// Returns the UDP ports with `udp_numbers`, then the TCP ports with `tcp_numbers`.
+    pub fn list_ports(udp_numbers: &[u16], tcp_numbers: &[u16]) -> Vec<Self> {
+        [(Transport::Udp, udp_numbers), (Transport::Tcp, tcp_numbers)]
+            .into_iter()
+            .flat_map(|(transport, numbers)| {
+                numbers.iter().map(move |&number| Self { transport, number })
+            })
+            .collect()
+    }
+}
+
 impl fmt::Display for Transport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {

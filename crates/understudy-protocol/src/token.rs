@@ -83,9 +83,13 @@ impl MatchKeys {
     /// Returns the secret of the token that has `claims` for the match `match_name`.
     pub fn derive_token_secret(&self, match_name: &str, claims: &TokenClaims) -> TokenSecret {
         let mut hasher = blake3::Hasher::new_keyed(&self.token_key);
-        TokenSecret(
-            hasher.update(&claims.encode_bytes()).update(match_name.as_bytes()).finalize().into(),
-        )
+        hasher.update(&claims.encode_bytes()).update(match_name.as_bytes());
+        if claims.get_port_mask() != u16::MAX {
+            // An agent of release 0.1.0 would ignore the limit, so it must not accept the token. No name
+            // contains this byte.
+            hasher.update(&[0xff]);
+        }
+        TokenSecret(hasher.finalize().into())
     }
 
     /// Returns a tag over `fields` that only a replica of the match can compute.
@@ -111,15 +115,42 @@ impl fmt::Debug for MatchKeys {
 pub struct TokenClaims {
     /// The player. Tokens of one match with the same value share one count of sessions.
     pub player_id: u64,
-    /// The time from which the token admits no new session. Running sessions continue.
+    /// The time from which the token admits no new session. Running sessions continue. The claims have
+    /// a fixed length, so a token that is limited to some ports stores them here; see [`Self::limit_ports`].
     pub expires_at: WallTime,
     /// The largest number of simultaneous sessions of the player.
     pub session_limit: u32,
 }
 
+/// Marks an expiry whose low 16 bits are a mask of ports. As a time it would be after the year 2262.
+const PORT_MASK_FLAG: u64 = 1 << 63;
+
 impl TokenClaims {
     /// The length of the encoding.
     pub const ENCODED_BYTES: usize = 20;
+
+    /// Returns these claims for only those of the ports of the match whose index is set in `port_mask`.
+    #[must_use]
+    pub fn limit_ports(self, port_mask: u16) -> Self {
+        let expiry = self.expires_at.0 & !u64::from(u16::MAX);
+        Self { expires_at: WallTime(PORT_MASK_FLAG | expiry | u64::from(port_mask)), ..self }
+    }
+
+    fn get_port_mask(&self) -> u16 {
+        if self.expires_at.0 & PORT_MASK_FLAG == 0 { u16::MAX } else { self.expires_at.0 as u16 }
+    }
+
+    /// Returns those of the `ports` of the match that the token opens.
+    pub fn select_ports<'a>(&self, ports: &'a [Port]) -> impl Iterator<Item = Port> + use<'a> {
+        let port_mask = self.get_port_mask();
+        let ports = ports.iter().zip(0..u16::BITS);
+        ports.filter(move |(_, index)| port_mask >> index & 1 == 1).map(|(&port, _)| port)
+    }
+
+    /// Returns whether the token admits no new session at `wall_time`.
+    pub fn has_expired(&self, wall_time: WallTime) -> bool {
+        wall_time.0 >= self.expires_at.0 & !PORT_MASK_FLAG
+    }
 
     /// Returns the fields in order, big-endian.
     pub fn encode_bytes(&self) -> [u8; Self::ENCODED_BYTES] {
@@ -149,7 +180,7 @@ pub struct ConnectToken {
     pub match_id: MatchId,
     /// The name of the match.
     pub match_name: String,
-    /// The ports of the match.
+    /// The ports that the token opens.
     pub ports: Vec<Port>,
     /// The player addresses of some agents, in the order in which a client asks them.
     pub agents: Vec<SocketAddr>,
@@ -171,7 +202,7 @@ pub fn issue_token(
     ConnectToken {
         match_id: descriptor.id,
         match_name: descriptor.name.clone(),
-        ports: descriptor.ports.clone(),
+        ports: claims.select_ports(&descriptor.ports).collect(),
         agents,
         claims,
         secret: match_keys.derive_token_secret(&descriptor.name, &claims),

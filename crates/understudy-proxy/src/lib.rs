@@ -1,4 +1,4 @@
-//! Connects unmodified UDP and TCP clients to matches. Each source socket becomes one player.
+//! Connects unmodified UDP and TCP clients to matches. Each source socket becomes one session.
 //!
 //! The proxy belongs on the player's side: its own traffic with local clients is not protected.
 

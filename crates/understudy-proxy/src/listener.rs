@@ -1,15 +1,18 @@
 //! The sockets on which local clients reach the proxy.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::LazyLock;
 
 use socket2::{Domain, Socket, Type};
 use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
 use understudy_network::udp::{SendBatch, bind_socket};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::MAX_SESSION_COUNT;
+use understudy_protocol::player::packet::ClientTag;
 use understudy_protocol::time::HostTime;
 use understudy_protocol::token::generate_random_bytes;
 
@@ -23,6 +26,17 @@ fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(MAX_SESSION_COUNT as i32)?;
     Ok(socket.into())
+}
+
+/// Returns a random salt that starts with the tag of `client_ip`, so that a match sees all sockets of one
+/// client at one address. The hash is keyed, because the salt is not encrypted.
+fn create_salt(client_ip: IpAddr) -> [u8; 16] {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    const TAG_BYTES: usize = size_of::<ClientTag>();
+    let mut salt = generate_random_bytes();
+    let hash = HASHER.hash_one(client_ip.to_canonical());
+    salt[..TAG_BYTES].copy_from_slice(&hash.to_le_bytes()[..TAG_BYTES]);
+    salt
 }
 
 /// The socket of a UDP forwarding and its clients.
@@ -91,7 +105,11 @@ impl Listener {
         MAX_SESSION_COUNT.min(self.forwarding.token.get_token().claims.session_limit as usize)
     }
 
-    pub(crate) fn create_connection(&self, now: HostTime) -> Result<Connection, ConnectError> {
+    pub(crate) fn create_connection(
+        &self,
+        now: HostTime,
+        client_ip: IpAddr,
+    ) -> Result<Connection, ConnectError> {
         let token = self.forwarding.token.get_token();
         // A renewed token may be for a later match with the same name.
         let route = self.route.filter(|(match_id, _)| *match_id == token.match_id);
@@ -100,7 +118,7 @@ impl Listener {
             route: route.map(|(_, route)| route),
             ..ConnectOptions::default()
         };
-        Connection::new(now, token, &options, generate_random_bytes())
+        Connection::new(now, token, &options, create_salt(client_ip))
     }
 
     pub(crate) fn remember_route(&mut self, connection: &Connection) {

@@ -45,7 +45,7 @@ impl SessionTable {
         source: SocketAddr,
         peer: Peer,
     ) -> Option<usize> {
-        let connection = (listener.create_connection(now))
+        let connection = (listener.create_connection(now, source.ip()))
             .inspect_err(|error| tracing::warn!(client = %source, %error, "cannot join the match"))
             .ok()?;
         let session_id = connection.get_session_id();

@@ -8,7 +8,8 @@ use axum::Json;
 use axum::extract::State;
 use understudy_core::detector::PeerHealth;
 use understudy_operator::api::{IssueTokensRequest, TokenList};
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::program::Port;
+use understudy_protocol::records::{MatchDescriptor, MatchRecord};
 use understudy_protocol::token::{TokenClaims, generate_random_bytes, issue_token};
 
 use super::error::{ApiResult, RequestError};
@@ -31,7 +32,7 @@ pub(super) async fn issue_tokens(
     PathName(name): PathName,
     JsonBody(request): JsonBody<IssueTokensRequest>,
 ) -> ApiResult<Json<TokenList>> {
-    let IssueTokensRequest { count, player_id, session_limit, lifetime_seconds } = request;
+    let IssueTokensRequest { count, player_id, session_limit, lifetime_seconds, .. } = request;
     if !(1..=MAX_TOKEN_COUNT).contains(&count) {
         let message = format!("count is {count}; expected 1 to {MAX_TOKEN_COUNT}");
         return Err(RequestError::reject_request(message));
@@ -44,15 +45,32 @@ pub(super) async fn issue_tokens(
     view.require_running()?;
 
     let record = view.get_record();
+    let port_mask = compute_port_mask(&record.descriptor, &request)?;
     let agents = choose_agents(&state, record);
     let first_player_id = player_id.unwrap_or_else(|| u64::from_le_bytes(generate_random_bytes()));
     let expires_at = read_wall_time() + Duration::from_secs(lifetime_seconds.into());
     let create_token = |index: u32| {
         let player_id = first_player_id.wrapping_add(index.into());
         let claims = TokenClaims { player_id, expires_at, session_limit };
+        let claims = port_mask.map_or(claims, |port_mask| claims.limit_ports(port_mask));
         issue_token(&state.cluster_key, &record.descriptor, claims, agents.clone()).to_string()
     };
     Ok(Json(TokenList { tokens: (0..count).map(create_token).collect() }))
+}
+
+/// Returns one bit for the index of each port that `request` names, or `None` if it names none.
+fn compute_port_mask(
+    descriptor: &MatchDescriptor,
+    request: &IssueTokensRequest,
+) -> ApiResult<Option<u16>> {
+    let mut port_mask = None;
+    for port in Port::list_ports(&request.udp_ports, &request.tcp_ports) {
+        let index = descriptor.ports.iter().position(|other| *other == port).ok_or_else(|| {
+            RequestError::reject_request(format!("match {} has no port {port}", descriptor.name))
+        })?;
+        *port_mask.get_or_insert(0) |= 1 << index;
+    }
+    Ok(port_mask)
 }
 
 /// Returns the members, then other hosts: running ones first, and of as many racks as possible.

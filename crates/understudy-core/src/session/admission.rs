@@ -132,9 +132,9 @@ impl Admission {
             return self.has_gateway.then_some(CloseReason::SessionLimit);
         }
         let session_count = self.session_counts_by_player_id.get(&claims.player_id);
-        if wall_time >= claims.expires_at {
+        if claims.has_expired(wall_time) {
             Some(CloseReason::TokenExpired)
-        } else if !self.ports.contains(&port) {
+        } else if !claims.select_ports(&self.ports).any(|open_port| open_port == port) {
             Some(CloseReason::UnknownPort)
         } else if session_count.copied().unwrap_or(0) >= claims.session_limit {
             Some(CloseReason::SessionLimit)

@@ -18,6 +18,8 @@ pub(super) enum Content {
 
 use Content::{Computed, Runtime, Text};
 
+pub(super) const PLAYER_FILE_PATH: &str = "/proc/net/players";
+
 const CPU_RANGE: Content = Computed(|_| format_cpu_range() + "\n");
 
 /// Nodes refer to these by index, so a change here changes the snapshot format.
@@ -74,6 +76,10 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
     ("/sys/devices/system/cpu/possible", CPU_RANGE),
     ("/sys/devices/system/cpu/present", CPU_RANGE),
     ("/sys/kernel/mm/transparent_hugepage/enabled", Text("always madvise [never]\n")),
+    (
+        PLAYER_FILE_PATH,
+        Computed(|context| context.kernel.network.player_addresses.format_players()),
+    ),
 ];
 
 pub(super) fn format_cpu_range() -> String {

@@ -5,7 +5,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::WallTime;
 
 use super::device::Device;
-use super::generated::GENERATED_FILES;
+use super::generated::{GENERATED_FILES, PLAYER_FILE_PATH};
 use super::host::HostCache;
 use super::node::{Node, NodeId, NodeKind, convert_wall_time};
 use super::tree::{FileSystem, ROOT_NODE, join_path};
@@ -107,6 +107,13 @@ impl Builder<'_> {
         }
     }
 
+    fn add_generated_files(&mut self, is_selected: impl Fn(&str) -> bool) {
+        for (index, (path, _)) in (0..).zip(GENERATED_FILES).filter(|(_, file)| is_selected(file.0))
+        {
+            self.add_node(path, NodeKind::Generated(index), 0o444);
+        }
+    }
+
     fn add_home_directory(&mut self) {
         let home = self.add_directory(HOME_DIRECTORY);
         self.file_system.working_directory = home;
@@ -148,10 +155,16 @@ impl FileSystem {
         for (path, target) in SYMLINKS {
             builder.add_symlink(path, target);
         }
-        for (index, (path, _)) in (0..).zip(GENERATED_FILES) {
-            builder.add_node(path, NodeKind::Generated(index), 0o444);
-        }
+        builder.add_generated_files(|path| path != PLAYER_FILE_PATH);
         builder.file_system
+    }
+
+    /// Adds the file of the players. A recording of release 0.1.0 must not see it, nor other node numbers.
+    pub fn add_player_file(&mut self, start_time: WallTime) {
+        let mut builder =
+            Builder { file_system: std::mem::take(self), declared_paths: Vec::new(), start_time };
+        builder.add_generated_files(|path| path == PLAYER_FILE_PATH);
+        *self = builder.file_system;
     }
 
     pub fn set_executable_path(&mut self, path: &[u8]) {

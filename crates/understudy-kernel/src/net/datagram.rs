@@ -10,7 +10,6 @@ use super::address::{Address, RawAddress};
 use super::inbox::Route;
 use super::interfaces::INTERFACE_BROADCAST;
 use super::message::Received;
-use super::player_address::find_player;
 use super::socket::{Domain, Kind, Peer, Socket};
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
@@ -156,9 +155,11 @@ impl Context<'_> {
         };
         let copied_count = envelope.length.min(buffers.get_length());
         socket.inbox.bytes.copy_prefix(self.guest, &mut buffers, copied_count)?;
+        let socket = self.kernel.get_socket(id);
         let route = match envelope.player {
             Some(player) => {
-                let [remote, local] = socket.select_player_addresses(player);
+                let [remote, local] =
+                    socket.select_player_addresses(&self.kernel.network.player_addresses, player);
                 Route { source: Some(Address::Ip(remote)), destination: Some(local.ip()) }
             }
             None => socket.inbox.local_routes[0].clone(),
@@ -209,7 +210,7 @@ impl Context<'_> {
         socket.take_error()?;
         check_condition(!socket.is_write_shut, EPIPE)?;
         self.send_whole_source(source, |context, payload| {
-            let player = find_player(destination);
+            let player = context.kernel.network.player_addresses.find_player(destination);
             if let Some(player) = player.filter(|&it| context.kernel.network.accepts_datagrams(it))
             {
                 context.guest.emit_output(&Output::Update { player, payload });

@@ -38,6 +38,7 @@ pub(crate) struct Network {
     allocation_count: u32,
     /// The present players. A departed one is removed.
     players: IdTable<PlayerIndex, players::Player>,
+    pub player_addresses: player_address::PlayerAddresses,
     /// The players whose inputs were consumed in this step.
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.

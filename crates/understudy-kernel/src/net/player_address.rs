@@ -1,12 +1,16 @@
 //! The virtual addresses of players.
 //!
-//! An address is a function of the player index, so it needs no table and is never reused. Servers
+//! The address of a player's first session is a function of its index, so it is never reused. Servers
 //! trust loopback and private addresses and limit clients per address or subnet, so players are in
-//! neither range, and 16,384 consecutive ones have different /24 networks and ports.
+//! neither range, and 16,384 consecutive ones have different /24 networks and ports. Further sessions of
+//! the player have the same IP address and other ports.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::player::packet::{ClientTag, SessionIdentity};
 
 /// 100.64.0.0/10, the shared address space of carrier-grade NAT.
 const IPV4_BASE: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
@@ -16,8 +20,12 @@ const NETWORK_COUNT: u32 = 1 << 14;
 const HOSTS_PER_NETWORK: u32 = 254;
 const FIRST_PORT: u32 = 40_000;
 
-/// Returns the address at which the program sees `player`. A socket that accepts IPv4 sees the IPv4
-/// form.
+/// The ended sessions that are remembered, for their unread datagrams and for the next session of their
+/// player. The oldest is forgotten.
+const MAX_DEPARTED_SESSION_COUNT: usize = 1024;
+
+/// Returns the address at which the program sees `player`, if that is the first session of its player.
+/// A socket that accepts IPv4 sees the IPv4 form.
 pub fn get_player_address(player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
     let network = player.0 % NETWORK_COUNT;
     let host = player.0 / NETWORK_COUNT % HOSTS_PER_NETWORK + 1;
@@ -30,8 +38,8 @@ pub fn get_player_address(player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
     SocketAddr::new(ip, (FIRST_PORT + network + generation) as u16)
 }
 
-/// Returns the player, present or not, that has `address`.
-pub(super) fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
+/// The inverse of [`get_player_address`].
+fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
     let (network, host) = match address.ip() {
         IpAddr::V4(ip) => (ip.to_bits().checked_sub(IPV4_BASE)? >> 8, ip.to_bits() & 0xff),
         IpAddr::V6(ip) => (Ipv6Addr::segments(&ip)[2].into(), ip.segments()[3].into()),
@@ -44,8 +52,93 @@ pub(super) fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
         .filter(|&player| get_player_address(player, address.is_ipv6()) == address)
 }
 
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Session {
+    player_id: u64,
+    client_tag: ClientTag,
+    /// The session whose index determines the IP address.
+    first_session: PlayerIndex,
+    port: u16,
+}
+
+impl Session {
+    fn get_address(&self, is_ipv6: bool) -> SocketAddr {
+        SocketAddr::new(get_player_address(self.first_session, is_ipv6).ip(), self.port)
+    }
+}
+
+/// The addresses of the present sessions and of those that have ended lately.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PlayerAddresses {
+    sessions: BTreeMap<PlayerIndex, Session>,
+    /// Both forms of the address of each session that is not the first of its player.
+    further_sessions: BTreeMap<SocketAddr, PlayerIndex>,
+    departed_sessions: VecDeque<PlayerIndex>,
+}
+
+impl PlayerAddresses {
+    pub(super) fn add_session(&mut self, player: PlayerIndex, identity: &SessionIdentity) {
+        let (player_id, client_tag) = (identity.claims.player_id, identity.get_client_tag());
+        let mut sessions = self.sessions.values();
+        let sibling = sessions.find(|it| (it.player_id, it.client_tag) == (player_id, client_tag));
+        let first_session = sibling.map_or(player, |sibling| sibling.first_session);
+        let port = get_player_address(player, false).port();
+        let mut session = Session { player_id, client_tag, first_session, port };
+        if first_session != player {
+            while session.port == get_player_address(first_session, false).port()
+                || self.further_sessions.contains_key(&session.get_address(false))
+            {
+                session.port += 1;
+            }
+            self.further_sessions.extend([false, true].map(|it| (session.get_address(it), player)));
+        }
+        self.sessions.insert(player, session);
+    }
+
+    pub(super) fn end_session(&mut self, player: PlayerIndex) {
+        self.departed_sessions.extend(self.sessions.contains_key(&player).then_some(player));
+        if self.departed_sessions.len() > MAX_DEPARTED_SESSION_COUNT
+            && let Some(oldest) = self.departed_sessions.pop_front()
+            && let Some(session) = self.sessions.remove(&oldest)
+        {
+            for is_ipv6 in [false, true] {
+                self.further_sessions.remove(&session.get_address(is_ipv6));
+            }
+        }
+    }
+
+    pub(super) fn get_address(&self, player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
+        // Most matches have one session for each player, and need no lookup for a datagram.
+        if !self.further_sessions.is_empty()
+            && let Some(session) = self.sessions.get(&player)
+        {
+            return session.get_address(is_ipv6);
+        }
+        get_player_address(player, is_ipv6)
+    }
+
+    /// Returns the session, present or not, that has `address`.
+    pub(super) fn find_player(&self, address: SocketAddr) -> Option<PlayerIndex> {
+        self.further_sessions.get(&address).copied().or_else(|| find_player(address))
+    }
+
+    /// Returns the content of `/proc/net/players`: both forms of each IP address, and its player id.
+    pub fn format_players(&self) -> String {
+        let players: BTreeSet<_> =
+            self.sessions.values().map(|it| (it.first_session, it.player_id)).collect();
+        let format_player = |(first_session, player_id)| {
+            let [ipv4, ipv6] = [false, true].map(|it| get_player_address(first_session, it).ip());
+            format!("{ipv4} {ipv6} {player_id}\n")
+        };
+        players.into_iter().map(format_player).collect()
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use understudy_protocol::time::WallTime;
+    use understudy_protocol::token::TokenClaims;
+
     use super::*;
 
     #[test]
@@ -59,6 +152,26 @@ mod tests {
                 assert_eq!(find_player(get_player_address(player, is_ipv6)), Some(player));
             }
         }
+    }
+
+    #[test]
+    fn gives_each_session_of_a_player_another_port_and_forgets_old_ones() {
+        let claims = TokenClaims { player_id: 7, expires_at: WallTime(0), session_limit: 9 };
+        let identity = SessionIdentity { claims, salt: [0; 16] };
+        let mut addresses = PlayerAddresses::default();
+        // These indexes have equal ports.
+        let players = [0, 1, 2].map(|round| PlayerIndex(round * NETWORK_COUNT));
+        players.iter().for_each(|&player| addresses.add_session(player, &identity));
+        for player in (3 * NETWORK_COUNT..4 * NETWORK_COUNT + 9).map(PlayerIndex) {
+            addresses.add_session(player, &identity);
+            addresses.end_session(player);
+        }
+        for (player, port) in players.into_iter().zip(40_000..) {
+            assert_eq!(addresses.get_address(player, false), ([100, 64, 0, 1], port).into());
+            assert_eq!(addresses.find_player(addresses.get_address(player, true)), Some(player));
+        }
+        assert_eq!(addresses.sessions.len(), players.len() + MAX_DEPARTED_SESSION_COUNT);
+        assert_eq!(addresses.further_sessions.len(), 2 * (addresses.sessions.len() - 1));
     }
 
     #[test]

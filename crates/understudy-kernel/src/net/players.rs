@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::gateway::GATEWAY_PORT;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
+use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::program::{Port, Transport};
 
 use super::Network;
 use super::address::Address;
 use super::connection::MAX_BACKLOG;
 use super::inbox::Envelope;
-use super::player_address::get_player_address;
+use super::player_address::PlayerAddresses;
 use super::socket::{Domain, Peer, Socket};
 use crate::context::Context;
 use crate::guest::Guest;
@@ -41,8 +42,12 @@ pub(super) struct Player {
 impl Socket {
     /// Returns the address of `player` in the family that this socket prefers, and the local address
     /// that the player reaches.
-    pub(super) fn select_player_addresses(&self, player: PlayerIndex) -> [std::net::SocketAddr; 2] {
-        let remote = get_player_address(player, !self.accepts_family(false));
+    pub(super) fn select_player_addresses(
+        &self,
+        addresses: &PlayerAddresses,
+        player: PlayerIndex,
+    ) -> [std::net::SocketAddr; 2] {
+        let remote = addresses.get_address(player, !self.accepts_family(false));
         [remote, self.select_source(remote.ip())]
     }
 }
@@ -137,7 +142,10 @@ impl Kernel {
             let local_ip = socket.get_local_ip_address().ip();
             let remote = socket.get_remote_ip_address();
             let is_eligible = !local_ip.is_multicast()
-                && remote.is_none_or(|remote| remote == socket.select_player_addresses(player)[0]);
+                && remote.is_none_or(|remote| {
+                    remote
+                        == socket.select_player_addresses(&self.network.player_addresses, player)[0]
+                });
             let preferences = [
                 remote.is_some(),
                 socket.accepts_family(false),
@@ -205,7 +213,7 @@ impl Kernel {
 }
 
 impl Context<'_> {
-    pub fn apply_join(&mut self, player: PlayerIndex, port: Port) {
+    pub fn apply_join(&mut self, player: PlayerIndex, port: Port, identity: &[u8]) {
         if self.kernel.network.players.get(player).is_some() {
             return;
         }
@@ -213,11 +221,20 @@ impl Context<'_> {
             self.kernel.network.players.get_or_insert_with(player, || Player::new(port, None));
             return self.apply_gateway_join(player);
         }
+        if !self.kernel.is_first_release_log()
+            && let Some(identity) = SessionIdentity::decode_bytes(identity)
+        {
+            self.kernel.network.player_addresses.add_session(player, &identity);
+        }
         let Some(id) = self.kernel.find_player_socket(player, port) else {
+            self.kernel.network.player_addresses.end_session(player);
             return self.guest.emit_output(&Output::Closed { player });
         };
         let connection = (port.transport == Transport::Tcp).then(|| {
-            let [remote, local] = self.kernel.get_socket(id).select_player_addresses(player);
+            let [remote, local] = self
+                .kernel
+                .get_socket(id)
+                .select_player_addresses(&self.kernel.network.player_addresses, player);
             let connection = self.kernel.queue_connection(id, Address::Ip(local));
             let socket = self.kernel.get_socket_mut(connection);
             (socket.remote, socket.peer) = (Some(Address::Ip(remote)), Peer::Player(player));
@@ -233,6 +250,7 @@ impl Context<'_> {
         if self.kernel.is_gateway(player) {
             return self.apply_gateway_leave();
         }
+        self.kernel.network.player_addresses.end_session(player);
         let receivers = self.kernel.get_bound_sockets(state.port).to_vec();
         let Some(id) = state.connection else {
             self.kernel.network.undelivered_datagrams.remove_player_messages(player);
@@ -262,6 +280,7 @@ impl Context<'_> {
     /// Ends the session of `player`, whose connection the program has closed.
     pub(super) fn close_player(&mut self, player: PlayerIndex) {
         if let Some(mut state) = self.kernel.network.players.remove(player) {
+            self.kernel.network.player_addresses.end_session(player);
             state.report_consumption(self.guest, player);
             self.guest.emit_output(&Output::Closed { player });
         }

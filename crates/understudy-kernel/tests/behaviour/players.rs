@@ -2,6 +2,9 @@
 
 use libc::*;
 use understudy_kernel::get_player_address;
+use understudy_protocol::player::packet::SessionIdentity;
+use understudy_protocol::time::WallTime;
+use understudy_protocol::token::TokenClaims;
 use zerocopy::IntoBytes;
 
 use crate::*;
@@ -272,4 +275,64 @@ fn lists_interface_addresses_over_netlink() {
         [[127, 0, 0, 1], [10, 0, 0, 2]]
     );
     assert_eq!(machine.read_bytes(socket, 4096).unwrap()[4], NLMSG_DONE as u8);
+}
+
+/// Joins the session `index` with a token for `player_id`, and sends one datagram.
+fn join_with_identity(
+    machine: &mut Machine,
+    index: u32,
+    player_id: u64,
+    session_limit: u32,
+    salt: u8,
+) {
+    let claims = TokenClaims { player_id, expires_at: WallTime(0), session_limit };
+    let identity = SessionIdentity { claims, salt: [salt; 16] }.encode_bytes();
+    let player = PlayerIndex(index);
+    machine.apply_event(Event::Join { player, port: UDP_PORT, identity: &identity });
+    machine.send_input(player, b"ping");
+}
+
+#[test]
+fn all_sessions_of_a_player_have_one_ip_address() {
+    let mut machine = create_machine();
+    machine.apply_event(Event::Destinations(Vec::new()));
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
+    let sessions = [(7, 2, 1), (8, 2, 1), (7, 2, 2), (9, 4096, 1), (9, 4096, 2), (9, 4096, 1)];
+    for (index, (player_id, session_limit, salt)) in (0..).zip(sessions) {
+        join_with_identity(&mut machine, index, player_id, session_limit, salt);
+    }
+    for index in [0, 2] {
+        machine.apply_event(Event::Leave { player: PlayerIndex(index) });
+    }
+    machine.restore_kernel();
+    join_with_identity(&mut machine, 6, 7, 2, 3);
+
+    let sources = [(); 7].map(|()| machine.receive_from(socket, 16, 0).2.unwrap());
+    let expected_networks = [0, 1, 0, 3, 4, 3, 0].into_iter().zip(40_000..);
+    let expected =
+        expected_networks.map(|(network, port)| SocketAddr::from(([100, 64, network, 1], port)));
+    assert_eq!(sources.to_vec(), expected.collect::<Vec<_>>());
+    machine.kernel.finish_step(&mut machine.guest);
+    machine.guest.encoded_outputs.clear();
+    for index in [2, 6] {
+        assert_eq!(machine.send_to(socket, b"pong", sources[index]), 4);
+    }
+    machine.assert_outputs(&[Output::Update { player: PlayerIndex(6), payload: b"pong" }]);
+
+    let file = machine.open_path("/proc/net/players", O_RDONLY);
+    let expected = "100.64.0.1 2001:db8:0:1::1 7\n100.64.1.1 2001:db8:1:1::1 8\n\
+                    100.64.3.1 2001:db8:3:1::1 9\n100.64.4.1 2001:db8:4:1::1 9\n";
+    assert_eq!(machine.read_bytes(file, 1024), Ok(expected.into()));
+}
+
+#[test]
+fn a_recording_of_the_first_release_has_one_ip_address_for_each_session() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
+    for index in 0..2 {
+        join_with_identity(&mut machine, index, 7, 2, 0);
+        let expected = get_player_address(PlayerIndex(index), false);
+        assert_eq!(machine.receive_from(socket, 16, 0).2, Some(expected));
+    }
+    assert_eq!(machine.open_path("/proc/net/players", O_RDONLY), negate_errno(ENOENT));
 }

@@ -174,11 +174,24 @@ pub struct IssueTokensRequest {
     pub session_limit: u32,
     /// The time within which the player must join.
     pub lifetime_seconds: u32,
+    /// The UDP ports that the tokens open. If both lists are empty, they open all ports of the match.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub udp_ports: Vec<u16>,
+    /// The TCP ports that the tokens open.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tcp_ports: Vec<u16>,
 }
 
 impl Default for IssueTokensRequest {
     fn default() -> Self {
-        Self { count: 1, player_id: None, session_limit: 1, lifetime_seconds: 3600 }
+        Self {
+            count: 1,
+            player_id: None,
+            session_limit: 1,
+            lifetime_seconds: 3600,
+            udp_ports: Vec::new(),
+            tcp_ports: Vec::new(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::program::{Port, ProgramSpec, Transport};
+use understudy_protocol::program::{Port, ProgramSpec};
 use utoipa::ToSchema;
 
 use super::validate_name;
@@ -62,12 +62,7 @@ pub struct StartMatchRequest {
 impl StartMatchRequest {
     /// Returns the UDP ports, then the TCP ports.
     pub fn list_ports(&self) -> Vec<Port> {
-        [(Transport::Udp, &self.udp_ports), (Transport::Tcp, &self.tcp_ports)]
-            .into_iter()
-            .flat_map(|(transport, numbers)| {
-                numbers.iter().map(move |&number| Port { transport, number })
-            })
-            .collect()
+        Port::list_ports(&self.udp_ports, &self.tcp_ports)
     }
 
     /// Returns how the match process starts.

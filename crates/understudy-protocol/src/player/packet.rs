@@ -8,7 +8,7 @@ use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 use super::wire::{Reader, Writer};
-use super::{MAX_PACKET_BYTES, SessionId};
+use super::{MAX_PACKET_BYTES, MAX_SESSION_COUNT, SessionId};
 use crate::ids::{Epoch, MatchId};
 use crate::token::{TokenClaims, TokenSecret};
 
@@ -65,9 +65,19 @@ pub struct SessionIdentity {
     pub salt: [u8; 16],
 }
 
+/// The start of a salt, by which the holder of a shared token tells its clients apart.
+pub type ClientTag = [u8; 6];
+
 impl SessionIdentity {
     /// The length of the encoding.
     pub const ENCODED_BYTES: usize = TokenClaims::ENCODED_BYTES + 16;
+
+    /// Returns a value that is equal in the sessions that have one IP address in the match, among those
+    /// with one player id. Only a token with the largest session limit stands for several clients.
+    pub fn get_client_tag(&self) -> ClientTag {
+        let is_shared = self.claims.session_limit as usize >= MAX_SESSION_COUNT;
+        self.salt.first_chunk().copied().filter(|_| is_shared).unwrap_or_default()
+    }
 
     /// Returns the claims followed by the salt.
     pub fn encode_bytes(&self) -> [u8; Self::ENCODED_BYTES] {

@@ -120,7 +120,7 @@ pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
         let api_client = (arguments.connection.create_client())
             .context("the proxy needs operator credentials, --token or --token-file")?;
         for Target { match_name, .. } in &arguments.targets {
-            let token = fetch_token(&api_client, match_name).await?;
+            let token = fetch_token(&api_client, match_name, None).await?;
             tokens.insert(match_name.clone(), SharedToken::new(token));
         }
         Some(api_client)
@@ -188,8 +188,13 @@ fn build_forwardings(
     Ok(forwardings)
 }
 
-async fn fetch_token(api_client: &ApiClient, match_name: &str) -> Result<ConnectToken> {
+async fn fetch_token(
+    api_client: &ApiClient,
+    match_name: &str,
+    player_id: Option<u64>,
+) -> Result<ConnectToken> {
     let request = IssueTokensRequest {
+        player_id,
         session_limit: MAX_SESSION_COUNT as u32,
         lifetime_seconds: TOKEN_LIFETIME_SECONDS,
         ..IssueTokensRequest::default()
@@ -203,7 +208,9 @@ async fn renew_tokens(api_client: ApiClient, tokens: BTreeMap<String, SharedToke
     loop {
         tokio::time::sleep(TOKEN_RENEWAL_INTERVAL).await;
         for (match_name, shared_token) in &tokens {
-            match fetch_token(&api_client, match_name).await {
+            // With another player id, the later sessions of a client would have another address.
+            let player_id = shared_token.get_token().claims.player_id;
+            match fetch_token(&api_client, match_name, Some(player_id)).await {
                 Ok(token) => shared_token.replace_token(token),
                 Err(error) => tracing::warn!("keeping the previous token: {error:#}"),
             }

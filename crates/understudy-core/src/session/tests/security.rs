@@ -14,7 +14,7 @@ use understudy_protocol::token::{ConnectToken, TokenClaims};
 use super::game::Behavior;
 use super::lifecycle::expect_close;
 use super::network::{Conditions, Packet};
-use super::world::{UDP_PORT, World, get_host_address};
+use super::world::{TCP_PORT, UDP_PORT, World, get_host_address};
 use crate::authority::CommittedStep;
 use crate::session::SessionError;
 
@@ -338,4 +338,23 @@ fn a_corrupt_snapshot_is_rejected_or_harmless() {
     }
     sessions.restore_state(&state, Step(1)).unwrap();
     assert_eq!(sessions.encode_state(), state);
+}
+
+#[test]
+fn a_token_that_is_limited_to_a_port_opens_no_other_and_still_expires() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    let token = world.issue_token(CLAIMS.limit_ports(0b01));
+    assert_eq!(token.ports, [UDP_PORT]);
+    let edited_token = ConnectToken { ports: vec![TCP_PORT], ..token.clone() };
+    let index = world.add_player_with_token(TCP_PORT, edited_token.clone());
+    expect_close(&mut world, index, CloseReason::UnknownPort);
+    let claims = CLAIMS.limit_ports(0b11);
+    let forged_index =
+        world.add_player_with_token(TCP_PORT, ConnectToken { claims, ..edited_token });
+    let index = world.add_player_with_token(UDP_PORT, token.clone());
+    world.run_for(Duration::from_nanos(CLAIMS.expires_at.0));
+    assert!(world.players[index].connection.is_connected());
+    assert!(!world.players[forged_index].connection.is_connected());
+    let index = world.add_player_with_token(UDP_PORT, token);
+    expect_close(&mut world, index, CloseReason::TokenExpired);
 }

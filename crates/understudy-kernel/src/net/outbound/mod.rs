@@ -58,7 +58,7 @@ struct Connection {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outbound {
-    /// Absent in the log of a release without gateways, whose outputs a replay must reproduce.
+    /// Absent if the log has no `Event::Destinations`.
     destinations: Option<Vec<Destination>>,
     /// The session of the gateway.
     gateway: Option<PlayerIndex>,
@@ -100,6 +100,12 @@ impl Outbound {
 impl Kernel {
     pub(crate) fn allow_destinations(&mut self, destinations: &[Destination]) {
         self.network.outbound.destinations = Some(destinations.to_vec());
+    }
+
+    /// Returns whether the log is a recording of release 0.1.0, which has no destinations. Its replay must
+    /// reproduce the outputs and the player addresses of that release.
+    pub(super) fn is_first_release_log(&self) -> bool {
+        self.network.outbound.destinations.is_none()
     }
 
     /// Returns whether the match may connect to any destination.
@@ -200,7 +206,7 @@ impl Context<'_> {
         transport: Transport,
         address: SocketAddr,
     ) -> SyscallResult<T> {
-        if self.kernel.network.outbound.destinations.is_some() {
+        if !self.kernel.is_first_release_log() {
             self.report_unknown_address(transport, address);
             return Err(ENETUNREACH);
         }

@@ -24,6 +24,12 @@ pub struct TokenArguments {
     /// The time within which the player must join
     #[arg(long, value_name = "DURATION", default_value = "1h")]
     lifetime: humantime::Duration,
+    /// A UDP port that the tokens open. Without --udp and --tcp they open all ports
+    #[arg(long = "udp", value_name = "PORT")]
+    udp_ports: Vec<u16>,
+    /// A TCP port that the tokens open
+    #[arg(long = "tcp", value_name = "PORT")]
+    tcp_ports: Vec<u16>,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -79,6 +85,8 @@ pub async fn issue_tokens(client: &ApiClient, arguments: TokenArguments) -> Resu
         player_id: arguments.player_id,
         session_limit: arguments.session_limit,
         lifetime_seconds: arguments.lifetime.as_secs_f64().ceil() as u32,
+        udp_ports: arguments.udp_ports,
+        tcp_ports: arguments.tcp_ports,
     };
     let tokens = client.issue_tokens(&arguments.name, &request).await?;
     if arguments.json { print_json(&tokens) } else { print_line(tokens.join("\n")) }

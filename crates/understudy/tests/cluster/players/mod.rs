@@ -201,6 +201,14 @@ async fn proxy_with_a_token_alone_keeps_to_its_session_limit() {
         wait_until(exchange_datagram, Duration::from_secs(20)).await.unwrap();
     }
 
+    let udp_token = cluster.run_command("match token echo --udp 4000");
+    let (_udp_proxy, udp_address) = cluster.start_proxy(Some(&udp_token)).await;
+    let socket = connect_udp(udp_address, TIMEOUT);
+    assert_eq!((socket.send(b"x").unwrap(), socket.recv(&mut [0; 2]).unwrap()), (1, 1));
+    assert_eq!(TcpStream::connect(udp_address).unwrap_err().kind(), ErrorKind::ConnectionRefused);
+    let output = cluster.create_command("match token echo --tcp 4001").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has no port tcp/4001"), "{output:?}");
+
     for (arguments, expected) in [
         ("missing=127.0.0.1:0".to_owned(), "cannot get a token for match \"missing\""),
         (format!("other=127.0.0.1:0 --token {token}"), "no token is for match \"other\""),
