@@ -103,7 +103,7 @@ impl Replica {
         let is_delivered = self.sessions.is_flushed()
             || turn.is_due(ending_since.max(self.epoch_started_at) + FINAL_DELIVERY_TIMEOUT);
         // Without a backup the last updates could not be sent. If they have been, none is needed.
-        if is_delivered && (self.sessions.is_flushed() || !self.reconfiguration.is_in_progress()) {
+        if is_delivered && (self.sessions.is_flushed() || !self.reconfiguration.is_repairing()) {
             self.claim_end(turn, MatchOutcome::Ended(status));
         }
     }

@@ -60,6 +60,11 @@ impl Reconfiguration {
         self.timeline.is_some()
     }
 
+    /// Returns whether the other member must be replaced. A migration keeps it, and may never find a target.
+    pub fn is_repairing(&self) -> bool {
+        self.timeline.is_some_and(|timeline| timeline.cause != ReconfigurationCause::Migration)
+    }
+
     /// Returns whether staging must pause. A migration may wait for its target longer than a spare lasts.
     pub fn is_blocking_staging(&self) -> bool {
         self.is_in_progress() && !self.is_target_unavailable

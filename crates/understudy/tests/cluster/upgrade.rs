@@ -25,7 +25,7 @@ use crate::harness::{TestContext, assert_passed};
 const HOST_COUNT: usize = 4;
 const MATCH_COUNT: usize = 4;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
-const TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The name that the runtime gives its process, as far as `/proc` shows it.
 const PROCESS_NAME: &str = "understudy-matc";
@@ -185,8 +185,10 @@ async fn an_upgrade_to_other_protocols_waits_for_the_old_matches() {
     experiment.testbed.check_agents().unwrap();
     assert_promises_held(experiment).await;
 
+    // The programs exit while their players are silent and their migrations have no target.
     for plan in options.plan_matches("old", MATCH_COUNT) {
-        starter.stop_match(&plan.name).await.unwrap();
+        let signal = Signal::TERM.as_raw() as u8;
+        starter.get_client().signal_match(&plan.name, signal, &plan.name).await.unwrap();
     }
     wait_until_ready(&testbed, 1).await;
     for host_index in [2, 3] {
