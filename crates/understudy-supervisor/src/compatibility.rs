@@ -10,12 +10,13 @@ use understudy_channel::RUNTIME_INTERFACE_VERSION;
 use understudy_channel::cpu_features::CpuFeatures;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::compatibility::CPU_SEPARATOR;
+use understudy_protocol::peer::PEER_PROTOCOL_VERSION;
 
 const ARCH_SET_CPUID: libc::c_long = 0x1012;
 
 /// Returns a string that is equal on two hosts only if their replicas may be paired.
 ///
-/// It covers the version of the interface to the runtime, the CPU features that a program can see, and the results
+/// It covers the versions of the protocols, the CPU features that a program can see, and the results
 /// of the instructions that differ between CPU designs. It does not cover the runtime executable,
 /// which a match takes with it.
 pub fn get_compatibility_class() -> String {
@@ -28,7 +29,9 @@ pub fn get_compatibility_class() -> String {
         hasher.update(&word.to_le_bytes());
     }
     let cpu_hash = &hasher.finalize().to_hex()[..16];
-    format!("runtime{RUNTIME_INTERFACE_VERSION}{CPU_SEPARATOR}{cpu_hash}")
+    format!(
+        "peer{PEER_PROTOCOL_VERSION}-runtime{RUNTIME_INTERFACE_VERSION}{CPU_SEPARATOR}{cpu_hash}"
+    )
 }
 
 /// Returns whether this host can trap `cpuid`.

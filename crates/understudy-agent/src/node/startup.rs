@@ -12,7 +12,6 @@ use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
 use understudy_operator::AgentConfig;
 use understudy_operator::credentials::HostCredentials;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::peer::PEER_PROTOCOL_VERSION;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibility_class};
@@ -93,10 +92,7 @@ impl Node {
         let record = HostRecord {
             identity: identity.clone(),
             api_address,
-            compatibility_class: format!(
-                "peer{PEER_PROTOCOL_VERSION}-{}",
-                get_compatibility_class()
-            ),
+            compatibility_class: get_compatibility_class(),
             replica_capacity: limits.get_replica_capacity(),
             memory_capacity_bytes: limits.get_memory_capacity_bytes(),
             is_cordoned: false,
