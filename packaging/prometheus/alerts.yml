@@ -10,6 +10,14 @@ groups:
         annotations:
           summary: The agent on {{ $labels.instance }} does not answer.
 
+      - alert: UnderstudyHostUnusable
+        expr: understudy_unusable == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} cannot run matches."
+
       - alert: UnderstudyArbiterUnreachable
         expr: understudy_arbiter_reachable == 0
         for: 30s

@@ -18,6 +18,7 @@ tests:
       - { series: 'understudy_replicas{instance="a",role="spare"}', values: 200x60 }
       - { series: 'understudy_replica_capacity{instance="a"}', values: 512x60 }
       - { series: 'understudy_cordoned{instance="a"}', values: 0x60 }
+      - { series: 'understudy_unusable{instance="a"}', values: 0x60 }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: [] }
 
@@ -38,7 +39,8 @@ tests:
       - { series: 'understudy_cordoned{instance="b"}', values: 0x60 }
       - { series: 'understudy_replica_capacity{instance="c"}', values: 512x60 }
       - { series: 'understudy_cordoned{instance="c"}', values: 1x60 }
+      - { series: 'understudy_unusable{instance="c"}', values: 1x60 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 8 }]
+        exp_samples: [{ labels: "{}", value: 9 }]

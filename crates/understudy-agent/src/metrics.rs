@@ -82,6 +82,7 @@ pub struct HostSample {
     pub partner_count: usize,
     /// Whether the host refuses new replicas.
     pub is_cordoned: bool,
+    pub is_unusable: bool,
     /// The largest number of primaries and backups together.
     pub replica_capacity: u32,
     /// The memory that replicas and spares may reserve.
@@ -102,6 +103,7 @@ pub struct Metrics {
     etcd_requests: Counter,
     partners: Gauge,
     cordoned: Gauge,
+    unusable: Gauge,
     replica_capacity: Gauge,
     memory_capacity_bytes: Gauge,
     memory_reserved_bytes: Gauge,
@@ -168,7 +170,8 @@ impl Default for Metrics {
             arbiter_reachable: "Whether the arbiter answered a read during this scrape",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
-            cordoned: "Whether this host refuses new replicas",
+            cordoned: "Whether this host refuses new matches",
+            unusable: "Whether this host cannot run matches",
             replica_capacity: "Largest number of primaries and backups together",
             memory_capacity_bytes: "Memory that replicas and spares may reserve",
             memory_reserved_bytes: "Memory that replicas and spares have reserved",
@@ -265,6 +268,7 @@ impl Metrics {
         self.etcd_requests.inner().fetch_max(sample.etcd_request_count, Ordering::Relaxed);
         set_gauge(&self.partners, sample.partner_count);
         set_gauge(&self.cordoned, sample.is_cordoned);
+        set_gauge(&self.unusable, sample.is_unusable);
         set_gauge(&self.replica_capacity, sample.replica_capacity);
         set_gauge(&self.memory_capacity_bytes, sample.memory_capacity_bytes);
         let mut text = String::new();

@@ -206,7 +206,7 @@ pub(super) async fn cordon_host(
     {
         return Ok(response);
     }
-    state.node.get_membership().set_cordoned(true);
+    state.node.cordon_host().await;
     state.wait_for_cordon_record().await
 }
 

@@ -114,6 +114,7 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
         etcd_request_count: state.arbiter.count_etcd_requests(),
         partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,
+        is_unusable: record.fault.is_some(),
         replica_capacity: record.replica_capacity,
         memory_capacity_bytes: record.memory_capacity_bytes,
     };

@@ -31,9 +31,9 @@ const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(1);
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The time in which heartbeats tell the members on other hosts of a drain. Until then a migration
-/// could still choose this host, which accepts seedings for the sake of repairs.
-const DRAIN_ANNOUNCEMENT_TIME: Duration = Duration::from_millis(250);
+/// The time in which heartbeats tell the members on other hosts of a cordon or a drain. Until then
+/// they could still choose this host, which accepts their transfers for the sake of repairs.
+const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(250);
 
 fn compute_move_interval(replica_count: usize, drain_timeout: Duration) -> Duration {
     let pacing_time = MAX_DRAIN_PACING_TIME.min(drain_timeout / 2);
@@ -96,12 +96,18 @@ impl Node {
         migration.await.unwrap_or(Err(CommandError::MigrationTimeout))
     }
 
+    /// Cordons the host, and returns once no later start can use it.
+    pub async fn cordon_host(&self) {
+        self.host.membership.set_cordoned(true);
+        tokio::time::sleep(ANNOUNCEMENT_TIME).await;
+    }
+
     /// Cordons the host, moves every replica away, and returns when it is empty. It waits for as long
     /// as no other host has room, unless the host is uncordoned.
     pub async fn drain_host(&self) {
         let host = &self.host;
         host.membership.start_drain();
-        let announced_at = read_host_time() + DRAIN_ANNOUNCEMENT_TIME;
+        let announced_at = read_host_time() + ANNOUNCEMENT_TIME;
         let is_draining = || host.is_draining();
         while is_draining() {
             let match_ids =

@@ -38,7 +38,7 @@ pub(super) enum LoadMetric {
 }
 
 impl LoadMetric {
-    const ALL: [Self; 3] = [Self::Primaries, Self::Replicas, Self::Processes];
+    pub(super) const ALL: [Self; 3] = [Self::Primaries, Self::Replicas, Self::Processes];
 
     /// Returns how much starts and ends alone vary the count.
     fn get_noise_count(self) -> f64 {
@@ -134,9 +134,9 @@ impl ImbalanceTracker {
         self.drawn_deviation = random.f64() * (hosts.len() - 1) as f64 / CORRECTION_FRACTION;
     }
 
-    /// Returns whether any measured host is outside the tolerance.
-    pub(super) fn has_unbalanced_host(&self) -> bool {
-        self.deviations.values().any(|deviation| deviation.unbalanced_since.is_some())
+    /// Returns whether any measured host is outside the tolerance for `metric`.
+    pub(super) fn is_unbalanced(&self, metric: LoadMetric) -> bool {
+        self.deviations.values().any(|it| it.metric == metric && it.unbalanced_since.is_some())
     }
 
     /// Returns whether `shift` corrects a host that has been unbalanced for `delay`.

@@ -200,16 +200,20 @@ impl Placement {
         let hosts_by_name: BTreeMap<_, _> =
             self.list_partner_hosts().map(|host| (&host.record.identity.name, host)).collect();
         let has_other_rack = self.list_partner_hosts().any(|host| host.rack_key != local.rack_key);
-        let copy_count =
-            if self.rebalance_schedule.allows_copy(now) { COPY_TARGET_COUNT } else { 0 };
-        let has_unbalanced_host = self.imbalance.has_unbalanced_host();
+        let has_unbalanced_host =
+            LoadMetric::ALL.into_iter().any(|it| self.imbalance.is_unbalanced(it));
+        let allows_copy = self.rebalance_schedule.allows_copy(now);
+        // A storm of pauses takes many turns, and this keeps them short.
+        let may_need_copy = self.imbalance.is_unbalanced(LoadMetric::Processes)
+            || !self.rebalance_schedule.has_recent_failure(now);
 
         let mut moves = Vec::new();
         for (member_index, member) in members.iter().enumerate() {
             let Some(peer) = self.hosts.get(&member.peer) else { continue };
             let spare =
                 member.spare_host.as_ref().and_then(|name| hosts_by_name.get(name).copied());
-            let is_movable = match has_other_rack && peer.rack_key == local.rack_key {
+            let shares_rack = has_other_rack && peer.rack_key == local.rack_key;
+            let is_movable = match shares_rack {
                 true => !member.is_primary,
                 false => {
                     has_unbalanced_host
@@ -218,6 +222,8 @@ impl Placement {
                 }
             };
             if is_movable {
+                let has_copies = allows_copy && (shares_rack || may_need_copy);
+                let copy_count = if has_copies { COPY_TARGET_COUNT } else { 0 };
                 let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
                 let spare_target = spare.filter(|spare| target_agents.contains(&spare.get_agent()));
                 moves.extend(

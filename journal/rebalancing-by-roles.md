@@ -1,0 +1,60 @@
+# Rebalancing by changes of roles
+
+Unless stated, figures are simulated: `cargo test -p understudy-core --test membership storm -- --nocapture`, one seed, 150 matches a host. The simulation
+rotates the roles at a failure, and takes 25 ms for a change of roles and 250 ms for a copy.
+
+## Problem
+
+A storm of 2 s pauses put almost all matches on two of eight hosts. There were two causes. Every pause stopped rebalancing until 5 s after its end, so
+it never ran. And placement avoided every host that had paused lately, so the others got every new backup and spare.
+
+## Design
+
+A pause leaves the three hosts of a match the same and changes their roles, so a change of roles can undo it with one claim. Each agent scores the moves of its own
+members by how much they lower the sum of `excess² / mean` over primaries, members and processes. A move also needs a host outside the tolerance, which
+keeps churn from causing any. Only a copy changes the number of processes, and it drops the spare, so it is made by a member of a match whose spare is on the overloaded host.
+
+Eight hosts, 200 pauses of 2 s at intervals of 3 s, each paused host avoided for 32 s. The rows are cumulative.
+
+| Change | Most primaries on a host | Changes of roles | Primaries 62 s after the storm |
+|---|---|---|---|
+| A move every 400 ms | 432 | 5,204 | 72% from the mean |
+| A move every 100 ms | 363 | 24,004 | 4% |
+| **Avoidance ends at a third of the cell, not at half** | 311 | 27,784 | 5% |
+
+The storm itself causes about 60,000 failovers, so balance adds almost half as many short reconfigurations. I accepted that, because a host with three times its primaries
+sends three times its traffic, and loses them all at its next pause.
+
+## What failed
+
+- With one interval for all moves and changes of roles first, an empty host got no copies during a storm. Copies now have their own interval, and go first when due.
+- Hosts at the mean gave primaries to an empty host until they were unbalanced themselves. I forbade every move that takes its source below the tolerance, and then a host with
+  too many primaries and few backups could shed nothing (12.7% from the mean). A change of roles may now cause a deficit of members, which another one corrects.
+- I guessed that spares should be drawn in proportion to the deficit of a host. If paused hosts lose all their spares, that lowered the most processes on a host only from
+  842 to 818 (mean 450), and raised the imbalance after a rack loss from 2.4% to 4.4%. It is not kept. The peak is now 800; it is 452 if paused hosts return as spares.
+- Spares that were chosen as in a burst left 900 hosts with 12 matches each so uneven that 218 copies followed. The least loaded of four gave 30.
+
+## A rack loss
+
+Spares go to the host with the fewest processes, so the survivors need almost no moves.
+
+| Hosts, racks | Imbalance of processes / primaries after the loss | Changes of roles | Copies | Copies when the rack returns empty |
+|---|---|---|---|---|
+| 40, 20 | 2.4% / 3.7% | 0 | 0 | 869 |
+| 40, 5 | 2.0% / 7.2% | 16 | 0 | 3,425 |
+| 12, 4 | 0.8% / 4.5% | 0 | 0 | 1,284 |
+
+With two racks, half of the moves to the spare would put both members in one rack. A paused host then needs 188 copies, which start after 60 s.
+
+## Real agents
+
+`understudy bench storm --hosts 8 --matches 96 --profile small --shards 1 --duration 75 --rest 60 --control-duration 0 --seed 1`, one run each on a busy machine, so provisional.
+Both ran with spares that only stage pages, where a migration does not always leave its host as the spare.
+
+| | Primaries after the last pause | 60 s later | Freeze p99 / maximum |
+|---|---|---|---|
+| `39055b7` | 0 to 86 | 1 to 70 | 138 ms / 140 ms |
+| Changes of roles | 0 to 19 | 11 to 14 | 143 ms / 1,617 ms |
+
+One match had the long freeze, and its cause is not known. Pauses now often coincide with a migration, which is the likely one. A second storm, of 20 pauses with 160
+matches and 948 migrations, had no freeze over 0.15 s.
