@@ -7,13 +7,69 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
+use crossbeam_channel::{Receiver, Sender};
 use rustix::fs::{CWD, RenameFlags};
 use tempfile::TempDir;
-use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, MAX_EXPORT_BYTES, read_payload};
+use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, MAX_EXPORT_BYTES, Reply, read_payload};
+
+use crate::snapshot_port::create_unexpected_reply_error;
 
 /// The disk space that a reply can take beyond its payload.
 const REPLY_OVERHEAD_BYTES: u64 = 4096;
+
+/// The bound on replies that wait for the disk. Beyond it the process waits, up to a timeout.
+const MAX_QUEUED_REPLY_COUNT: usize = 16;
+
+/// A reply with its payload.
+type ExportItem = (Reply, Vec<u8>);
+
+/// Passes the replies of a process to the thread that writes them, so that a hung disk can be left behind.
+pub(crate) struct ExportQueue {
+    /// Absent after a timeout. The remaining replies are then discarded.
+    items: Option<Sender<ExportItem>>,
+    disk_timeout: Duration,
+    disk_bytes: u64,
+}
+
+impl ExportQueue {
+    pub fn new(disk_timeout: Duration) -> (Self, Receiver<ExportItem>) {
+        let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REPLY_COUNT);
+        (Self { items: Some(sender), disk_timeout, disk_bytes: 0 }, receiver)
+    }
+
+    /// Queues `reply`, and returns whether it was the last. It fails if the process breaks the protocol
+    /// or has sent far more than it may.
+    pub fn push_reply(
+        &mut self,
+        reply: Reply,
+        payload: &mut Take<&UnixStream>,
+    ) -> io::Result<bool> {
+        self.disk_bytes += REPLY_OVERHEAD_BYTES + payload.limit();
+        if self.disk_bytes > 2 * MAX_EXPORT_BYTES {
+            return Err(io::Error::other(format!("the export exceeds {MAX_EXPORT_BYTES} bytes")));
+        }
+        let mut bytes = Vec::new();
+        match reply {
+            Reply::Directory(_) | Reply::File { .. } => {}
+            Reply::FileData { .. } => read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, &mut bytes)?,
+            Reply::Done => return Ok(true),
+            _ => return Err(create_unexpected_reply_error()),
+        }
+        self.items.take_if(|items| items.send_timeout((reply, bytes), self.disk_timeout).is_err());
+        Ok(false)
+    }
+
+    /// Closes the queue, and fails if replies were discarded.
+    pub fn close_queue(self) -> io::Result<()> {
+        let message = || format!("the disk made no progress for {:?}", self.disk_timeout);
+        self.items
+            .as_ref()
+            .map(drop)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, message()))
+    }
+}
 
 /// Fills a temporary directory, and replaces the output directory with it once it is complete.
 /// The output directory does not exist before then, so a failed export never looks like an empty one.
@@ -24,8 +80,6 @@ pub(crate) struct FileExporter<'a> {
     temporary_directory: TempDir,
     /// The file that receives data, or the first error.
     state: io::Result<Option<File>>,
-    buffer: Vec<u8>,
-    disk_bytes: u64,
 }
 
 impl<'a> FileExporter<'a> {
@@ -34,31 +88,28 @@ impl<'a> FileExporter<'a> {
         let parent_directory = absolute_path.parent().unwrap_or(&absolute_path);
         fs::create_dir_all(parent_directory)?;
         let temporary_directory = TempDir::new_in(parent_directory)?;
-        Ok(Self {
-            output_directory,
-            temporary_directory,
-            state: Ok(None),
-            buffer: Vec::new(),
-            disk_bytes: 0,
-        })
+        Ok(Self { output_directory, temporary_directory, state: Ok(None) })
     }
 
-    /// Accounts for one reply, and fails once the process has sent far more than it may.
-    pub fn count_reply(&mut self, payload_bytes: u64) -> io::Result<()> {
-        self.disk_bytes += REPLY_OVERHEAD_BYTES + payload_bytes;
-        if self.disk_bytes > 2 * MAX_EXPORT_BYTES {
-            return Err(io::Error::other(format!("the export exceeds {MAX_EXPORT_BYTES} bytes")));
+    /// Writes `items` until their queue is closed.
+    pub fn write_items(&mut self, items: Receiver<ExportItem>) {
+        for (reply, bytes) in items {
+            match reply {
+                Reply::Directory(path) => self.create_directory(&path),
+                Reply::File { path, size } => self.create_file(&path, size),
+                Reply::FileData { offset } => self.write_data(offset, &bytes),
+                _ => unreachable!("`push_reply` queues no other reply"),
+            }
         }
-        Ok(())
     }
 
-    pub fn create_directory(&mut self, path: &[u8]) {
+    fn create_directory(&mut self, path: &[u8]) {
         if self.state.is_ok() {
             self.state = self.translate_path(path).and_then(fs::create_dir_all).map(|()| None);
         }
     }
 
-    pub fn create_file(&mut self, path: &[u8], size: u64) {
+    fn create_file(&mut self, path: &[u8], size: u64) {
         if self.state.is_ok() {
             self.state = self.translate_path(path).and_then(|path| {
                 fs::create_dir_all(path.parent().unwrap_or(&path))?;
@@ -68,16 +119,13 @@ impl<'a> FileExporter<'a> {
         }
     }
 
-    /// Writes `payload` at `offset` of the latest file. It fails only if `payload` cannot be read.
-    pub fn write_data(&mut self, offset: u64, payload: &mut Take<&UnixStream>) -> io::Result<()> {
-        self.buffer.clear();
-        read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, &mut self.buffer)?;
+    /// Writes `bytes` at `offset` of the latest file.
+    fn write_data(&mut self, offset: u64, bytes: &[u8]) {
         if let Ok(Some(file)) = &mut self.state
-            && let Err(error) = file.write_all_at(&self.buffer, offset)
+            && let Err(error) = file.write_all_at(bytes, offset)
         {
             self.state = Err(error);
         }
-        Ok(())
     }
 
     pub fn finish_export(self) -> io::Result<()> {
@@ -112,6 +160,20 @@ impl<'a> FileExporter<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn consumes_all_replies_while_the_disk_is_hung_and_then_fails() {
+        let (mut queue, items) = ExportQueue::new(Duration::from_millis(1));
+        let (stream, _peer) = UnixStream::pair().unwrap();
+        let mut push_reply =
+            |reply| queue.push_reply(reply, &mut io::Read::take(&stream, 0)).unwrap();
+        for _ in 0..10 * MAX_QUEUED_REPLY_COUNT {
+            assert!(!push_reply(Reply::Directory(b"/home".to_vec())));
+        }
+        assert!(push_reply(Reply::Done));
+        assert_eq!(queue.close_queue().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(items.iter().count(), MAX_QUEUED_REPLY_COUNT);
+    }
 
     #[test]
     fn rejects_a_path_outside_the_output_directory_and_keeps_the_earlier_export() {

@@ -7,6 +7,8 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
 
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
@@ -17,7 +19,7 @@ use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
-use crate::export::FileExporter;
+use crate::export::{ExportQueue, FileExporter};
 use crate::memory_monitor::read_private_bytes;
 use crate::services::ChildHandle;
 use crate::snapshot::PendingChunk;
@@ -151,18 +153,28 @@ impl SnapshotPort {
     /// Each file goes to its absolute path in the match, taken relative to `directory`, and
     /// replaces an earlier export. Symbolic links are omitted. The process runs no step meanwhile.
     pub fn export_files(&self, directory: &Path) -> Result<(), SnapshotError> {
+        self.export_files_with_timeout(directory, Duration::MAX)
+    }
+
+    /// Like [`Self::export_files`]. If the disk makes no progress for `disk_timeout`, the process
+    /// continues, and the call fails once the disk answers.
+    pub fn export_files_with_timeout(
+        &self,
+        directory: &Path,
+        disk_timeout: Duration,
+    ) -> Result<(), SnapshotError> {
         let mut exporter = FileExporter::new(directory).map_err(SnapshotError::Export)?;
-        let request = ControlRequest::ExportFiles;
-        exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {
-            exporter.count_reply(payload.limit())?;
-            match reply {
-                Reply::Directory(path) => exporter.create_directory(&path),
-                Reply::File { path, size } => exporter.create_file(&path, size),
-                Reply::FileData { offset } => exporter.write_data(offset, payload)?,
-                Reply::Done => return Ok(Some(())),
-                _ => return Err(create_unexpected_reply_error()),
-            }
-            Ok(None)
+        let (mut queue, items) = ExportQueue::new(disk_timeout);
+        thread::scope(|scope| {
+            let writer = thread::Builder::new().name("match-export".into());
+            writer
+                .spawn_scoped(scope, || exporter.write_items(items))
+                .map_err(SnapshotError::Export)?;
+            let request = ControlRequest::ExportFiles;
+            exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {
+                Ok(queue.push_reply(reply, payload)?.then_some(()))
+            })?;
+            queue.close_queue().map_err(SnapshotError::Export)
         })?;
         exporter.finish_export().map_err(SnapshotError::Export)
     }

@@ -23,6 +23,7 @@ use super::host_table::require_same_class;
 use super::summary::summarize_match;
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
 use crate::node::StartError;
 
 /// The number of hosts that may refuse a match or fail to answer before the start fails.
@@ -242,7 +243,11 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         return Ok(summary);
     }
     let (checked_request, host_name) = (request.clone(), state.host_name.clone());
-    tokio::task::spawn_blocking(move || check_paths(&checked_request, &host_name)).await??;
+    let check = move |_: &_| anyhow::Ok(check_paths(&checked_request, &host_name));
+    run_file_operation(FILE_TIMEOUT, check).await.map_err(|error| {
+        let message = format!("cannot read the paths on host {}: {error}", state.host_name);
+        RequestError::new(ErrorCode::HostUnavailable, message)
+    })??;
 
     let descriptor = MatchDescriptor {
         id: MatchId(u64::from_le_bytes(generate_random_bytes())),

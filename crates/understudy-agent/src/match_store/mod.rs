@@ -21,7 +21,8 @@ use understudy_supervisor::{Progress, SnapshotPort};
 pub(crate) use self::segments::Segments;
 use self::segments::write_segment;
 use crate::disk::{
-    DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
+    DiskTimeout, FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation,
+    wait_with_progress,
 };
 use crate::match_locks::MatchLocks;
 
@@ -330,7 +331,9 @@ impl MatchStore {
         snapshots: SnapshotPort,
     ) -> anyhow::Result<LiveExport> {
         let export = self.create_export_directory(match_id).await?;
-        let save_files = move |_: &_| snapshots.export_files(&export.0).map(|()| export);
+        let save_files = move |_: &_| {
+            snapshots.export_files_with_timeout(&export.0, URGENT_FILE_TIMEOUT).map(|()| export)
+        };
         start_file_operation(Arc::default(), save_files).await
     }
 
