@@ -17,6 +17,7 @@ use crate::disk::{FILE_TIMEOUT, URGENT_FILE_TIMEOUT, start_file_operation, wait_
 use crate::host::Host;
 
 struct Lookup {
+    request: FileRequest,
     results: BoxFuture<'static, anyhow::Result<Vec<FileResult>>>,
     progress: Arc<Progress>,
 }
@@ -62,7 +63,7 @@ impl MatchFiles {
         let path = String::from_utf8_lossy(request.get_path()).into_owned();
         if state.results.is_empty() {
             let should_capture = std::mem::take(&mut state.should_capture);
-            let mut lookup = (state.lookup.take())
+            let mut lookup = (state.lookup.take().filter(|lookup| lookup.request == request))
                 .unwrap_or_else(|| self.start_lookup(host, program, request, should_capture));
             let timeout = if epoch == Epoch(0) { FILE_TIMEOUT } else { URGENT_FILE_TIMEOUT };
             match wait_with_progress(&mut lookup.results, &lookup.progress, timeout).await {
@@ -93,6 +94,7 @@ impl MatchFiles {
     ) -> Lookup {
         let (host_files, is_recorded) = (self.host_files.clone(), self.is_recorded);
         let progress = Arc::<Progress>::default();
+        let resolved_request = request.clone();
         let results = start_file_operation(progress.clone(), move |progress| {
             let host_files = host_files.get_or_init(|| {
                 HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths)
@@ -100,10 +102,12 @@ impl MatchFiles {
             if should_capture {
                 host_files.capture_declared_paths(is_recorded, progress)
             } else {
-                host_files.resolve_with_progress(&request, progress).map(|result| vec![result])
+                host_files
+                    .resolve_with_progress(&resolved_request, progress)
+                    .map(|result| vec![result])
             }
         });
-        Lookup { results: results.boxed(), progress }
+        Lookup { request, results: results.boxed(), progress }
     }
 
     fn report_fault(&self, reason: String) -> ReplicaEvent {

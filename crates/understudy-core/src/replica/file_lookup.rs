@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use understudy_protocol::files::FileResult;
-use understudy_protocol::ids::Epoch;
+use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::time::HostTime;
 
@@ -26,6 +26,8 @@ enum LookupState {
 #[derive(Debug, Default)]
 pub(super) struct FileLookup {
     state: LookupState,
+    /// The step whose request `state` and `fault` belong to. Another primary may have answered it since.
+    step: Step,
     /// Why this host cannot answer the request.
     pub fault: Option<String>,
     /// When the first request was answered. In a new match that includes capturing the declared paths.
@@ -42,13 +44,17 @@ impl FileLookup {
         facts: &MatchFacts,
     ) -> bool {
         let is_due = match self.state {
+            LookupState::Running => false,
+            _ if self.step != facts.status.step => true,
             LookupState::Idle => true,
             LookupState::RetryAt(retry_at) => turn.is_due(retry_at),
-            LookupState::Running => false,
             LookupState::Resolved(_) => return true,
         };
         if let Some(request) = facts.status.file_request.as_ref().filter(|_| is_due) {
             self.state = LookupState::Running;
+            if std::mem::replace(&mut self.step, facts.status.step) != facts.status.step {
+                self.fault = None;
+            }
             let (program, request) = (facts.program.clone(), request.clone());
             turn.environment.perform_action(Action::ResolveFile { program, request });
         }
@@ -63,7 +69,9 @@ impl FileLookup {
 
     /// Writes the result, if there is one. It must be the first event of its record.
     pub fn write_result(&mut self, facts: &mut MatchFacts, writer: &mut RecordWriter<'_>) {
-        if let LookupState::Resolved(result) = std::mem::take(&mut self.state) {
+        if self.step == facts.status.step
+            && let LookupState::Resolved(result) = std::mem::take(&mut self.state)
+        {
             if let Some(content) = result.get_content() {
                 facts.insert_content(content.clone());
             }
@@ -88,7 +96,7 @@ impl Replica {
     pub(super) fn has_file_fault(&self) -> bool {
         let files = &self.sequencer.files;
         match self.role {
-            Role::Primary => files.fault.is_some(),
+            Role::Primary => files.fault.is_some() && files.step == self.execution.submitted_step,
             _ => files.failed_fetch_epoch == Some(self.epoch),
         }
     }
