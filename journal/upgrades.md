@@ -38,6 +38,8 @@ The test does not see a change in meaning, or in code that encodes by hand. It d
 
 - **No exit with a replica.** The timeout of a drain now starts when the last replica has left, and the unit has `TimeoutStopSec=infinity`.
   Exiting when the match merely seemed repairable was rejected: a drain that has not finished is evidence that it is not.
+  The test of this found that an exited match with a silent player waited for its migration, which had no target, and so kept the agent
+  running. The end now waits only for a repair.
 - **Readiness.** Agents of 0.1.0 cannot be changed, so the upgraded agent must stop the procedure. Failing for as long as any old match
   exists was rejected: one upgraded host admits no match, so the old hosts would never empty. The check instead asks whether the old
   matches fit without any one rack. The first version trusted the published loads at once; they are up to 3.6 s old, and so could miss every
