@@ -1,7 +1,6 @@
 //! The per-host agent of Understudy.
 
 mod api;
-mod arbiter_delays;
 mod clock;
 mod disk;
 pub mod heap;

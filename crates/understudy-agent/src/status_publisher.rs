@@ -7,15 +7,15 @@ use tokio::sync::watch;
 use understudy_arbiter::{Arbiter, ArbiterError, Versioned};
 use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::{MatchStatus, ReconfigurationReport};
-use understudy_protocol::time::HostTime;
 
-use crate::arbiter_delays::get_status_write_delay;
-use crate::clock::read_host_time;
 use crate::host::Host;
 use crate::match_history::{archive_history, merge_history, split_history};
 
 /// The delay of the first write of a new match, which the request that starts it usually precedes.
 const FIRST_WRITE_DELAY: Duration = Duration::from_secs(1);
+
+/// The delay of every write, which merges a burst of changes.
+const WRITE_DELAY: Duration = Duration::from_millis(200);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -28,9 +28,6 @@ impl StatusPublisher {
     pub fn start_publisher(host: &Arc<Host>, name: String, status: MatchStatus) -> Self {
         let (latest, mut receiver) = watch::channel(status);
         let arbiter = host.arbiter.create_advisory_client();
-        let membership = host.membership.clone();
-        // Hosts that booted together have the same clock.
-        let clock_offset = Duration::from_micros(u64::from(host.identity.agent.0 as u32));
         host.runtime.spawn(async move {
             let mut is_new_match = receiver.borrow().epoch <= Epoch(1);
             while receiver.changed().await.is_ok() {
@@ -38,10 +35,8 @@ impl StatusPublisher {
                     let reconfiguration = receiver.wait_for(|status| status.epoch > Epoch(1));
                     let _ = tokio::time::timeout(FIRST_WRITE_DELAY, reconfiguration).await;
                 }
-                let now = read_host_time() - HostTime::default() + clock_offset;
-                let delay = get_status_write_delay(membership.count_hosts(), now);
                 // The wait ends early only if the publisher is dropped.
-                let _ = tokio::time::timeout(delay, receiver.wait_for(|_| false)).await;
+                let _ = tokio::time::timeout(WRITE_DELAY, receiver.wait_for(|_| false)).await;
                 let status = receiver.borrow_and_update().clone();
                 if write_status(&arbiter, &name, &status).await.is_err()
                     && receiver.has_changed().is_ok()

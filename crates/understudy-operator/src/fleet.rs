@@ -93,6 +93,8 @@ pub struct FleetOptions {
     pub gateways: Vec<FleetGateway>,
     /// The client URLs of the etcd members. `https` URLs get certificates and etcd settings.
     pub etcd_endpoints: Vec<String>,
+    /// The same for each further etcd cluster of the arbiter.
+    pub etcd_shards: Vec<Vec<String>>,
     /// The prefix of the keys of this cluster in etcd.
     pub key_prefix: String,
     /// The state directory on each host.
@@ -108,6 +110,7 @@ pub struct FleetOptions {
 pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result<(), SetupError> {
     let configs = create_agent_configs(options).map_err(SetupError::InvalidOption)?;
     let gateway_configs = create_gateway_configs(options).map_err(SetupError::InvalidOption)?;
+    validate_etcd_clusters(options).map_err(SetupError::InvalidOption)?;
     let hosts_directory = output_directory.join("hosts");
     if options.hosts.is_empty() && !hosts_directory.exists() {
         let directory = output_directory.display();
@@ -143,7 +146,9 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         config.save_file(&gateway_directory.join(GATEWAY_CONFIG_FILE))?;
     }
     if let Some(authority) = &etcd_authority {
-        write_etcd_members(&output_directory.join("etcd"), authority, &options.etcd_endpoints)?;
+        for endpoints in list_etcd_clusters(options) {
+            write_etcd_members(&output_directory.join("etcd"), authority, endpoints)?;
+        }
     }
     let admin_config = AdminConfig {
         endpoints: list_api_addresses(&hosts_directory)?,
@@ -151,6 +156,31 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         ca_certificate: credentials.authority.certificate,
     };
     admin_config.save_file(&output_directory.join("admin.toml"))
+}
+
+fn list_etcd_clusters(options: &FleetOptions) -> impl Iterator<Item = &Vec<String>> {
+    [&options.etcd_endpoints].into_iter().chain(&options.etcd_shards)
+}
+
+/// Checks that all endpoints have one scheme, and that each member that gets files has its own address.
+fn validate_etcd_clusters(options: &FleetOptions) -> Result<(), String> {
+    let is_secure = is_etcd_secure(options);
+    let mut addresses = BTreeSet::new();
+    for endpoint in list_etcd_clusters(options).flatten() {
+        let uri = parse_etcd_endpoint(endpoint)?;
+        if (uri.scheme_str() == Some("https")) != is_secure {
+            return Err(format!(
+                "etcd endpoint {endpoint} must use https if and only if all others do"
+            ));
+        }
+        let address = uri.host().unwrap_or_default();
+        if is_secure && !addresses.insert(address.to_owned()) {
+            return Err(format!(
+                "etcd address {address} is given twice; expected one for each member"
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn is_etcd_secure(options: &FleetOptions) -> bool {

@@ -238,6 +238,13 @@ async fn forward_start(
     Ok(decode_body(state.forward_request(host, request, probe_timeout).await?.body())?)
 }
 
+/// Each cell has a contiguous range of the shards, and the members of a match stay in their cell. So
+/// the claims of one host go to few shards.
+fn choose_arbiter_shard(state: &ApiState) -> u8 {
+    let (cell_index, cell_count) = state.node.get_membership().get_cell_position();
+    state.arbiter.choose_shard((cell_index as f64 + fastrand::f64()) / cell_count as f64)
+}
+
 async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
     if let Some(summary) = find_earlier_start(state, request).await? {
         return Ok(summary);
@@ -259,7 +266,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         is_recorded: request.is_recorded,
         is_pinned: request.primary_host.is_some() || request.backup_host.is_some(),
         created_at: read_wall_time(),
-        arbiter_shard: 0,
+        arbiter_shard: choose_arbiter_shard(state),
     };
     let program = request.create_program_spec();
     let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await

@@ -20,8 +20,8 @@ use crate::etcd::{Member, create_members};
 
 /// The settings that docs/arbiter.md recommends.
 const RECOMMENDED_FLAGS: [&str; 6] = [
-    "--heartbeat-interval=25",
-    "--election-timeout=250",
+    "--heartbeat-interval=10",
+    "--election-timeout=100",
     "--pre-vote=true",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",

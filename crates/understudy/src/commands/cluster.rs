@@ -12,6 +12,7 @@ use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
 use understudy_operator::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
 use understudy_operator::{LocalCluster, LocalClusterOptions};
 
+use super::shards::{self, ShardCommand};
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -24,8 +25,10 @@ pub enum ClusterCommand {
         #[arg(long = "state-dir", value_name = "DIR")]
         state_directory: PathBuf,
     },
-    /// Create the credentials and configuration files of a fleet, or add hosts and gateways to them
+    /// Create the credentials and configuration files of a fleet, or add hosts, gateways and etcd shards to them
     Init(InitArguments),
+    #[command(flatten)]
+    Shard(ShardCommand),
 }
 
 #[derive(clap::Args)]
@@ -58,7 +61,7 @@ pub struct InitArguments {
     #[arg(
         long = "host",
         value_name = "NAME,RACK,IP[,PUBLIC_IP]",
-        required_unless_present = "gateways"
+        required_unless_present_any = ["gateways", "etcd_shards"]
     )]
     hosts: Vec<FleetHost>,
     /// A gateway for outbound connections; repeat the option for each
@@ -68,6 +71,9 @@ pub struct InitArguments {
     #[arg(long = "etcd", value_name = "URLS", value_delimiter = ',', value_parser = parse_url)]
     #[arg(required = true)]
     etcd_endpoints: Vec<String>,
+    /// The comma-separated URLs of the members of a further etcd cluster; repeat the option for each
+    #[arg(long = "etcd-shard", value_name = "URLS")]
+    etcd_shards: Vec<String>,
     /// The prefix of the keys of this cluster in etcd
     #[arg(long, value_name = "PREFIX", default_value = understudy_arbiter::DEFAULT_KEY_PREFIX)]
     key_prefix: String,
@@ -115,7 +121,7 @@ impl From<LimitArguments> for HostLimits {
 }
 
 /// Accepts `HOST:PORT` for `http://HOST:PORT`, as `etcdctl` does.
-fn parse_url(text: &str) -> Result<String> {
+pub(super) fn parse_url(text: &str) -> Result<String> {
     let text = text.trim();
     Ok(if text.contains("://") { text.to_owned() } else { format!("http://{text}") })
 }
@@ -142,11 +148,14 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Down { state_directory } => {
             Ok(LocalCluster::new(executable, state_directory)?.stop_processes()?)
         }
+        ClusterCommand::Shard(command) => shards::run_command(command).await,
         ClusterCommand::Init(arguments) => {
+            let parse_urls = |urls: &String| urls.split(',').map(parse_url).collect();
             let options = FleetOptions {
                 hosts: arguments.hosts,
                 gateways: arguments.gateways,
                 etcd_endpoints: arguments.etcd_endpoints,
+                etcd_shards: arguments.etcd_shards.iter().map(parse_urls).collect::<Result<_>>()?,
                 key_prefix: arguments.key_prefix,
                 state_directory: arguments.state_directory,
                 limits: arguments.limits.into(),
@@ -157,6 +166,13 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 print_line(format!(
                     "Copy the content of {directory}/etcd/ADDRESS to /etc/etcd/understudy on each \
                      etcd member, and etcd.env to /etc/default/etcd."
+                ))?;
+            }
+            for endpoints in &options.etcd_shards {
+                print_line(format!(
+                    "Once its members run, add a shard with: understudy cluster add-shard \
+                     --agent-config {directory}/hosts/NAME/agent.toml --etcd {}",
+                    endpoints.join(",")
                 ))?;
             }
             if !options.gateways.is_empty() {

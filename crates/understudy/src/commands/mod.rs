@@ -26,6 +26,8 @@ mod replay;
 
 mod proxy;
 
+mod shards;
+
 use std::process::ExitCode;
 
 use anyhow::Result;

@@ -9,6 +9,7 @@ mod hosts;
 mod matches;
 mod placement;
 mod results;
+mod shards;
 mod signals;
 mod status_page;
 mod support;

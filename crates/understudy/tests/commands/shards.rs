@@ -1,0 +1,89 @@
+//! An arbiter that consists of several etcd clusters.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_protocol::records::MatchRecord;
+use understudy_testing::{expect_failure, expect_success};
+
+use crate::support::*;
+
+const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_cluster_adds_a_shard_whose_matches_fail_over_without_the_first() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let start_etcd = || LocalEtcd::start_cluster(options.clone());
+    let (root, shard) = tokio::try_join!(start_etcd(), start_etcd()).unwrap();
+    let [root_url, shard_url] = [&root, &shard].map(|etcd| etcd.get_endpoints().remove(0));
+    let cluster = TestCluster::start_cluster(&format!("--hosts 3 --etcd {root_url}"));
+    let mut names = vec!["match-000".to_owned()];
+    cluster.start_match(&names[0], "");
+
+    let add_shard = |url| format!("cluster add-shard {AGENT_CONFIG} --etcd {url}");
+    cluster.expect_failure(&add_shard(&root_url), "is shard 0");
+    assert_eq!(cluster.run_command(&add_shard(&shard_url)), format!("1 {shard_url}\n"));
+    let shards = cluster.run_command(&format!("cluster list-shards {AGENT_CONFIG}"));
+    assert_eq!(shards, format!("0 {root_url}\n1 {shard_url}\n"));
+
+    // Once the agents know the new shard, it receives every second match on average.
+    let arbiter = cluster.connect_arbiter().await;
+    let record = loop {
+        assert!(names.len() < 120, "no match was placed in the new shard");
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        let name = format!("match-{:03}", names.len());
+        cluster.start_match(&name, "");
+        let record = arbiter.get_record::<MatchRecord>(&name).await.unwrap().unwrap().value;
+        names.push(name);
+        if record.descriptor.arbiter_shard == 1 {
+            break record;
+        }
+    };
+    let name = &record.descriptor.name;
+    let list_names = || -> Vec<_> {
+        cluster.list_items("match list").iter().map(|it| get_text(&it["name"]).to_owned()).collect()
+    };
+    assert_eq!(list_names(), names);
+    cluster.expect_failure(&format!("match start --name {name} --udp 1 -- ./counter"), "is taken");
+
+    root.stop_member(0).unwrap();
+    cluster.signal_host(&record.primary.host.name, Signal::STOP);
+    let has_failed_over = async || {
+        let stored = arbiter.get_record_from_shard::<MatchRecord>(1, name).await;
+        stored.is_ok_and(|it| it.unwrap().value.primary.host != record.primary.host)
+    };
+    understudy_testing::wait_until_async(has_failed_over, TIMEOUT).await;
+    root.continue_member(0).unwrap();
+    cluster.signal_host(&record.primary.host.name, Signal::CONT);
+
+    cluster.run_command(&format!("match stop {name}"));
+    cluster.run_command(&format!("match remove {name}"));
+    assert_eq!(list_names(), names[..names.len() - 1]);
+    assert_ne!(cluster.start_match(name, "")["id"], record.descriptor.id.to_string());
+}
+
+#[test]
+fn init_writes_a_separate_etcd_cluster_for_each_shard() {
+    let directory = TempDir::new().unwrap();
+    let create_init = |options: &str| {
+        let common = "cluster init --output-dir fleet --etcd https://192.0.2.1:2379";
+        create_command(directory.path(), &format!("{common} {options}"))
+    };
+    expect_success(&mut create_init("--host game,rack,192.0.2.9"));
+    let urls = "https://192.0.2.2:2379,https://192.0.2.3:2379";
+    let instructions = expect_success(&mut create_init(&format!("--etcd-shard {urls}")));
+    assert!(instructions.contains(&format!("agent.toml --etcd {urls}\n")), "{instructions}");
+
+    let read_file = |path| fs::read_to_string(directory.path().join("fleet").join(path)).unwrap();
+    let members = "CLUSTER=etcd-1=https://192.0.2.2:2380,etcd-2=https://192.0.2.3:2380\n";
+    assert!(read_file("etcd/192.0.2.3/etcd.env").contains(members));
+    assert_eq!(read_file("etcd/192.0.2.3/ca.pem"), read_file("hosts/game/credentials/etcd-ca.pem"));
+
+    expect_failure(
+        &mut create_init("--etcd-shard https://192.0.2.1:2479"),
+        "192.0.2.1 is given twice",
+    );
+    expect_failure(&mut create_init("--etcd-shard 192.0.2.4:2379"), "must use https");
+}
