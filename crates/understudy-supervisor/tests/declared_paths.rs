@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -303,4 +303,30 @@ fn system_directories_are_not_copied_but_a_directory_within_them_is() {
         "/ true",
     ];
     assert_eq!(results.iter().map(describe_result).collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn paths_that_exceed_the_free_space_are_refused_before_they_are_copied() {
+    for name in ["game/huge", "settings"] {
+        let (fixture, (cache, directory)) = (Fixture::new(1), create_cache());
+        fs::File::create(fixture.get_path(name)).unwrap().set_len(8 << 40).unwrap();
+        let files = HostFiles::new(&fixture.create_shell(""), cache, &[]);
+        let error = files.capture_declared_paths(false, &Progress::default()).unwrap_err();
+        assert!(error.to_string().contains("bytes are needed"), "{error}");
+        let sizes =
+            fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().metadata().unwrap().len());
+        assert!(sizes.sum::<u64>() < LARGE_FILE_BYTES as u64, "{name}");
+    }
+}
+
+#[test]
+fn only_a_recording_limits_the_length_of_an_index() {
+    let (fixture, (cache, _directory)) = (Fixture::new(1), create_cache());
+    for index in 0..3300 {
+        symlink("x".repeat(4000), fixture.get_path(&format!("game/link-{index}"))).unwrap();
+    }
+    let files = HostFiles::new(&fixture.create_shell(""), cache, &[]);
+    files.capture_declared_paths(false, &Progress::default()).unwrap();
+    let error = files.capture_declared_paths(true, &Progress::default()).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidInput, "{error}");
 }

@@ -169,6 +169,7 @@ impl ContentCache {
             expected_hash,
             progress,
             |entry, progress| {
+                self.check_free_space(version.size)?;
                 let is_settled = version.is_settled();
                 copy_bytes(file.take(version.size), entry, progress)?;
                 Ok((Vec::new(), is_settled && FileVersion::new(&file.metadata()?) == version))
