@@ -19,7 +19,6 @@ use understudy_protocol::ids::ContentHash;
 
 pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
 use self::import::{ImportKey, ImportSlot};
-use self::tree::CachedTree;
 pub use self::tree::TreePart;
 
 const TEMPORARY_PREFIX: &str = "partial-";
@@ -33,8 +32,10 @@ struct Entries {
     last_used: HashMap<ContentHash, Instant>,
     /// Read-only descriptors, so that a process gets its content without a wait for the disk.
     open_files: HashMap<ContentHash, File>,
-    /// The complete trees, by the hash of their index.
-    trees: HashMap<ContentHash, Arc<CachedTree>>,
+    /// The parts of each complete tree, by the hash of its index.
+    tree_parts: HashMap<ContentHash, HashSet<ContentHash>>,
+    /// The sorted hashes of the files in each pack. All versions of a tree share them.
+    pack_members: HashMap<ContentHash, Vec<ContentHash>>,
 }
 
 impl Entries {
@@ -45,10 +46,11 @@ impl Entries {
     ) -> Option<ContentHash> {
         let is_removable = |hash: &ContentHash, last_used: &mut Instant| {
             is_unused(hash, *last_used)
-                && !self.trees.values().any(|tree| tree.parts.contains(hash))
+                && !self.tree_parts.values().any(|parts| parts.contains(hash))
         };
         let (hash, _) = self.last_used.extract_if(is_removable).next()?;
-        self.trees.remove(&hash);
+        self.tree_parts.remove(&hash);
+        self.pack_members.remove(&hash);
         Some(hash)
     }
 }

@@ -1,8 +1,7 @@
 //! Declared trees in the cache. A tree is present once its index and all its parts are.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io::{self, Read};
-use std::sync::Arc;
 
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::files::index::TreeIndex;
@@ -19,19 +18,13 @@ pub struct TreePart {
     pub members: Vec<ContentReference>,
 }
 
-#[derive(Debug)]
-pub(super) struct CachedTree {
-    pub parts: HashSet<ContentHash>,
-    /// The part that holds each file, which is the file itself unless it is packed.
-    parts_by_file: HashMap<ContentHash, ContentHash>,
-}
-
 impl ContentCache {
     /// Returns whether the cache holds `reference`, with all its files if it is a tree, and counts that
     /// as a use. It does no I/O.
     pub fn contains_content(&self, reference: &ContentReference) -> bool {
         self.contains_hash(&reference.hash)
-            && (!reference.is_tree() || self.lock_entries().trees.contains_key(&reference.hash))
+            && (!reference.is_tree()
+                || self.lock_entries().tree_parts.contains_key(&reference.hash))
     }
 
     /// Returns the parts of `tree`, whose index is in the cache.
@@ -62,28 +55,36 @@ impl ContentCache {
 
     /// Makes `tree` present. Its index and its `parts` must be in the cache.
     pub fn insert_tree(&self, tree: &ContentReference, parts: &[TreePart]) -> io::Result<()> {
-        let mut parts_by_file = HashMap::new();
-        for TreePart { content, members } in parts {
-            let files = if members.is_empty() { std::slice::from_ref(content) } else { members };
-            parts_by_file.extend(files.iter().map(|file| (file.hash, content.hash)));
-        }
+        let list_members = |pack: &TreePart| {
+            let mut hashes: Vec<_> = pack.members.iter().map(|member| member.hash).collect();
+            hashes.sort_unstable();
+            (pack.content.hash, hashes)
+        };
+        let packs = parts.iter().filter(|part| !part.members.is_empty());
+        let pack_members: Vec<_> = packs.map(list_members).collect();
         let parts: HashSet<_> = parts.iter().map(|part| part.content.hash).collect();
         let mut entries = self.lock_entries();
         let is_absent = |hash: &&ContentHash| !entries.last_used.contains_key(hash);
         if let Some(hash) = parts.iter().chain([&tree.hash]).find(is_absent) {
             return Err(io::Error::other(format!("part {hash} of a tree has expired")));
         }
-        entries.trees.insert(tree.hash, Arc::new(CachedTree { parts, parts_by_file }));
+        entries.pack_members.extend(pack_members);
+        entries.tree_parts.insert(tree.hash, parts);
         Ok(())
     }
 
-    /// Returns the part of `tree` that holds `file`. It does no I/O.
+    /// Returns the part of `tree` that is or holds `file`. It does no I/O.
     pub(crate) fn find_part(&self, tree: &ContentHash, file: &ContentHash) -> Option<ContentHash> {
-        self.lock_entries().trees.get(tree)?.parts_by_file.get(file).copied()
+        let entries = self.lock_entries();
+        let parts = entries.tree_parts.get(tree)?;
+        let holds_file = |part: &&ContentHash| {
+            entries.pack_members.get(part).is_some_and(|hashes| hashes.binary_search(file).is_ok())
+        };
+        parts.get(file).or_else(|| parts.iter().find(holds_file)).copied()
     }
 
     /// Returns the hashes of all trees.
     pub(crate) fn list_trees(&self) -> Vec<ContentHash> {
-        self.lock_entries().trees.keys().copied().collect()
+        self.lock_entries().tree_parts.keys().copied().collect()
     }
 }

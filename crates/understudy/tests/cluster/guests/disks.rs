@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat};
 use understudy_bench::testbed::DiskContent;
-use understudy_bench::testbed::disk::DiskHang;
+use understudy_bench::testbed::disk::{Disk, DiskHang};
 use understudy_bench::wait::wait_until;
 use understudy_operator::api::MatchInfo;
 use understudy_testing::enter_wrapper;
@@ -78,6 +78,29 @@ async fn declared_files_and_a_failover_need_no_disk() {
     server.testbed.stop_host(primary_index).unwrap();
     assert_eq!(read_file("large").await, format!("{:_>16}", "large"));
     server.assert_no_drift().await;
+}
+
+#[tokio::test]
+async fn a_new_host_asks_a_peer_if_its_own_copy_of_a_declared_path_hangs() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let context = TestContext::acquire_context("hung-declared-path");
+    let directory = context.output_directory.join("maps");
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("map"), "map").unwrap();
+    let mut program = build_tcp_server(&context, "storage_server.py");
+    program.read_paths.push(directory.to_str().unwrap().into());
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    assert_eq!(client.fetch_reply("store 1").await, "1");
+
+    let _hang = Disk::new(directory.clone()).hang_disk().unwrap();
+    // The first host returns empty, and is the only one for the second repair.
+    for _ in 0..2 {
+        server.fail_host(Member::Backup).await;
+    }
+    assert_eq!(client.fetch_reply(&format!("read {}/map", directory.display())).await, "map");
 }
 
 #[tokio::test]
