@@ -57,4 +57,4 @@ Both ran with spares that only stage pages, where a migration does not always le
 | Changes of roles | 0 to 19 | 11 to 14 | 143 ms / 1,617 ms |
 
 One match had the long freeze, and its cause is not known. Pauses now often coincide with a migration, which is the likely one. A second storm, of 20 pauses with 160
-matches and 948 migrations, had no freeze over 0.15 s.
+matches and 948 migrations, had no freeze over 0.15 s, and two more with 50 pauses each had none over 0.31 s.

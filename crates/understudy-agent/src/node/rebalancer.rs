@@ -1,5 +1,6 @@
 //! Makes the moves that placement advises, one at a time.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
@@ -7,11 +8,15 @@ use understudy_core::placement::{MovableMember, RebalanceAdvice};
 use understudy_core::replica::Role;
 use understudy_protocol::ids::MatchId;
 
-use super::Node;
+use super::{CommandError, Node};
 use crate::clock::read_host_time;
 use crate::shard::{Slot, collect_from_replicas};
 
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The number of matches that are skipped because their move timed out, since placement would
+/// otherwise advise the same move again. On overflow the oldest gets another attempt.
+const MAX_SKIPPED_MATCH_COUNT: usize = 16;
 
 /// Returns the member in `slot`, unless it is under repair or the operator has chosen its host.
 fn describe_movable_member(slot: &Slot) -> Option<(MatchId, MovableMember)> {
@@ -30,18 +35,31 @@ fn describe_movable_member(slot: &Slot) -> Option<(MatchId, MovableMember)> {
 impl Node {
     pub(super) async fn run_rebalancer(self) {
         let membership = &self.host.membership;
+        let mut skipped_ids = VecDeque::new();
         loop {
             tokio::time::sleep(membership.get_next_rebalance_time() - read_host_time()).await;
             let members = collect_from_replicas(&self.host, describe_movable_member).await;
-            let (match_ids, members): (Vec<_>, Vec<_>) = members.into_iter().flatten().unzip();
+            let (match_ids, members): (Vec<_>, Vec<_>) =
+                members.into_iter().flatten().filter(|(id, _)| !skipped_ids.contains(id)).unzip();
             if let Some(advice) = membership.advise_rebalance(&members) {
-                self.follow_advice(match_ids[advice.member_index], advice).await;
+                let id = match_ids[advice.member_index];
+                if let Err(error) = self.follow_advice(id, advice).await {
+                    tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
+                    if matches!(error, CommandError::MigrationTimeout) {
+                        skipped_ids.push_front(id);
+                        skipped_ids.truncate(MAX_SKIPPED_MATCH_COUNT);
+                    }
+                }
                 membership.complete_move();
             }
         }
     }
 
-    async fn follow_advice(&self, id: MatchId, advice: RebalanceAdvice) {
+    async fn follow_advice(
+        &self,
+        id: MatchId,
+        advice: RebalanceAdvice,
+    ) -> Result<(), CommandError> {
         let RebalanceAdvice { target, is_role_change, .. } = advice;
         let membership = self.host.membership.clone();
         let target_failure = async move {
@@ -51,8 +69,6 @@ impl Node {
         };
         // Without a name, a spare that has just moved is followed instead of being copied back.
         let target_host = (!is_role_change).then_some(target.name);
-        if let Err(error) = self.migrate_until(id, target_host, target_failure).await {
-            tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
-        }
+        self.migrate_until(id, target_host, target_failure).await
     }
 }
