@@ -13,6 +13,7 @@ use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
 
+use crate::gateways::GatewayDirectory;
 use crate::load::LoadTracker;
 use crate::match_store::MatchStore;
 use crate::membership::host_check::HostChecker;
@@ -33,6 +34,7 @@ pub(crate) struct Host {
     pub membership: Membership,
     pub metrics: Arc<Metrics>,
     pub links: LinkPool,
+    pub gateways: GatewayDirectory,
     pub launcher: Launcher,
     pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,

@@ -3,6 +3,7 @@
 mod api;
 mod clock;
 mod disk;
+mod gateways;
 pub mod heap;
 mod host;
 mod load;

@@ -93,6 +93,7 @@ async fn replace_status(
             stored.as_ref().map(|it| &it.value).filter(|previous| previous.id == status.id);
         if let Some(previous) = previous {
             merge_history(&mut merged.history, previous.history.iter().cloned());
+            merged.has_listened |= previous.has_listened;
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }

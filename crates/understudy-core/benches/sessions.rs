@@ -90,6 +90,7 @@ impl Match {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            destinations: Vec::new(),
         };
         let route = Route {
             epoch: Epoch(1),

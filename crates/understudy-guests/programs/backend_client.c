@@ -58,7 +58,9 @@ static bool transfer_bytes(int backend, uint32_t count, bool should_read, bool s
     while (count > 0) {
         ssize_t length = count < sizeof buffer ? count : sizeof buffer;
         if (should_read && (length = read(backend, buffer, length)) <= 0) return false;
-        if (should_write && write(backend, buffer, length) != length) return false;
+        for (ssize_t offset = 0, written; should_write && offset < length; offset += written) {
+            if ((written = write(backend, buffer + offset, length - offset)) < 0) return false;
+        }
         count -= length;
     }
     return true;

@@ -290,6 +290,7 @@ impl World {
             is_pinned: false,
             created_at: wall_time,
             arbiter_shard: 0,
+            destinations: Vec::new(),
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());
         let program = ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/game", Vec::new()) };

@@ -335,6 +335,7 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         is_pinned: false,
         created_at: (SystemTime::now() - age).into(),
         arbiter_shard: 0,
+        destinations: Vec::new(),
     };
     let causes = [ReconfigurationCause::Start, ReconfigurationCause::PrimaryLost];
     let causes = &causes[..if fastrand::u8(..3) == 0 { 2 } else { 1 }];
@@ -361,6 +362,8 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         memory_drift_step: None,
         unsupported_features: Vec::new(),
         history: causes.iter().zip(1..).map(create_report).collect(),
+        has_listened: false,
+        connection_failures: Vec::new(),
     };
     let cause = causes[causes.len() - 1];
     let record = MatchRecord {

@@ -178,6 +178,8 @@ mod tests {
                 memory_drift_step: None,
                 unsupported_features: Vec::new(),
                 history: Vec::new(),
+                has_listened: false,
+                connection_failures: Vec::new(),
             };
             arbiter.put_record(&format!("{index:04}"), &status).await.unwrap();
         }))

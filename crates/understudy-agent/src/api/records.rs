@@ -59,7 +59,7 @@ impl MatchView {
     pub(super) fn require_running(&self) -> ApiResult<()> {
         let name = &self.get_record().descriptor.name;
         let message = match self.get_state() {
-            MatchState::Protected | MatchState::Recovering => return Ok(()),
+            MatchState::Starting | MatchState::Protected | MatchState::Recovering => return Ok(()),
             MatchState::Ended => format!("match {name} has ended"),
             MatchState::Lost => format!("match {name} is lost"),
         };

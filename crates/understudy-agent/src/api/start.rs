@@ -1,6 +1,7 @@
 //! The handler that starts a match.
 
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -10,17 +11,20 @@ use axum::http::Method;
 use rustix::fs::{Access, access};
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::{HostSummary, PlacementRequest, Purpose};
+use understudy_core::replica::LISTEN_TIMEOUT;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchState, StartMatchRequest};
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor};
 use understudy_protocol::token::generate_random_bytes;
 
+use super::downloads::read_console_tail;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
-use super::summary::summarize_match;
+use super::records::MatchView;
+use super::summary::{has_listened, summarize_match};
 use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::clock::read_wall_time;
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
@@ -32,6 +36,11 @@ const MAX_PLACEMENT_ATTEMPT_COUNT: usize = 8;
 const PROTECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a repeated request waits for the spare, which may have no host with room.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The end of the console output that is shown if a protected program ends before it listens.
+const CONSOLE_TAIL_BYTES: u64 = 2_000;
+/// The longest interval between reads of a match that is starting, which may take minutes.
+const MAX_STARTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The request with which an agent leaves the choice of the primary to a host of another cell. An
 /// earlier release ignores the query, and starts the match itself.
@@ -97,7 +106,7 @@ pub(super) async fn start_match(
 /// Returns the match that an equal request has started, once it is protected. It is an error if any
 /// other match has the name.
 async fn find_earlier_start(
-    state: &ApiState,
+    state: &Arc<ApiState>,
     request: &StartMatchRequest,
 ) -> ApiResult<Option<MatchInfo>> {
     let name = &request.name;
@@ -114,15 +123,27 @@ async fn find_earlier_start(
 
 /// Returns the match once it is protected, and has a spare or has lacked one for `staging_timeout`.
 async fn wait_until_protected(
-    state: &ApiState,
+    state: &Arc<ApiState>,
     name: &str,
     staging_timeout: Duration,
 ) -> ApiResult<MatchInfo> {
-    let started_at = Instant::now();
+    let (first_read_at, mut started_at) = (Instant::now(), Instant::now());
     loop {
         let view = state.read_match(name, None).await?;
-        view.require_running()?;
         let summary = view.summarize_match();
+        match summary.state {
+            // The primary kills a program that does not listen in time.
+            MatchState::Starting => {
+                let interval = first_read_at.elapsed() / 4;
+                tokio::time::sleep(interval.clamp(POLL_INTERVAL, MAX_STARTING_POLL_INTERVAL)).await;
+                started_at = Instant::now();
+                continue;
+            }
+            MatchState::Ended if !has_listened(view.get_record(), view.stored.status.as_ref()) => {
+                return Err(describe_early_end(state, view, &summary).await);
+            }
+            _ => view.require_running()?,
+        }
         let elapsed = started_at.elapsed();
         if summary.state == MatchState::Protected {
             if summary.spare.is_some() || elapsed >= staging_timeout || state.count_open_racks() < 3
@@ -137,10 +158,41 @@ async fn wait_until_protected(
     }
 }
 
+/// Returns the error for a match that was protected, and has ended before it listened. Its record stays,
+/// because it may have called its backends.
+async fn describe_early_end(
+    state: &Arc<ApiState>,
+    view: MatchView,
+    summary: &MatchInfo,
+) -> RequestError {
+    let ending = summary.exit_status.as_ref().map_or("ended".into(), ToString::to_string);
+    let mut message =
+        format!("cannot start match {}: the program {ending} before it listened", summary.name);
+    let lifetime = summary.ended_at.and_then(|it| it.duration_since(summary.created_at).ok());
+    if lifetime >= Some(LISTEN_TIMEOUT) {
+        message += &format!(", which it must do within {LISTEN_TIMEOUT:?}");
+    }
+    for failure in view.stored.status.iter().flat_map(|status| &status.connection_failures) {
+        message += &format!("; {failure}");
+    }
+    let console_tail = read_console_tail(state.clone(), view, CONSOLE_TAIL_BYTES).await;
+    append_console_tail(&mut message, &console_tail.unwrap_or_default());
+    RequestError::new(ErrorCode::ProgramFailed, message)
+}
+
+fn append_console_tail(message: &mut String, console_tail: &str) {
+    let console_tail = console_tail.trim_end();
+    if !console_tail.is_empty() {
+        // The text is the program's own, and the message is printed to a terminal.
+        let is_escaped = |character: char| character.is_control() && !"\n\t".contains(character);
+        *message += &format!("; its output ends with:\n{}", console_tail.replace(is_escaped, " "));
+    }
+}
+
 /// Offers the match to one host after another. If an abandoned host starts it after all, the
 /// compare-and-swap of the first epoch admits only one of the copies.
 async fn place_match(
-    state: &ApiState,
+    state: &Arc<ApiState>,
     request: &StartMatchRequest,
     backup_host: Option<HostRecord>,
     scope: PlacementScope,
@@ -216,7 +268,7 @@ async fn choose_primary(
 }
 
 async fn start_on_host(
-    state: &ApiState,
+    state: &Arc<ApiState>,
     host: &HostRecord,
     request: &StartMatchRequest,
     probe_timeout: Duration,
@@ -245,7 +297,7 @@ fn choose_arbiter_shard(state: &ApiState) -> u8 {
     state.arbiter.choose_shard((cell_index as f64 + fastrand::f64()) / cell_count as f64)
 }
 
-async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
+async fn start_locally(state: &Arc<ApiState>, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
     if let Some(summary) = find_earlier_start(state, request).await? {
         return Ok(summary);
     }
@@ -255,6 +307,13 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         let message = format!("cannot read the paths on host {}: {error}", state.host_name);
         RequestError::new(ErrorCode::HostUnavailable, message)
     })??;
+    if !request.destinations.is_empty() && !state.node.has_gateway().await? {
+        let message = format!(
+            "match {} has destinations, but no gateway is registered; start `understudy gateway`",
+            request.name
+        );
+        return Err(RequestError::new(ErrorCode::Conflict, message));
+    }
 
     let descriptor = MatchDescriptor {
         id: MatchId(u64::from_le_bytes(generate_random_bytes())),
@@ -267,6 +326,7 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         is_pinned: request.primary_host.is_some() || request.backup_host.is_some(),
         created_at: read_wall_time(),
         arbiter_shard: choose_arbiter_shard(state),
+        destinations: request.destinations.clone(),
     };
     let program = request.create_program_spec();
     let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await
@@ -290,17 +350,13 @@ async fn start_locally(state: &ApiState, request: &StartMatchRequest) -> ApiResu
         StartError::ArbiterUnavailable => (ErrorCode::ArbiterUnavailable, ""),
         StartError::ProgramEnded { console_tail, .. }
         | StartError::NotListening { console_tail, .. } => {
-            (ErrorCode::ProgramFailed, console_tail.trim_end())
+            (ErrorCode::ProgramFailed, console_tail.as_str())
         }
         StartError::ProcessFailed(_) => (ErrorCode::Internal, ""),
     };
     let (name, host) = (&request.name, &state.host_name);
     let mut message = format!("cannot start match {name} on host {host}: {error}");
-    if !console_tail.is_empty() {
-        // The text is the program's own, and the message is printed to a terminal.
-        let is_escaped = |character: char| character.is_control() && !"\n\t".contains(character);
-        message += &format!("; its output ends with:\n{}", console_tail.replace(is_escaped, " "));
-    }
+    append_console_tail(&mut message, console_tail);
     Err(RequestError::new(code, message))
 }
 

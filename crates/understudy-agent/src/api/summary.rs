@@ -26,14 +26,33 @@ pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchStat
     }
 }
 
+/// Returns whether the program has listened on all its ports. Only a match with destinations has a
+/// record before that.
+pub(super) fn has_listened(record: &MatchRecord, status: Option<&MatchStatus>) -> bool {
+    record.descriptor.destinations.is_empty() || status.is_some_and(|status| status.has_listened)
+}
+
+/// Like [`derive_state`], but tells a match that is still starting from other protected ones.
+fn summarize_state(
+    record: &MatchRecord,
+    status: Option<&MatchStatus>,
+    hosts: &HostTable,
+) -> MatchState {
+    match derive_state(record, hosts) {
+        MatchState::Protected if !has_listened(record, status) => MatchState::Starting,
+        state => state,
+    }
+}
+
 /// `status` must belong to the match of `record`, but may be from an earlier epoch.
 pub(super) fn summarize_match(
     record: &MatchRecord,
     status: Option<&MatchStatus>,
     hosts: &HostTable,
 ) -> MatchInfo {
-    let state = derive_state(record, hosts);
-    let is_running = matches!(state, MatchState::Protected | MatchState::Recovering);
+    let state = summarize_state(record, status, hosts);
+    let is_running =
+        matches!(state, MatchState::Starting | MatchState::Protected | MatchState::Recovering);
     let get_host_name = |member: &Member| {
         let may_exist = hosts.get_condition(&member.host) <= AgentCondition::Silent;
         (is_running && may_exist).then(|| member.host.name.clone())
@@ -79,6 +98,8 @@ pub(super) fn describe_match(
         is_recorded: record.descriptor.is_recorded,
         memory_drift_step: current_status.and_then(|status| status.memory_drift_step),
         unsupported_features: status.map(|it| it.unsupported_features.clone()).unwrap_or_default(),
+        destinations: record.descriptor.destinations.iter().map(ToString::to_string).collect(),
+        connection_failures: status.map(|it| it.connection_failures.clone()).unwrap_or_default(),
         history: status.iter().flat_map(|it| &it.history).map(describe_failover).collect(),
     }
 }

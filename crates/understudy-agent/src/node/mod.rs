@@ -173,7 +173,8 @@ impl Node {
             .await
             .map_err(|_| StartError::ProcessFailed("the replica was removed".into()))??;
         // The publisher repeats this write, so its failure only delays the spare in listings.
-        if record.end.is_none() {
+        // For a match with destinations it also tells whether the program listened, and what failed.
+        if record.end.is_none() || !record.descriptor.destinations.is_empty() {
             let _ = write_first_status(&host.arbiter, &record.descriptor.name, &status).await;
         }
         Ok((record, status))
@@ -200,6 +201,11 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Returns whether any gateway is registered.
+    pub async fn has_gateway(&self) -> Result<bool, understudy_arbiter::ArbiterError> {
+        Ok(!self.host.list_gateways().await?.is_empty())
     }
 
     /// Returns all replicas and spares on this host.

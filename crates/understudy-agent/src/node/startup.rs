@@ -135,6 +135,7 @@ impl Node {
             membership,
             metrics,
             links,
+            gateways: Default::default(),
             launcher,
             content_cache,
             content_acquisitions: Default::default(),

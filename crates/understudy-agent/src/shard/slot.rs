@@ -20,6 +20,7 @@ use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::step_batches::BatchRole;
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::clock::{read_host_time, read_wall_time};
+use crate::gateways::GatewaySearch;
 use crate::host::Host;
 use crate::load::Usage;
 use crate::match_files::MatchFiles;
@@ -56,6 +57,7 @@ pub(crate) struct Slot {
     /// Told when the replica is removed, by being dropped. Closed ones are removed on each push.
     removal_waiters: Vec<oneshot::Sender<()>>,
     start_reply: Option<StartReply>,
+    gateway_search: GatewaySearch,
     queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; 5],
     pub(super) files: Option<Arc<MatchFiles>>,
@@ -89,6 +91,7 @@ impl Slot {
             hosted: Some(hosted),
             removal_waiters: Vec::new(),
             start_reply,
+            gateway_search: GatewaySearch::default(),
             queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
             files: None,
@@ -280,6 +283,7 @@ impl Slot {
             hosted.reservation.set_usage(Usage::Primary);
         }
         self.update_watched_hosts(host);
+        self.gateway_search.follow_replica(host, &self.replica);
         for action in actions.drain(..) {
             self.perform_action(host, action);
         }
@@ -290,7 +294,10 @@ impl Slot {
             // A task that has ended has reported its failure.
             let _ = decision.send(());
         }
-        if self.start_reply.is_some() && self.replica.is_staging_settled() {
+        if self.start_reply.is_some()
+            && self.replica.has_listened()
+            && self.replica.is_staging_settled()
+        {
             self.answer_start();
         }
     }

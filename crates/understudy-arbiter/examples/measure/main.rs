@@ -83,6 +83,7 @@ fn create_record(index: usize, epoch: Epoch) -> MatchRecord {
         is_pinned: false,
         created_at: WallTime::default(),
         arbiter_shard: 0,
+        destinations: Vec::new(),
     };
     MatchRecord {
         descriptor,

@@ -249,6 +249,8 @@ async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
         memory_drift_step: None,
         unsupported_features: Vec::new(),
         history: Vec::new(),
+        has_listened: false,
+        connection_failures: Vec::new(),
     };
     retry_call(|| arbiter.compare_and_swap(name, expected, &status)).await;
 }

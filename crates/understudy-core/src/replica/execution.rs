@@ -22,6 +22,7 @@ use super::artifacts::HeldArtifacts;
 use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::log_stream::ByteQueue;
+use super::outbound::OutboundFacts;
 use super::signals::SignalHistory;
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
@@ -66,6 +67,7 @@ pub(super) struct MatchFacts {
     /// The declared ports on which the program does not listen yet.
     pub unopened_ports: Vec<Port>,
     pub unsupported_features: BTreeSet<String>,
+    pub outbound: OutboundFacts,
     pub artifacts: HeldArtifacts,
     console_quota: ConsoleQuota,
     pub signals: SignalHistory,
@@ -87,6 +89,7 @@ impl MatchFacts {
             committed_step: Step(0),
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
+            outbound: OutboundFacts::default(),
             artifacts,
             console_quota: ConsoleQuota::default(),
             signals: SignalHistory::default(),
@@ -101,6 +104,12 @@ impl MatchFacts {
             && (self.committed_step..Step(MAX_COUNTER)).contains(&self.status.step)
             && self.artifacts.is_consistent(MAX_COUNTER)
             && !has_long_reason
+    }
+
+    /// Returns a value that changes with each fact that `Replica::get_status` reports.
+    fn summarize_status(&self) -> (usize, usize, bool) {
+        let failure_count = self.outbound.failures.len();
+        (self.unsupported_features.len(), failure_count, self.unopened_ports.is_empty())
     }
 
     pub fn get_prerequisites(&self) -> Prerequisites {
@@ -137,7 +146,8 @@ pub(super) struct ExecutedStep {
 pub(super) struct StepSummary {
     pub has_player_output: bool,
     pub has_update: bool,
-    pub has_new_unsupported_feature: bool,
+    /// Whether a fact has changed that `Replica::get_status` reports.
+    pub has_changed_status: bool,
     pub has_just_exited: bool,
 }
 
@@ -229,7 +239,7 @@ impl Execution {
         }
 
         let facts = &mut self.facts;
-        let feature_count = facts.unsupported_features.len();
+        let previous_status = facts.summarize_status();
         for item in output.iterate_outputs() {
             match item? {
                 Output::Console { bytes, .. } => {
@@ -239,6 +249,10 @@ impl Execution {
                 }
                 Output::Listening(port) => {
                     facts.unopened_ports.retain(|unopened| *unopened != port)
+                }
+                Output::GatewayNeeded => facts.outbound.has_needed_gateway = true,
+                Output::ConnectionFailed { destination, cause } => {
+                    facts.outbound.add_failure(destination, cause)
                 }
                 Output::Unsupported(name)
                     if facts.unsupported_features.len() < MAX_UNSUPPORTED_FEATURE_COUNT
@@ -260,7 +274,7 @@ impl Execution {
         let summary = StepSummary {
             has_player_output: effects.has_player_output,
             has_update: effects.update_bytes > 0,
-            has_new_unsupported_feature: facts.unsupported_features.len() > feature_count,
+            has_changed_status: facts.summarize_status() != previous_status,
             has_just_exited: output.status.exit_status.is_some()
                 && facts.status.exit_status.is_none(),
         };

@@ -108,8 +108,7 @@ impl Replica {
     pub(super) fn judge_peer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> Option<Verdict> {
         let decide = |cause| Some(Verdict { cause, is_decided: true });
         let Some(peer) = &self.peer else {
-            return decide(ReconfigurationCause::Start)
-                .filter(|_| self.execution.facts.unopened_ports.is_empty());
+            return decide(ReconfigurationCause::Start).filter(|_| self.needs_first_backup(turn));
         };
         let loss_cause = match self.role {
             Role::Primary => ReconfigurationCause::BackupLost,

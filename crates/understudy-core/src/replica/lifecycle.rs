@@ -57,7 +57,7 @@ impl Replica {
         } else if let Some(status) = &facts.status.exit_status {
             StartFailure::ProgramEnded {
                 status: status.clone(),
-                console_tail: facts.artifacts.get_console_tail(),
+                console_tail: facts.outbound.annotate_console(facts.artifacts.get_console_tail()),
             }
         } else if let Some(listening_at) = self.reconfiguration.get_decision_time() {
             if !turn.is_due(listening_at + PROTECTION_TIMEOUT) {
@@ -75,7 +75,7 @@ impl Replica {
         {
             StartFailure::NotListening {
                 ports: facts.unopened_ports.clone(),
-                console_tail: facts.artifacts.get_console_tail(),
+                console_tail: facts.outbound.annotate_console(facts.artifacts.get_console_tail()),
             }
         } else {
             return;

@@ -18,6 +18,7 @@ mod follower;
 mod lifecycle;
 mod log_stream;
 mod messages;
+mod outbound;
 mod reconfiguration;
 mod replay;
 mod seeding;
@@ -309,7 +310,7 @@ impl Replica {
         if status.was_preempted {
             self.preempted_step = Some(status.step);
         }
-        self.is_status_stale |= summary.has_new_unsupported_feature;
+        self.is_status_stale |= summary.has_changed_status;
         self.sequencer.record_step_result(&summary, status);
         self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
@@ -391,6 +392,7 @@ impl Replica {
         self.watch_seeder(turn);
         self.advance_reconfiguration(turn);
         self.advance_ending(turn);
+        self.enforce_listen_timeout(turn);
         let needs_lease = self.release_output(turn);
         self.append_record(turn);
         if let Err(error) = self.replay_records(turn) {
@@ -516,6 +518,8 @@ impl Replica {
                 .cloned()
                 .collect(),
             history: self.inherited_report.iter().cloned().collect(),
+            has_listened: !self.descriptor.destinations.is_empty() && self.has_listened(),
+            connection_failures: self.execution.facts.outbound.failures.iter().cloned().collect(),
         }
     }
 }

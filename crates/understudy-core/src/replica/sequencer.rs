@@ -246,6 +246,7 @@ impl Replica {
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
         if let Some(seed) = sequencer.start_seed.take() {
             writer.write_event(&Event::Start { program: Box::new((*facts.program).clone()), seed });
+            writer.write_event(&Event::Destinations(self.descriptor.destinations.clone()));
         } else {
             sequencer.files.write_result(facts, &mut writer);
             if !facts.unopened_ports.is_empty() {
@@ -355,7 +356,7 @@ impl Replica {
         if self.execution.get_held_byte_count() >= MAX_HELD_BYTES {
             return true;
         }
-        if self.backup.is_none() && !self.execution.facts.unopened_ports.is_empty() {
+        if self.backup.is_none() && !self.has_listened() && !self.reconfiguration.is_in_progress() {
             return false;
         }
         self.is_suspended_for_snapshot()
@@ -411,7 +412,7 @@ mod tests {
         StepSummary {
             has_player_output: has_update,
             has_update,
-            has_new_unsupported_feature: false,
+            has_changed_status: false,
             has_just_exited: false,
         }
     }

@@ -134,6 +134,7 @@ impl Cluster {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            destinations: Vec::new(),
         };
         let claims = TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 1 };
         let token = issue_token(&cluster_key, &descriptor, claims, vec![host.player_address]);

@@ -28,6 +28,8 @@ use utoipa::{IntoParams, ToSchema};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum MatchState {
+    /// A match with destinations is protected, but does not listen on all its ports yet.
+    Starting,
     /// The agents of the primary and of the backup both run.
     Protected,
     /// A member is unavailable. The match sends no output until it has a new backup.
@@ -132,6 +134,12 @@ pub struct MatchDetails {
     pub memory_drift_step: Option<u64>,
     /// The unsupported syscalls and features that the program has used.
     pub unsupported_features: Vec<String>,
+    /// The destinations to which the program may connect, each as `HOST:PORT`.
+    #[serde(default)]
+    pub destinations: Vec<String>,
+    /// The destinations to which connections, datagrams or lookups have failed, each with the cause.
+    #[serde(default)]
+    pub connection_failures: Vec<String>,
     /// The latest changes of members, oldest first.
     pub history: Vec<Failover>,
 }

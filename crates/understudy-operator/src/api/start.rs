@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::program::{Port, ProgramSpec};
 use utoipa::ToSchema;
 
@@ -57,6 +58,10 @@ pub struct StartMatchRequest {
     pub primary_host: Option<String>,
     /// The host of the first backup. By default the cluster chooses.
     pub backup_host: Option<String>,
+    /// The destinations to which the program may connect, each as `HOST:PORT`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub destinations: Vec<Destination>,
 }
 
 impl StartMatchRequest {
@@ -101,6 +106,7 @@ impl StartMatchRequest {
         let program = self.create_program_spec();
         validate_ports(&program.ports)?;
         validate_command(&program)?;
+        validate_destinations(&self.destinations)?;
         // A number that small has lost its unit.
         if (1..MIN_MEMORY_BYTES).contains(&self.memory_request_bytes) {
             let byte_count = self.memory_request_bytes;

@@ -9,6 +9,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use self::positional::Positional;
+use crate::destination::Destination;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
@@ -179,6 +180,9 @@ pub struct MatchDescriptor {
     /// The shard of the arbiter that holds the record.
     #[serde(default)]
     pub arbiter_shard: u8,
+    /// The destinations to which the program may connect.
+    #[serde(default)]
+    pub destinations: Vec<Destination>,
 }
 
 /// Why a match is over.
@@ -327,6 +331,13 @@ pub struct MatchStatus {
     pub unsupported_features: Vec<String>,
     /// The latest reconfigurations, oldest first.
     pub history: Vec<ReconfigurationReport>,
+    /// Whether a match with destinations has listened on all its ports. Any other match has a record
+    /// only once it has.
+    #[serde(default)]
+    pub has_listened: bool,
+    /// The destinations to which traffic has failed, each with the cause.
+    #[serde(default)]
+    pub connection_failures: Vec<String>,
 }
 
 impl StoredRecord for MatchStatus {

@@ -56,14 +56,14 @@ define_field_order!(
 );
 define_field_order!(
     MatchStatus: id, epoch, spare_host, memory_drift_step, unsupported_features,
-    history as Positional
+    history as Positional; added: has_listened, connection_failures
 );
 define_field_order!(Port: transport, number);
 define_field_order!(HostIdentity: agent, name, rack, peer_address, player_address);
 define_field_order!(Member: replica, host as Positional);
 define_field_order!(
     MatchDescriptor: id, name, ports as Positional, labels, request_hash, memory_request_bytes,
-    is_recorded, is_pinned, created_at; added: arbiter_shard
+    is_recorded, is_pinned, created_at; added: arbiter_shard, destinations
 );
 define_field_order!(
     ReconfigurationReport: epoch, cause, primary_host, backup_host, completed_at,

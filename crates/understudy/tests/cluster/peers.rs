@@ -104,6 +104,7 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            destinations: Vec::new(),
         };
         // Most exchanges start with a well-formed request for a seeding or a staging.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..2));

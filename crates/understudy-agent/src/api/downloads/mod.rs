@@ -6,6 +6,7 @@ mod copies;
 mod sources;
 
 use std::io;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -19,9 +20,10 @@ use self::chunks::{Chunk, ChunkRequest, read_local_chunk};
 pub use self::copies::run_repairs;
 pub(super) use self::copies::{__path_copy_results, copy_results};
 use self::sources::Sources;
-use super::SharedState;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName, UrlQuery};
+use super::records::MatchView;
+use super::{ApiState, SharedState};
 
 /// Read the standard output and standard error of a match.
 #[utoipa::path(
@@ -51,6 +53,18 @@ pub(super) async fn read_logs(
     // Without a final length, only the next request shows whether another copy is longer.
     let is_last = length.map_or(offset >= chunk.length, |length| end_offset >= length);
     Ok(([(LOG_COMPLETE_HEADER, (is_over && is_last).to_string())], chunk).into_response())
+}
+
+/// Returns the last `byte_count` bytes of the console output of the ended match of `view`.
+pub(super) async fn read_console_tail(
+    state: Arc<ApiState>,
+    view: MatchView,
+    byte_count: u64,
+) -> ApiResult<String> {
+    let (kind, mut sources) = (ArtifactKind::Console, Sources::new(state, view));
+    let offset = sources.get_final_length(kind).unwrap_or(0).saturating_sub(byte_count);
+    let chunk = sources.read_bytes(ChunkRequest { kind, offset, should_wait: false }).await?;
+    Ok(String::from_utf8_lossy(&chunk.bytes).into_owned())
 }
 
 /// Download the files that a match has written.

@@ -149,6 +149,7 @@ impl World {
             is_pinned: false,
             created_at: WallTime(0),
             arbiter_shard: 0,
+            destinations: Vec::new(),
         };
         let sessions =
             PlayerSessions::new(&cluster_key.derive_match_keys(descriptor.id), &descriptor);

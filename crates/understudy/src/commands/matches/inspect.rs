@@ -132,6 +132,8 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Preemptions", Some(summary.preemption_count.to_string())),
         ("Memory drift", details.memory_drift_step.map(|step| format!("from step {step}"))),
         ("Unsupported", join_values(&details.unsupported_features)),
+        ("Destinations", join_values(&details.destinations)),
+        ("Failed outbound", join_values(&details.connection_failures)),
     ];
     print_table(
         properties

@@ -4,6 +4,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use understudy_operator::ApiClient;
 use understudy_operator::api::StartMatchRequest;
+use understudy_protocol::destination::Destination;
 
 use super::inspect::describe_match;
 use crate::output::{print_json, print_line};
@@ -23,6 +24,9 @@ pub struct StartArguments {
     tcp_ports: Vec<u16>,
     #[command(flatten)]
     program: ProgramArguments,
+    /// A destination to which the program may connect over TCP and UDP, as the gateway sees it
+    #[arg(long = "connect", value_name = "HOST:PORT")]
+    destinations: Vec<Destination>,
     /// A label by which the match can be listed
     #[arg(long = "label", value_name = "K=V", value_parser = parse_assignment)]
     labels: Vec<(String, String)>,
@@ -67,6 +71,7 @@ pub async fn start_match(client: &ApiClient, arguments: StartArguments) -> Resul
         is_recorded: arguments.is_recorded,
         primary_host: arguments.primary_host,
         backup_host: arguments.backup_host,
+        destinations: arguments.destinations,
     };
     let summary = client.start_match(&request).await?;
     if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }

@@ -1,11 +1,14 @@
 //! Unmodified servers on a cluster, with clients that reach them through the proxy.
 
+mod backends;
 mod disks;
 mod drift;
 mod endings;
 mod files;
+mod gateway_cluster;
 mod hosts;
 mod isolation;
+mod outbound;
 mod proxied_match;
 mod redis;
 mod streams;

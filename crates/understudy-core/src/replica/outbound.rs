@@ -1,0 +1,85 @@
+//! What a replica does for a match with destinations. The connections themselves are state of the
+//! virtual kernel, and the session of the gateway is that of a player.
+//!
+//! A request leaves only after its commit, so such a match gets its first backup before it listens.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::destination::FailureCause;
+use understudy_protocol::ids::Epoch;
+
+use super::lifecycle::LISTEN_TIMEOUT;
+use super::turn::Turn;
+use super::{Replica, Role, SignalCommand};
+use crate::session::Route;
+
+/// The time after which a starting match is protected although it has not connected yet, so that
+/// operators can list, follow and stop it.
+const EARLY_PROTECTION_DELAY: Duration = Duration::from_secs(2);
+
+/// The bounds on the list of failures. Further ones, and longer destinations, are not listed.
+const MAX_FAILURE_COUNT: usize = 32;
+const MAX_DESTINATION_BYTES: usize = 300;
+
+/// What the executed steps have reported about outbound traffic.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct OutboundFacts {
+    pub has_needed_gateway: bool,
+    /// Each is a destination and a cause.
+    pub failures: BTreeSet<String>,
+}
+
+impl OutboundFacts {
+    pub fn add_failure(&mut self, destination: &str, cause: FailureCause) {
+        if self.failures.len() < MAX_FAILURE_COUNT && destination.len() <= MAX_DESTINATION_BYTES {
+            self.failures.insert(format!("{destination}: {cause}"));
+        }
+    }
+
+    /// Appends the failures to the `console_tail` of a failed start, since one of them is often the cause.
+    pub fn annotate_console(&self, console_tail: String) -> String {
+        let append_failure =
+            |text: String, failure| format!("{}\n[understudy: {failure}]", text.trim_end());
+        self.failures.iter().fold(console_tail, append_failure)
+    }
+}
+
+impl Replica {
+    /// Returns whether the program has listened on all its ports.
+    pub fn has_listened(&self) -> bool {
+        self.execution.facts.unopened_ports.is_empty()
+    }
+
+    /// Returns whether the primary of epoch 0 looks for its first backup.
+    pub(super) fn needs_first_backup<E>(&self, turn: &mut Turn<'_, E>) -> bool {
+        self.has_listened()
+            || !self.descriptor.destinations.is_empty()
+                && (self.execution.facts.outbound.has_needed_gateway
+                    || self.reconfiguration.is_in_progress()
+                    || self.execution.is_idle()
+                        && turn.is_due(self.epoch_started_at + EARLY_PROTECTION_DELAY))
+    }
+
+    /// Kills a protected program that does not listen in time. Before epoch 1, its start fails instead.
+    pub(super) fn enforce_listen_timeout<E>(&mut self, turn: &mut Turn<'_, E>) {
+        if !self.has_listened()
+            && self.epoch > Epoch(0)
+            && turn.is_due(self.epoch_started_at + LISTEN_TIMEOUT)
+        {
+            self.request_signal(turn.now, SignalCommand::KILL);
+        }
+    }
+
+    /// Returns the route by which a gateway joins, if this primary lacks one and could admit it now.
+    pub fn find_gateway_route(&self) -> Option<Route> {
+        if self.descriptor.destinations.is_empty() || self.sessions.has_gateway() {
+            return None;
+        }
+        let can_admit = self.role == Role::Primary
+            && self.is_protected()
+            && self.execution.facts.status.exit_status.is_none();
+        self.sessions.get_route().filter(|route| can_admit && route.epoch == self.epoch)
+    }
+}
