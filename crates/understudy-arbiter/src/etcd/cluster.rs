@@ -37,18 +37,13 @@ const REPROBE_DELAY: Duration = Duration::from_secs(2);
 /// The wait before another member is checked. With the detection of a failure before it, it ends no
 /// later than the shortest election.
 const CHECK_DELAY: Duration = Duration::from_millis(50);
-/// The wait between further checks, and before the first if the request follows a response. The
-/// leader was then alive when the failure that caused the request was over.
+/// The wait between further checks.
 const CHECK_INTERVAL: Duration = Duration::from_millis(225);
-/// A request follows a response that is more recent than this, which is shorter than detection.
-const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(30);
 /// Without an election, a request is resent only once it has taken this many times as long as a check.
 const CHECK_LATENCY_FACTOR: u32 = 4;
-/// The least wait before such a resend, if the request went to the leader, which the check proves to
-/// be alive, or if it is slow by nature.
-const SLOW_RESEND_DELAY: Duration = Duration::from_millis(500);
-/// The wait before a resend if no check succeeds.
-const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait for a check, after which the request is resent, times the number of open attempts. It is
+/// also the least wait before the resend of a request that may be slow although a check is fast.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
@@ -158,8 +153,6 @@ impl Cluster {
             (Target::Follower, route) => route.select_follower(),
         };
         congestion.record_request(Instant::now());
-        let follows_response =
-            shared.lock_route().answered_at.is_some_and(|it| it.elapsed() < RECENT_RESPONSE_AGE);
         let mut attempts = JoinSet::new();
         let mut failure_count = 0;
         let mut index = first_index;
@@ -180,22 +173,14 @@ impl Cluster {
             });
 
             let may_be_slow = is_leader || target == Target::Follower;
-            let resend_delay = if may_be_slow { SLOW_RESEND_DELAY } else { Duration::ZERO };
-            let check_delay =
-                if is_leader && follows_response { CHECK_INTERVAL } else { CHECK_DELAY };
+            let resend_timeout = add_jitter(RESEND_TIMEOUT * attempts.len() as u32);
             if congestion.is_stalled(Instant::now()) {
                 shared.probe_request.notify_waiters();
             }
             let check = async {
                 sleep(send_delay).await;
-                wait_for_loss(
-                    &self.members[other_index],
-                    &shared.check_key,
-                    term,
-                    check_delay,
-                    resend_delay,
-                )
-                .await
+                let member = &self.members[other_index];
+                wait_for_loss(member, &shared.check_key, term, resend_timeout, may_be_slow).await
             };
             let (responder_index, request_term, result) = tokio::select! {
                 biased;
@@ -211,18 +196,10 @@ impl Cluster {
                     }
                     continue;
                 }
-                () = sleep(send_delay + add_jitter(RESEND_TIMEOUT)) => {
-                    shared.lock_route().record_failure(index);
-                    index = other_index;
-                    continue;
-                }
             };
             let status = match result {
                 Ok(response) => {
                     congestion.record_response();
-                    if target == Target::Leader {
-                        shared.lock_route().answered_at = Some(Instant::now());
-                    }
                     shared.lock_route().record_response(responder_index);
                     if responder_index != first_index && target == Target::Leader {
                         self.change_route(responder_index);
@@ -264,25 +241,29 @@ impl Cluster {
 }
 
 /// Returns the term of `member` once it shows that a request, which was sent to another member in
-/// `term`, is probably lost. Unless there is an election, that takes at least `resend_delay`.
+/// `term`, is probably lost. Returns `term` if `member` shows nothing within `resend_timeout`.
 async fn wait_for_loss(
     member: &Member,
     key: &[u8],
     term: u64,
-    check_delay: Duration,
-    resend_delay: Duration,
+    resend_timeout: Duration,
+    may_be_slow: bool,
 ) -> u64 {
-    let started_at = Instant::now();
-    sleep(add_jitter(check_delay)).await;
+    let earliest_resend =
+        Instant::now() + if may_be_slow { resend_timeout } else { Duration::ZERO };
+    sleep(add_jitter(CHECK_DELAY)).await;
     loop {
         let sent_at = Instant::now();
-        match check_member(member, key).await {
-            CheckResult::LeaderChanged => return term + 1,
-            CheckResult::Serving { term: new_term } if new_term > term => return new_term,
-            CheckResult::Serving { .. } => {}
-            CheckResult::Failed => std::future::pending().await,
+        match timeout(resend_timeout, check_member(member, key)).await {
+            Ok(CheckResult::LeaderChanged) => return term + 1,
+            Ok(CheckResult::Serving { term: new_term }) if new_term > term => return new_term,
+            Ok(CheckResult::Serving { .. }) => {}
+            Ok(CheckResult::Failed) | Err(_) => {
+                sleep(resend_timeout.saturating_sub(sent_at.elapsed())).await;
+                return term;
+            }
         }
-        let least_wait = resend_delay.saturating_sub(started_at.elapsed());
+        let least_wait = earliest_resend.saturating_duration_since(Instant::now());
         let wait = least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR);
         sleep(wait.min(CHECK_INTERVAL)).await;
         if wait <= CHECK_INTERVAL {

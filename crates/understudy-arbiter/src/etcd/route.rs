@@ -1,14 +1,10 @@
 //! What a client knows of the members, and its choice among them.
 
-use std::time::Instant;
-
 pub(super) struct Route {
     /// The member indexes in random order, which spreads a fleet over the followers.
     preference: Vec<usize>,
     /// The member to which requests go first: the leader, unless another one has had to answer for it.
     pub index: usize,
-    /// When a request to `index` was last answered.
-    pub answered_at: Option<Instant>,
     /// The latest term that had a leader, or 0.
     term: u64,
     /// The latest term and index of a member that reported to be the leader.
@@ -19,14 +15,7 @@ pub(super) struct Route {
 
 impl Route {
     pub(super) fn new(preference: Vec<usize>) -> Self {
-        Self {
-            index: preference[0],
-            preference,
-            answered_at: None,
-            term: 0,
-            leader: None,
-            failed_indexes: Vec::new(),
-        }
+        Self { index: preference[0], preference, term: 0, leader: None, failed_indexes: Vec::new() }
     }
 
     pub(super) fn get_term(&self) -> u64 {
