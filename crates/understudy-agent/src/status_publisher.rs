@@ -14,8 +14,11 @@ use crate::match_history::{archive_history, merge_history, split_history};
 /// The delay of the first write of a new match, which the request that starts it usually precedes.
 const FIRST_WRITE_DELAY: Duration = Duration::from_secs(1);
 
-/// The delay of every write, which merges a burst of changes.
-const WRITE_DELAY: Duration = Duration::from_millis(200);
+/// The least delay of a write, which merges a burst of changes.
+const MIN_WRITE_DELAY: Duration = Duration::from_millis(200);
+/// The delay outlasts the claims of a lost rack, whose number follows the size of the fleet.
+const WRITE_DELAY_PER_HOST: Duration = Duration::from_micros(2_500);
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(2);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -28,6 +31,7 @@ impl StatusPublisher {
     pub fn start_publisher(host: &Arc<Host>, name: String, status: MatchStatus) -> Self {
         let (latest, mut receiver) = watch::channel(status);
         let arbiter = host.arbiter.create_advisory_client();
+        let membership = host.membership.clone();
         host.runtime.spawn(async move {
             let mut is_new_match = receiver.borrow().epoch <= Epoch(1);
             while receiver.changed().await.is_ok() {
@@ -35,8 +39,10 @@ impl StatusPublisher {
                     let reconfiguration = receiver.wait_for(|status| status.epoch > Epoch(1));
                     let _ = tokio::time::timeout(FIRST_WRITE_DELAY, reconfiguration).await;
                 }
+                let delay = (WRITE_DELAY_PER_HOST * membership.count_hosts() as u32)
+                    .clamp(MIN_WRITE_DELAY, MAX_WRITE_DELAY);
                 // The wait ends early only if the publisher is dropped.
-                let _ = tokio::time::timeout(WRITE_DELAY, receiver.wait_for(|_| false)).await;
+                let _ = tokio::time::timeout(delay, receiver.wait_for(|_| false)).await;
                 let status = receiver.borrow_and_update().clone();
                 if write_status(&arbiter, &name, &status).await.is_err()
                     && receiver.has_changed().is_ok()

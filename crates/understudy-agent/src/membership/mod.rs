@@ -298,7 +298,7 @@ impl Membership {
 
     /// Returns the number of registered hosts.
     pub fn count_hosts(&self) -> usize {
-        // Shards call this for each suspected match, so it must not delay the heartbeat thread.
+        // This is called for each changed status, so it must not delay the heartbeat thread.
         self.work.shared.lock_cached_placement().get_host_count()
     }
 

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
+use tokio::io::AsyncReadExt;
 use understudy_arbiter::{
     Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, LocalEtcd, LocalEtcdOptions, TlsFiles,
 };
@@ -122,6 +123,25 @@ async fn separates_key_prefixes() {
     assert_eq!(read_claim(&second, "m").await, None);
     assert_eq!(retry_call(|| first.count_records::<Claim>()).await, 1);
     assert_eq!(retry_call(|| second.count_records::<Claim>()).await, 0);
+}
+
+/// A role in etcd may permit nothing outside the prefix.
+#[tokio::test]
+async fn checks_for_an_election_within_the_key_prefix() {
+    let silent_member = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", silent_member.local_addr().unwrap());
+    let arbiter = connect_client(&create_config(vec![endpoint], "fleet/", None)).await;
+    tokio::spawn(async move { arbiter.get_record::<Claim>("m").await });
+
+    // A `RangeRequest` with `key` and `count_only`.
+    let expected = b"\x0a\x0bfleet/probe\x48\x01";
+    let receive_check = async {
+        let (mut connection, mut received) = (silent_member.accept().await.unwrap().0, Vec::new());
+        while !received.ends_with(expected) {
+            received.push(connection.read_u8().await.unwrap());
+        }
+    };
+    tokio::time::timeout(TIMEOUT, receive_check).await.unwrap();
 }
 
 #[tokio::test]
