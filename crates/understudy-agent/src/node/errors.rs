@@ -84,6 +84,9 @@ pub enum CommandError {
     /// The host for the new backup failed during a rebalancing move. The match continues unchanged.
     #[error("the target host of the migration has failed")]
     MigrationTargetFailed,
+    /// A repair replaced the other member during a rebalancing move, which is then withdrawn.
+    #[error("the other member was replaced during the migration")]
+    MigrationSuperseded,
     /// The written files could not be saved, for this reason.
     #[error("cannot save the written files: {0}")]
     ExportFailed(String),

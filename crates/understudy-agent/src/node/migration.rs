@@ -62,12 +62,12 @@ impl Node {
         self.migrate_until(id, target_host, std::future::pending()).await
     }
 
-    /// Does the same, and withdraws the request when `target_failure` completes.
+    /// Does the same, and withdraws the request when `withdrawal` returns the reason.
     pub(super) async fn migrate_until(
         &self,
         id: MatchId,
         target_host: Option<String>,
-        target_failure: impl Future<Output = ()> + Send + 'static,
+        withdrawal: impl Future<Output = CommandError> + Send + 'static,
     ) -> Result<(), CommandError> {
         let mailbox = self.host.get_mailbox(id);
         let (replica, removal) = mailbox
@@ -86,7 +86,7 @@ impl Node {
             let result = tokio::select! {
                 _ = removal => Ok(()),
                 () = tokio::time::sleep(MIGRATION_TIMEOUT) => Err(CommandError::MigrationTimeout),
-                () = target_failure => Err(CommandError::MigrationTargetFailed),
+                error = withdrawal => Err(error),
             };
             host.get_mailbox(id)
                 .send_command(Command::Event(replica, ReplicaEvent::CancelMigration))

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::{MovableMember, RebalanceAdvice};
+use understudy_core::placement::MovableMember;
 use understudy_core::replica::Role;
-use understudy_protocol::ids::MatchId;
+use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::records::HostIdentity;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
 use crate::shard::{Slot, collect_from_replicas};
 
-const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The number of matches that are skipped because their move timed out, since placement would
 /// otherwise advise the same move again. On overflow the oldest gets another attempt.
@@ -43,7 +44,9 @@ impl Node {
                 members.into_iter().flatten().filter(|(id, _)| !skipped_ids.contains(id)).unzip();
             if let Some(advice) = membership.advise_rebalance(&members) {
                 let id = match_ids[advice.member_index];
-                if let Err(error) = self.follow_advice(id, advice).await {
+                if let Err(error) =
+                    self.move_member(id, members[advice.member_index].peer, advice.target).await
+                {
                     tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
                     if matches!(error, CommandError::MigrationTimeout) {
                         skipped_ids.push_front(id);
@@ -55,20 +58,29 @@ impl Node {
         }
     }
 
-    async fn follow_advice(
+    /// Withdraws the move if `target` fails, or if the other member is no longer on `peer`.
+    async fn move_member(
         &self,
         id: MatchId,
-        advice: RebalanceAdvice,
+        peer: AgentId,
+        target: HostIdentity,
     ) -> Result<(), CommandError> {
-        let RebalanceAdvice { target, is_role_change, .. } = advice;
-        let membership = self.host.membership.clone();
-        let target_failure = async move {
-            while membership.get_health(target.agent) != PeerHealth::Failed {
-                tokio::time::sleep(TARGET_POLL_INTERVAL).await;
+        let host = self.host.clone();
+        let withdrawal = async move {
+            while host.membership.get_health(target.agent) != PeerHealth::Failed {
+                tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
+                let has_other_peer = host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                    slots
+                        .filter_map(|slot| slot.replica.get_peer())
+                        .any(|other| other.host.agent != peer)
+                });
+                if has_other_peer.await {
+                    return CommandError::MigrationSuperseded;
+                }
             }
+            CommandError::MigrationTargetFailed
         };
-        // Without a name, a spare that has just moved is followed instead of being copied back.
-        let target_host = (!is_role_change).then_some(target.name);
-        self.migrate_until(id, target_host, target_failure).await
+        // Even the spare is named, or the other member would choose another host if it failed.
+        self.migrate_until(id, Some(target.name), withdrawal).await
     }
 }
