@@ -176,4 +176,21 @@ fn init_creates_a_working_fleet_with_etcd_over_tls() {
         ["protected", "node-1", "node-2"].iter().all(|text| listing.contains(text)),
         "{listing}"
     );
+
+    let arguments = format!(
+        "cluster init --output-dir cluster --etcd https://{subnet}.9:12379 --gateway edge,{subnet}.3"
+    );
+    expect_success(&mut create_command(path, &arguments));
+    for secret in ["cluster.key", "operator.token"] {
+        assert!(!path.join("cluster/gateways/edge/credentials").join(secret).exists());
+    }
+    let mut gateway = create_command(path, "gateway --config cluster/gateways/edge/gateway.toml");
+    let _gateway = KillOnDrop(gateway.stderr(Stdio::null()).spawn().unwrap());
+    let arguments =
+        "match start --name second --udp 7000 --connect localhost:1 -- ./counter handling";
+    wait_until(|| create_command(path, arguments).output().unwrap().status.success(), TIMEOUT);
+    let mut curl = Command::new("curl");
+    curl.arg(format!("http://{subnet}.3:7404/metrics"));
+    let usage = "understudy_gateway_usage{resource=\"matches\"} 1\n";
+    wait_until(|| expect_success(&mut curl).contains(usage), TIMEOUT);
 }

@@ -9,6 +9,7 @@ mod gateway_cluster;
 mod hosts;
 mod isolation;
 mod outbound;
+mod player_addresses;
 mod proxied_match;
 mod redis;
 mod streams;

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io::ErrorKind;
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
@@ -170,6 +171,28 @@ async fn streams_and_datagrams_are_exact_across_host_deaths() {
         };
         timeout(TIMEOUT, async { tokio::join!(failure, transfers) }).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn no_byte_reaches_a_backend_while_the_match_has_no_backup() {
+    let fixture = Fixture::new("outbound-commit", 2).await;
+    let mut connection = fixture.start_match().await;
+    let testbed = &fixture.cluster.testbed;
+    let summary = testbed.wait_until_protected().await.unwrap().remove(0);
+    let backup_index = testbed.find_host(summary.backup.as_deref()).unwrap();
+    testbed.signal_host(backup_index, Signal::STOP).unwrap();
+    let is_stopped = async || {
+        let agent =
+            procfs::process::Process::new(testbed.get_agent_id(backup_index)?.as_raw_pid())?;
+        ensure!(agent.tasks()?.flatten().all(|task| task.stat().is_ok_and(|it| it.state == 'T')));
+        Ok(())
+    };
+    wait_until(is_stopped, TIMEOUT).await.unwrap();
+
+    let mut echo = std::pin::pin!(connection.verify_echo(b"uncommitted"));
+    assert!(timeout(Duration::from_millis(500), &mut echo).await.is_err());
+    testbed.signal_host(backup_index, Signal::CONT).unwrap();
+    timeout(TIMEOUT, echo).await.unwrap().unwrap();
 }
 
 #[tokio::test]
