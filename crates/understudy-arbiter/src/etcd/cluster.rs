@@ -41,9 +41,11 @@ const CHECK_DELAY: Duration = Duration::from_millis(50);
 const CHECK_INTERVAL: Duration = Duration::from_millis(225);
 /// Without an election, a request is resent only once it has taken this many times as long as a check.
 const CHECK_LATENCY_FACTOR: u32 = 4;
-/// The wait for a check, after which the request is resent, times the number of open attempts. It is
-/// also the least wait before the resend of a request that may be slow although a check is fast.
-const RESEND_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least wait before such a resend, if the request went to the leader, which the check proves to
+/// be alive, or if it is slow by nature.
+const SLOW_RESEND_DELAY: Duration = Duration::from_millis(500);
+/// The wait before a resend if no check succeeds. With half of it, a starved etcd may not recover.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The initial wait after as many failures as there are members. It doubles with each such round.
 const FAILURE_BACKOFF: Duration = Duration::from_millis(10);
@@ -173,14 +175,14 @@ impl Cluster {
             });
 
             let may_be_slow = is_leader || target == Target::Follower;
-            let resend_timeout = add_jitter(RESEND_TIMEOUT * attempts.len() as u32);
+            let resend_delay = if may_be_slow { SLOW_RESEND_DELAY } else { Duration::ZERO };
             if congestion.is_stalled(Instant::now()) {
                 shared.probe_request.notify_waiters();
             }
             let check = async {
                 sleep(send_delay).await;
                 let member = &self.members[other_index];
-                wait_for_loss(member, &shared.check_key, term, resend_timeout, may_be_slow).await
+                wait_for_loss(member, &shared.check_key, term, resend_delay).await
             };
             let (responder_index, request_term, result) = tokio::select! {
                 biased;
@@ -194,6 +196,11 @@ impl Cluster {
                     if new_term > term {
                         self.report_election(index, new_term).await;
                     }
+                    continue;
+                }
+                () = sleep(send_delay + add_jitter(RESEND_TIMEOUT)) => {
+                    shared.lock_route().record_failure(index);
+                    index = other_index;
                     continue;
                 }
             };
@@ -241,29 +248,19 @@ impl Cluster {
 }
 
 /// Returns the term of `member` once it shows that a request, which was sent to another member in
-/// `term`, is probably lost. Returns `term` if `member` shows nothing within `resend_timeout`.
-async fn wait_for_loss(
-    member: &Member,
-    key: &[u8],
-    term: u64,
-    resend_timeout: Duration,
-    may_be_slow: bool,
-) -> u64 {
-    let earliest_resend =
-        Instant::now() + if may_be_slow { resend_timeout } else { Duration::ZERO };
+/// `term`, is probably lost. Unless there is an election, that takes at least `resend_delay`.
+async fn wait_for_loss(member: &Member, key: &[u8], term: u64, resend_delay: Duration) -> u64 {
+    let started_at = Instant::now();
     sleep(add_jitter(CHECK_DELAY)).await;
     loop {
         let sent_at = Instant::now();
-        match timeout(resend_timeout, check_member(member, key)).await {
-            Ok(CheckResult::LeaderChanged) => return term + 1,
-            Ok(CheckResult::Serving { term: new_term }) if new_term > term => return new_term,
-            Ok(CheckResult::Serving { .. }) => {}
-            Ok(CheckResult::Failed) | Err(_) => {
-                sleep(resend_timeout.saturating_sub(sent_at.elapsed())).await;
-                return term;
-            }
+        match check_member(member, key).await {
+            CheckResult::LeaderChanged => return term + 1,
+            CheckResult::Serving { term: new_term } if new_term > term => return new_term,
+            CheckResult::Serving { .. } => {}
+            CheckResult::Failed => std::future::pending().await,
         }
-        let least_wait = earliest_resend.saturating_duration_since(Instant::now());
+        let least_wait = resend_delay.saturating_sub(started_at.elapsed());
         let wait = least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR);
         sleep(wait.min(CHECK_INTERVAL)).await;
         if wait <= CHECK_INTERVAL {
