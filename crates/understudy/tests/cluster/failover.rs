@@ -54,3 +54,11 @@ fn promises_hold_with_a_stopped_or_dead_spare() {
         .run_benchmark("faults --hosts 4 --matches 3 --seed 1 --kinds stale-spare,dead-spare");
     assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 2);
 }
+
+#[test]
+fn promises_hold_when_a_host_dies_while_the_disk_of_a_spare_hangs() {
+    let report = TestContext::acquire_context("hung-disk")
+        .run_benchmark("faults --hosts 5 --matches 4 --profile small --seed 1 --kinds hung-disk");
+    // The hang and the death each count.
+    assert_eq!(report["freeze"]["by_kind"]["hang"]["failure_count"], 2);
+}
