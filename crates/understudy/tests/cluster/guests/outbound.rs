@@ -221,6 +221,27 @@ async fn ticks_continue_while_a_backend_does_not_read_and_a_gateway_is_replaced(
 }
 
 #[tokio::test]
+async fn a_pause_of_the_gateway_keeps_a_connection_and_its_death_resets_it_at_both_ends() {
+    let fixture = Fixture::new("outbound-gateway-death", 2).await;
+    let mut connection = fixture.start_match().await;
+    fixture.cluster.add_gateway().await;
+    fixture.cluster.signal_gateway("gateway-1", Signal::STOP);
+    let pause = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        fixture.cluster.signal_gateway("gateway-1", Signal::CONT);
+    };
+    let (result, ()) = tokio::join!(timeout(TIMEOUT, connection.verify_echo(b"paused")), pause);
+    result.unwrap().unwrap();
+
+    fixture.cluster.signal_gateway("gateway-1", Signal::KILL);
+    let result = timeout(TIMEOUT, connection.0.read(&mut [0])).await.unwrap();
+    assert_eq!(result.unwrap_err().kind(), ErrorKind::ConnectionReset);
+    // The program connects again only after `ECONNRESET`.
+    let mut connection = fixture.accept_connection().await;
+    timeout(TIMEOUT, connection.verify_echo(b"through gateway-2")).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn check_reaches_a_backend_and_names_a_destination_that_is_not_allowed() {
     let context = TestContext::acquire_context("outbound-check");
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
