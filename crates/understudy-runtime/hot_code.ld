@@ -15,7 +15,7 @@ SECTIONS {
     *(.[rt]*Iterator8try_fold*)
     /* Threads, timers and the switch to the guest. */
     *(.[rt]*understudy_switch*) *(.[rt]*run_current_thread*) *(.[rt]*handle_syscall*) *(.[rt]*attempt_syscall*)
-   
+    *(.[rt]*11computation*) *(.[rt]*get_cpu_nanoseconds*) *libc.a:syscall.o(.text*)
     *(.[rt]*finish_syscall*) *(.[rt]*begin_wait*) *(.[rt]*forward_to_kernel*)
     *(.[rt]*apply_temporary_mask*) *(.[rt]*get_deliverable_mask*) *(.[rt]*find_moved_instruction*)
     *(.[rt]*get_next_timer*) *(.[rt]*get_current*) *(.[rt]*11wake_thread*) *(.[rt]*consume_slice*)

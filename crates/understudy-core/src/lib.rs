@@ -5,6 +5,7 @@ pub mod authority;
 pub mod clock;
 pub mod detector;
 pub mod digest;
+pub mod overload;
 pub mod placement;
 pub mod replica;
 pub mod session;

@@ -1,5 +1,5 @@
 // Before it listens, a server doubles its work until one run takes 10 ms, as password hashes are
-// calibrated. Afterwards computing takes no time. It runs only under the runtime.
+// calibrated. It runs only under the runtime.
 #include "check.h"
 
 #include <netinet/in.h>
@@ -18,5 +18,4 @@ int main(void) {
     }
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(4000)};
     CHECK(bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&address, sizeof address) == 0);
-    for (int round = 0; round < 8; round++) CHECK(measure_work(CLOCK_MONOTONIC, 1 << 24) < MILLISECOND);
 }

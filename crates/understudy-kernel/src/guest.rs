@@ -39,7 +39,7 @@ pub struct ProcessStatistics {
     pub stack_start: u64,
 }
 
-/// A file in `/proc/self` whose content only the runtime knows.
+/// A file in `/proc` whose content only the runtime knows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ProcessFile {
     /// `maps`.
@@ -54,6 +54,8 @@ pub enum ProcessFile {
     Environment,
     /// `auxv`.
     AuxiliaryVector,
+    /// `/proc/cpuinfo`.
+    Processor,
 }
 
 /// The guest process and its surroundings. Every answer must be a function of the log alone.
@@ -108,6 +110,9 @@ pub trait Guest {
 
     /// Returns the figures for `/proc`.
     fn get_process_statistics(&self) -> ProcessStatistics;
+
+    /// Returns the value of the CPU clock of `thread` in nanoseconds.
+    fn get_thread_cpu_time(&self, thread: ThreadId) -> u64;
 
     /// Returns the name of `thread`, padded with NUL bytes, or `None` if it has exited.
     fn find_thread_name(&mut self, thread: ThreadId) -> Option<&mut [u8; 16]>;

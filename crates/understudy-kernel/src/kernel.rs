@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use understudy_protocol::log::Event;
+use understudy_protocol::log::{Event, MachineVersion};
 use understudy_protocol::output::Output;
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::{GuestTime, WallTime};
@@ -34,6 +34,10 @@ const MAX_REPORT_COUNT: usize = 512;
 /// All descriptors, sockets and files of one match.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Kernel {
+    pub(crate) machine_version: MachineVersion,
+    pub(crate) start_time: GuestTime,
+    /// `None` until the program reads it.
+    pub(crate) boot_id: Option<[u8; 16]>,
     pub(crate) descriptors: Slab<Descriptor>,
     pub(crate) descriptor_limit: u32,
     pub(crate) files: Slab<OpenFile>,
@@ -57,12 +61,20 @@ pub struct Kernel {
 
 impl Kernel {
     /// Creates the kernel with descriptors 0 to 2 open and the home directory as working directory.
-    pub fn new(program: &ProgramSpec, wall_time: WallTime) -> Self {
+    pub fn new(
+        program: &ProgramSpec,
+        machine_version: MachineVersion,
+        start_time: GuestTime,
+        wall_time: WallTime,
+    ) -> Self {
         let mut kernel = Self {
+            machine_version,
+            start_time,
+            boot_id: None,
             descriptors: Slab::default(),
             descriptor_limit: MAX_DESCRIPTOR_COUNT,
             files: Slab::default(),
-            file_system: FileSystem::new(program, wall_time),
+            file_system: FileSystem::new(program, machine_version, wall_time),
             locks: Vec::new(),
             network: Network::new(&program.ports),
             waits: Waits::default(),
@@ -130,10 +142,7 @@ impl Kernel {
         let mut context = Context::new(self, guest);
         match *event {
             Event::Join { player, port, identity } => context.apply_join(player, port, identity),
-            Event::Destinations(ref destinations) => {
-                self.allow_destinations(destinations);
-                self.file_system.add_player_file(guest.get_wall_time());
-            }
+            Event::Destinations(ref destinations) => self.allow_destinations(destinations),
             Event::Input { player, payload } if context.kernel.is_gateway(player) => {
                 context.apply_gateway_frame(player, payload)
             }

@@ -12,7 +12,7 @@ use crate::open_file::{FileId, NodeFile, Object, OpenFile};
 use crate::readiness::{ERROR, HANGUP, READABLE, STATE_CHANGE, WRITABLE, select_events};
 
 const DEFAULT_CAPACITY: usize = 64 << 10;
-const MAX_CAPACITY: usize = 1 << 20;
+pub(crate) const MAX_CAPACITY: usize = 1 << 20;
 
 /// Opening a FIFO never blocks. Instead, blocking I/O waits for the other end to be opened.
 #[derive(Debug, Serialize, Deserialize)]

@@ -87,7 +87,7 @@ impl Context<'_> {
             Object::Epoll(_) => Err(EINVAL),
             Object::Node(_) => match self.kernel.file_system.nodes[file.node].kind {
                 NodeKind::Regular(_) => self.read_regular_file(id, buffers, offset),
-                NodeKind::Generated(index) => self.read_generated_file(id, index, buffers, offset),
+                NodeKind::Generated(file) => self.read_generated_file(id, file, buffers, offset),
                 NodeKind::ThreadName(thread) => self.read_thread_name(id, thread, buffers, offset),
                 NodeKind::Pipe(_) => self.read_pipe(id, buffers),
                 NodeKind::Device(device) => self.read_device(id, device, buffers),

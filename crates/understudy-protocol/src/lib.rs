@@ -5,6 +5,7 @@
 
 pub mod codec;
 pub mod compatibility;
+pub mod computation;
 pub mod destination;
 pub mod files;
 pub mod gateway;
@@ -12,6 +13,7 @@ pub mod heartbeat;
 pub mod ids;
 pub mod log;
 pub mod output;
+pub mod overload;
 pub mod peer;
 pub mod player;
 pub mod prefetch;

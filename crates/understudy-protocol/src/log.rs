@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix, encode_into};
+use crate::computation::CostUpdate;
 use crate::destination::Destination;
 use crate::files::{ContentReference, FileResult};
 use crate::ids::{PlayerIndex, SignalId, Step};
@@ -20,13 +21,29 @@ pub const MAX_RECORD_BYTES: usize = 8 << 20;
 pub struct RecordHeader {
     /// The index of the record.
     pub step: Step,
-    /// The monotonic clock sample. It never decreases, and never passes the `next_timer` of the
+    /// The monotonic clock sample. It never decreases, and never passes the time limit of the
     /// preceding step. Every timer at or before this time fires.
     pub time: GuestTime,
     /// The wall clock at `time`.
     pub wall_time: WallTime,
     /// Whether `time` lags real time noticeably. A busy-wait then advances the clock faster.
     pub is_late: bool,
+}
+
+/// The behaviour of the virtual machine. A recording replays on the version that it was made with, so a
+/// change that a program can observe needs a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum MachineVersion {
+    /// That of release 0.1.0, on which computing takes no time.
+    First,
+    /// Clocks advance with computation, threads have CPU clocks, and `/proc`, `/sys` and `TCP_INFO`
+    /// describe the CPU and the network.
+    Second,
+}
+
+impl MachineVersion {
+    /// The version of new matches.
+    pub const CURRENT: Self = Self::Second;
 }
 
 /// One nondeterministic fact that enters a match. Recordings store the index of the variant, so new
@@ -102,6 +119,10 @@ pub enum Event<'a> {
     /// The destinations to which the program may connect. It follows [`Self::Start`] in step 1, except in
     /// recordings of release 0.1.0.
     Destinations(Vec<Destination>),
+    /// The machine that the program sees. It follows [`Self::Start`] in step 1, unless it is the first.
+    MachineVersion(MachineVersion),
+    /// What the primary has measured of the computation of the preceding steps.
+    CostUpdate(Box<CostUpdate>),
 }
 
 /// A borrowed, encoded record with its decoded header.
@@ -122,6 +143,16 @@ impl<'a> Record<'a> {
     /// Returns the events in log order.
     pub fn iterate_events(&self) -> SequenceDecoder<'a, Event<'a>> {
         SequenceDecoder::new(self.events)
+    }
+
+    /// Returns the machine version, if this is the record of step 1.
+    pub fn get_machine_version(&self) -> MachineVersion {
+        let version = self.iterate_events().map_while(Result::ok).find_map(|event| match event {
+            Event::MachineVersion(version) => Some(version),
+            Event::Destinations(_) => Some(MachineVersion::Second),
+            _ => None,
+        });
+        version.unwrap_or(MachineVersion::First)
     }
 
     /// Returns the content that the record refers to. An agent logs a file result as the first event.

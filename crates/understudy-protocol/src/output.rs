@@ -1,11 +1,12 @@
 //! Step outputs: what a match process reports after it has run one record.
 //!
 //! A step output is an encoded [`StepStatus`] followed by any number of encoded [`Output`]s. Replicas
-//! in exact step produce the same output bytes.
+//! in exact step produce the same bytes, except for [`StepStatus::measurement`].
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, SequenceDecoder, decode_prefix};
+use crate::computation::StepMeasurement;
 use crate::destination::FailureCause;
 use crate::files::FileRequest;
 use crate::ids::{PlayerIndex, Step};
@@ -15,6 +16,9 @@ use crate::time::GuestTime;
 /// The largest encoded step output. A process that approaches it ends the step early, with a
 /// `next_timer` that is already due.
 pub const MAX_STEP_OUTPUT_BYTES: usize = 8 << 20;
+
+/// The bound on [`Output::Unreachable`] in a match. Further ports are not reported.
+pub const MAX_UNREACHABLE_PORT_COUNT: usize = 8;
 
 /// What a match process waits for after a step.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,17 @@ pub struct StepStatus {
     pub was_preempted: bool,
     /// How the process ended. Later records are accepted and produce no output.
     pub exit_status: Option<ExitStatus>,
+    /// The CPU time of the step on this host.
+    pub measurement: StepMeasurement,
+}
+
+impl StepStatus {
+    /// Returns the latest time that the next record may have: the next timer, or for a clock read that
+    /// has ended the step, the time until which the step has computed.
+    pub fn get_time_limit(&self) -> Option<GuestTime> {
+        let uncharged_nanoseconds = self.measurement.uncharged_nanoseconds;
+        self.next_timer.map(|timer| GuestTime(timer.0.saturating_add(uncharged_nanoseconds)))
+    }
 }
 
 /// A standard stream of the program.
@@ -100,6 +115,8 @@ pub enum Output<'a> {
         /// The cause.
         cause: FailureCause,
     },
+    /// The program waits for traffic from outside on this port, which is not declared.
+    Unreachable(Port),
 }
 
 /// A borrowed, encoded step output with its decoded status.
@@ -114,7 +131,8 @@ pub struct StepOutput<'a> {
 impl<'a> StepOutput<'a> {
     /// Decodes the status of the step output in `bytes`.
     pub fn decode_bytes(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let (status, encoded_outputs) = decode_prefix(bytes)?;
+        let (mut status, encoded_outputs) = decode_prefix::<StepStatus>(bytes)?;
+        status.measurement.truncate_lists();
         Ok(Self { status, encoded_outputs })
     }
 

@@ -13,9 +13,9 @@ pub const SYSCALL_NANOSECONDS: u64 = 1_000;
 
 const WORKING_READ_NANOSECONDS: u64 = 50;
 const WAITING_READ_NANOSECONDS: u64 = 1_000;
-/// One vDSO read in this many costs [`LONG_READ_NANOSECONDS`] more. Computing takes no virtual time,
-/// so a calibration loop that doubles its work until it measures a microsecond, as .NET has, would
-/// otherwise never end. The period is odd, so that it hits the reads that end a measurement too.
+/// One vDSO read in this many costs [`LONG_READ_NANOSECONDS`] more. Short computations take no virtual
+/// time, so a calibration loop that doubles its work until it measures a microsecond, as .NET has, would
+/// otherwise grow too long. The period is odd, so that it hits the reads that end a measurement too.
 pub const LONG_READ_PERIOD: u64 = 7;
 pub const LONG_READ_NANOSECONDS: u64 = 1_050;
 /// What long reads add to the mean cost of a read.
@@ -27,6 +27,9 @@ const WAITING_THRESHOLD_NANOSECONDS: u64 =
 /// The cost of a round of a polling loop is this much times the number of earlier rounds.
 const ROUND_GROWTH_NANOSECONDS: u64 = 250;
 const MAX_ROUND_NANOSECONDS: u64 = 16_000;
+
+/// The rounds after which a thread counts as waiting for a descriptor.
+const POLLING_ROUND_COUNT: u64 = 3;
 
 /// The bound on the scale: a round costs 2 ms at most.
 const MAX_SCALE_EXPONENT: u32 = 7;
@@ -54,6 +57,11 @@ impl BusyWait {
     /// Returns whether the thread appears to wait for the clock.
     pub fn is_waiting_for_clock(&self) -> bool {
         self.read_nanoseconds >= WAITING_THRESHOLD_NANOSECONDS
+    }
+
+    /// Returns whether the thread appears to wait for a descriptor.
+    pub fn is_polling(&self) -> bool {
+        self.round_count >= POLLING_ROUND_COUNT
     }
 
     /// Returns the cost of the next clock read.

@@ -1,10 +1,12 @@
 //! The clocks of the guest.
 //!
-//! Time is the sample of the current record, plus a deterministic cost for each syscall and clock
-//! read since. It never depends on how long guest code really ran.
+//! Time is the sample of the current record, plus a fixed cost for each syscall and clock read since,
+//! plus the logged estimates of computation. It never depends on how long guest code ran on this host.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::Errno;
+use understudy_kernel::{Errno, ThreadId};
 use understudy_protocol::log::RecordHeader;
 use understudy_protocol::time::GuestTime;
 
@@ -19,13 +21,15 @@ pub const MIN_SLEEP_NANOSECONDS: u64 = 50_000;
 pub enum ClockKind {
     Monotonic,
     Wall,
-    /// The CPU time of the process, which also stands for that of each thread.
+    /// The CPU time of the process.
     Cpu,
+    /// The CPU time of a thread.
+    ThreadCpu(ThreadId),
 }
 
 impl ClockKind {
-    /// Returns the clock with the `clockid_t` value `clock_id`.
-    pub fn from_id(clock_id: u64) -> Result<Self, Errno> {
+    /// Returns the clock with the `clockid_t` value `clock_id`, as the thread `caller` names it.
+    pub fn from_id(clock_id: u64, caller: ThreadId) -> Result<Self, Errno> {
         match clock_id as i32 {
             libc::CLOCK_REALTIME
             | libc::CLOCK_REALTIME_COARSE
@@ -36,11 +40,21 @@ impl ClockKind {
             | libc::CLOCK_MONOTONIC_COARSE
             | libc::CLOCK_BOOTTIME
             | libc::CLOCK_BOOTTIME_ALARM => Ok(Self::Monotonic),
-            libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => Ok(Self::Cpu),
-            // A negative id names the CPU clock of a process or thread, or with 3 a descriptor.
-            id if id < 0 && id & 3 != 3 => Ok(Self::Cpu),
+            libc::CLOCK_PROCESS_CPUTIME_ID => Ok(Self::Cpu),
+            libc::CLOCK_THREAD_CPUTIME_ID => Ok(Self::ThreadCpu(caller)),
+            // A negative id names a CPU clock, or with 3 a descriptor. Bit 2 selects a thread, and the
+            // higher bits are the complement of its id.
+            id if id < 0 && id & 3 != 3 => Ok(match (id & 4 != 0, !(id >> 3) as ThreadId) {
+                (false, _) => Self::Cpu,
+                (true, 0) => Self::ThreadCpu(caller),
+                (true, thread) => Self::ThreadCpu(thread),
+            }),
             _ => Err(Errno(libc::EINVAL)),
         }
+    }
+
+    pub fn counts_cpu_time(self) -> bool {
+        matches!(self, Self::Cpu | Self::ThreadCpu(_))
     }
 }
 
@@ -66,6 +80,10 @@ pub struct Clock {
     /// The wall time minus the monotonic time, modulo 2^64.
     wall_offset: u64,
     cpu_nanoseconds: u64,
+    /// The thread that costs are charged to, and its CPU time.
+    running_thread: (ThreadId, u64),
+    /// The CPU times of the other threads. The entry of the running thread is outdated.
+    thread_times: BTreeMap<ThreadId, u64>,
 }
 
 impl Clock {
@@ -99,18 +117,42 @@ impl Clock {
             ClockKind::Monotonic => self.now.0,
             ClockKind::Wall => self.now.0.wrapping_add(self.wall_offset),
             ClockKind::Cpu => self.cpu_nanoseconds,
+            ClockKind::ThreadCpu(id) if id == self.running_thread.0 => self.running_thread.1,
+            ClockKind::ThreadCpu(id) => self.thread_times.get(&id).copied().unwrap_or(0),
         }
     }
 
     /// Advances every clock by the cost of work that the guest did.
     pub fn add_cost(&mut self, nanoseconds: u64) {
         self.now.0 = self.now.0.saturating_add(nanoseconds);
-        self.cpu_nanoseconds += nanoseconds;
+        self.add_computation(Some(self.running_thread.0), nanoseconds);
     }
 
-    /// Advances the CPU clock alone.
-    pub fn add_computation(&mut self, nanoseconds: u64) {
-        self.cpu_nanoseconds += nanoseconds;
+    /// Advances only the CPU clocks of the process and of `thread`.
+    pub fn add_computation(&mut self, thread: Option<ThreadId>, nanoseconds: u64) {
+        self.cpu_nanoseconds = self.cpu_nanoseconds.saturating_add(nanoseconds);
+        let thread_time = match thread {
+            Some(id) if id == self.running_thread.0 => &mut self.running_thread.1,
+            Some(id) => self.thread_times.entry(id).or_default(),
+            None => return,
+        };
+        *thread_time = thread_time.saturating_add(nanoseconds);
+    }
+
+    pub fn get_running_thread(&self) -> ThreadId {
+        self.running_thread.0
+    }
+
+    /// Charges later costs to the thread `id`.
+    pub fn switch_thread(&mut self, id: ThreadId) {
+        let next = (id, self.get_value(ClockKind::ThreadCpu(id)));
+        let (previous_id, nanoseconds) = std::mem::replace(&mut self.running_thread, next);
+        self.thread_times.insert(previous_id, nanoseconds);
+    }
+
+    /// Drops the CPU clocks of the threads for which `is_live` is false.
+    pub fn retain_threads(&mut self, mut is_live: impl FnMut(ThreadId) -> bool) {
+        self.thread_times.retain(|&id, _| is_live(id));
     }
 
     /// Advances to `time` without work.
@@ -132,7 +174,7 @@ impl Clock {
     /// Returns when `deadline` passes if no thread runs until then.
     pub fn get_expiry(&self, deadline: Deadline) -> Option<GuestTime> {
         let remaining = self.get_remaining(deadline);
-        (deadline.clock != ClockKind::Cpu || remaining == 0)
+        (!deadline.clock.counts_cpu_time() || remaining == 0)
             .then_some(GuestTime(self.now.0.saturating_add(remaining)))
     }
 }

@@ -4,18 +4,19 @@ use understudy_kernel::identity::PARENT_PROCESS_ID;
 use understudy_kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
 use understudy_protocol::codec::{DecodeError, SequenceDecoder};
 use understudy_protocol::files::FileRequest;
-use understudy_protocol::log::{Event, Record};
+use understudy_protocol::log::{Event, MachineVersion, Record};
 use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, Output, StepStatus};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::GuestTime;
 
 use crate::busy_wait::SYSCALL_NANOSECONDS;
+use crate::computation::profiler::Profiler;
 use crate::memory::{AddressSpace, ContentSource};
 use crate::process::{StepResult, Task};
 use crate::signals::{MAX_SIGNAL, SignalRecord};
 
-/// How far the clock may run ahead of the record's sample. Then the step ends with a timer at the
-/// current time, which turns a busy-wait into a sleep and lets inputs in.
+/// How far the clock may run ahead of the record's sample, beyond charged computation. Then the step ends
+/// with a timer at the current time, which turns a busy-wait into a sleep and lets inputs in.
 const MAX_LEAD_NANOSECONDS: u64 = 1_000_000;
 
 /// A sleep of at most this length ends within the step, as far as the lead allows. A step costs more
@@ -33,6 +34,7 @@ pub struct Executor<'a> {
     pub memory: &'a mut AddressSpace,
     pub content: &'a mut dyn ContentSource,
     pub outputs: &'a mut Vec<u8>,
+    pub profiler: &'a mut Profiler,
     /// The request that suspends the process until the next step.
     pub file_request: Option<FileRequest>,
     pub was_preempted: bool,
@@ -45,8 +47,18 @@ impl<'a> Executor<'a> {
         memory: &'a mut AddressSpace,
         content: &'a mut dyn ContentSource,
         outputs: &'a mut Vec<u8>,
+        profiler: &'a mut Profiler,
     ) -> Self {
-        Self { kernel, task, memory, content, outputs, file_request: None, was_preempted: false }
+        Self {
+            kernel,
+            task,
+            memory,
+            content,
+            outputs,
+            profiler,
+            file_request: None,
+            was_preempted: false,
+        }
     }
 
     pub fn get_kernel(&mut self) -> &mut Kernel {
@@ -65,10 +77,14 @@ impl<'a> Executor<'a> {
         let mut status = StepStatus { step: record.header.step, ..StepStatus::default() };
         let mut wants_memory_digest = false;
         if self.task.exit_status.is_none() {
-            if std::mem::take(&mut self.task.start_up.is_sample_requested) {
-                // The thread has computed until this sample, which its CPU clock shows too.
+            self.profiler.begin_step();
+            self.evaluate_sample(&record.header);
+            if std::mem::take(&mut self.task.start_up.is_sample_requested)
+                && self.task.machine_version == MachineVersion::First
+            {
+                // The thread has computed until this sample, and no cost update says so.
                 let elapsed = record.header.time.0.saturating_sub(self.task.clock.get_time().0);
-                self.task.clock.add_computation(elapsed);
+                self.task.clock.add_computation(None, elapsed);
             }
             self.task.start_up.is_active = false;
             self.task.clock.begin_step(&record.header);
@@ -81,15 +97,18 @@ impl<'a> Executor<'a> {
                 match event? {
                     Event::DigestMemory => wants_memory_digest = true,
                     Event::StartUp => self.task.start_up.is_active = true,
+                    Event::CostUpdate(update) => self.apply_cost_update(&update),
                     Event::Signal(signal) => self.receive_signal(signal.into()),
                     event => self.call_kernel(|kernel, guest| kernel.apply_event(guest, &event)),
                 }
             }
+            self.begin_computation();
             self.load_first_program();
             (status.next_timer, status.wakes_on_input) =
                 self.run_threads(&mut status.has_early_update);
             self.close_guards();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
+            status.measurement = self.finish_computation();
         }
         status.file_request = self.file_request;
         status.wants_clock_sample = self.task.start_up.is_sample_requested;
@@ -118,13 +137,14 @@ impl<'a> Executor<'a> {
             // With a timer at the current time, the clocks stand still until the next step.
             if self.file_request.is_some()
                 || self.was_preempted
+                || self.task.computation.is_sample_requested()
                 || self.outputs.len() - initial_output_bytes >= MAX_OUTPUT_BYTES
             {
                 return (Some(now), false);
             }
             let next_timer = self.wake_threads();
             if self.task.threads.can_progress() {
-                if self.task.clock.get_lead(now) > MAX_LEAD_NANOSECONDS {
+                if self.is_too_far_ahead(now) {
                     self.task.is_waiting_for_real_time = true;
                     return (Some(now), false);
                 }
@@ -133,7 +153,7 @@ impl<'a> Executor<'a> {
             }
             if let Some(timer) = next_timer
                 && timer.0.saturating_sub(now.0) <= MAX_SKIPPED_SLEEP_NANOSECONDS
-                && self.task.clock.get_lead(timer) <= MAX_LEAD_NANOSECONDS
+                && !self.is_too_far_ahead(timer)
             {
                 if !std::mem::replace(&mut has_skipped_sleep, true) {
                     *has_early_update = SequenceDecoder::new(self.outputs)
@@ -150,6 +170,12 @@ impl<'a> Executor<'a> {
                 "the program hung: a thread spins, and no other can ever run".into(),
             );
         }
+    }
+
+    /// Returns whether the clock must not reach `time` in this step.
+    fn is_too_far_ahead(&self, time: GuestTime) -> bool {
+        self.task.clock.get_lead(time)
+            > MAX_LEAD_NANOSECONDS + self.task.computation.get_allowed_lead()
     }
 
     /// Fires the timers that are due and makes woken threads runnable. Returns the next timer.

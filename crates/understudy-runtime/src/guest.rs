@@ -15,6 +15,7 @@ use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
 
 use crate::clock::ClockKind;
+use crate::cpu::description::format_processor;
 use crate::executor::Executor;
 use crate::memory::{Backing, GUEST_END, Protection, Region, RegionKind, STORE_START};
 use crate::signals::SignalRecord;
@@ -118,6 +119,10 @@ impl Guest for Executor<'_> {
         }
     }
 
+    fn get_thread_cpu_time(&self, thread: u32) -> u64 {
+        self.task.clock.get_value(ClockKind::ThreadCpu(thread))
+    }
+
     fn find_thread_name(&mut self, thread: u32) -> Option<&mut [u8; 16]> {
         self.task.threads.find_thread(thread).map(|thread| &mut thread.name)
     }
@@ -133,6 +138,7 @@ impl Guest for Executor<'_> {
             ProcessFile::DetailedMaps => {
                 self.memory.iterate_regions().flat_map(format_region_details).collect()
             }
+            ProcessFile::Processor => format_processor().into(),
             ProcessFile::Limits => self.task.attributes.format_limits().into(),
             ProcessFile::CommandLine => read_range(&stack.arguments),
             ProcessFile::Environment => read_range(&stack.environment),

@@ -4,6 +4,7 @@
 mod busy_wait;
 mod clock;
 mod code;
+mod computation;
 mod content;
 mod cpu;
 mod executor;

@@ -6,13 +6,15 @@ use serde::{Deserialize, Serialize};
 use understudy_kernel::{FileHandle, Kernel, WrittenEntry};
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::Step;
-use understudy_protocol::log::{Event, Record};
+use understudy_protocol::log::{Event, MachineVersion, Record};
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 
 use crate::clock::Clock;
 use crate::code::CodePatches;
+use crate::computation::Computation;
+use crate::computation::profiler::Profiler;
 use crate::cpu::cpuid::{HostCpu, get_host_cpu};
 use crate::executor::Executor;
 use crate::futex::Futexes;
@@ -50,6 +52,7 @@ pub struct StepResult {
 pub struct Task {
     /// The program, until it is loaded. Loading takes a step for each file request.
     pub unloaded_program: Option<Box<ProgramSpec>>,
+    pub machine_version: MachineVersion,
     pub image: Image,
     pub code: CodePatches,
     pub threads: Scheduler,
@@ -58,6 +61,7 @@ pub struct Task {
     /// Whether the kernel has yet to learn of a signal that only a signal descriptor can take.
     pub has_new_blocked_signal: bool,
     pub clock: Clock,
+    pub computation: Computation,
     /// Whether the last step ended because the clock had run ahead of its sample.
     pub is_waiting_for_real_time: bool,
     pub start_up: StartUp,
@@ -76,6 +80,9 @@ pub struct Process {
     pub memory: AddressSpace,
     /// `None` before step 1.
     program: Option<Box<(Kernel, Task)>>,
+    /// The measurements of this host, which a snapshot omits.
+    #[serde(skip)]
+    profiler: Profiler,
 }
 
 impl Process {
@@ -105,8 +112,15 @@ impl Process {
         }
         self.step = actual;
         let (kernel, task) = self.program.as_deref_mut().ok_or(ProcessError::MissingStart)?;
-        Ok(Executor::new(Some(kernel), task, &mut self.memory, content, outputs)
-            .run_step(record)?)
+        Ok(Executor::new(
+            Some(kernel),
+            task,
+            &mut self.memory,
+            content,
+            outputs,
+            &mut self.profiler,
+        )
+        .run_step(record)?)
     }
 
     /// Adds the memory that the next step will probably touch to `list`.
@@ -124,8 +138,11 @@ impl Process {
             return Err(ProcessError::MissingStart);
         };
         self.memory = AddressSpace::new(program.memory_limit_bytes);
-        let kernel = Kernel::new(&program, record.header.wall_time);
+        let machine_version = record.get_machine_version();
+        let kernel =
+            Kernel::new(&program, machine_version, record.header.time, record.header.wall_time);
         let task = Task {
+            machine_version,
             image: Image::default(),
             code: CodePatches::default(),
             threads: Scheduler::default(),
@@ -133,6 +150,7 @@ impl Process {
             signals: ProcessSignals::default(),
             has_new_blocked_signal: false,
             clock: Clock::default(),
+            computation: Computation::new(machine_version > MachineVersion::First),
             is_waiting_for_real_time: false,
             start_up: StartUp::default(),
             timers: Timers::default(),
@@ -175,7 +193,8 @@ impl Process {
     ) -> usize {
         let Some((kernel, task)) = self.program.as_deref_mut() else { return 0 };
         let mut outputs = Vec::new();
-        let mut guest = Executor::new(None, task, &mut self.memory, content, &mut outputs);
+        let mut guest =
+            Executor::new(None, task, &mut self.memory, content, &mut outputs, &mut self.profiler);
         kernel.read_file(&mut guest, file, offset, buffer)
     }
 }

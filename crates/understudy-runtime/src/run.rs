@@ -46,6 +46,8 @@ enum Stop {
 
 impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
+        self.switch_segment();
+        self.profiler.has_run_guest = true;
         if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
             self.task.threads.record_progress();
             return self.resume_wait(wait);
@@ -56,12 +58,15 @@ impl Executor<'_> {
         }
 
         let read_cost = self.task.threads.get_current().busy_wait.get_read_cost();
-        let traps_reads = self.task.start_up.covers_reads();
-        let clock_page = vdso::publish_clock(&self.task.clock, read_cost, traps_reads);
+        let plan = self.plan_clock_reads();
+        let read_cost = read_cost + plan.estimate_nanoseconds;
+        let clock_page = vdso::publish_clock(&self.task.clock, read_cost, plan.max_read_count);
         let stop = self.run_until_stop();
+        let (read_count, read_nanoseconds) = clock_page.count_reads();
+        let computed_nanoseconds = (read_count * plan.estimate_nanoseconds).min(read_nanoseconds);
+        self.record_batched_reads(read_count, computed_nanoseconds);
         let thread = self.task.threads.get_current_mut();
-        let read_nanoseconds = clock_page.get_consumed_nanoseconds();
-        thread.busy_wait.record_reads(read_nanoseconds);
+        thread.busy_wait.record_reads(read_nanoseconds - computed_nanoseconds);
         self.task.clock.add_cost(read_nanoseconds);
 
         match stop {
@@ -201,14 +206,25 @@ impl Executor<'_> {
             [registers.rax, registers.rbx, registers.rcx, registers.rdx] = values.map(u64::from);
             return;
         }
-        // The counter runs at 1 GHz.
-        self.task.clock.add_cost(COUNTER_READ_NANOSECONDS);
-        let counter = self.task.clock.get_value(ClockKind::Monotonic);
-        (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
         if instruction == TrappedInstruction::Rdtscp {
             registers.rcx = 0;
         }
-        self.task.threads.consume_slice();
+        match self.charge_clock_read(false) {
+            true => self.finish_counter_read(),
+            false => self.task.threads.defer_current(WaitKind::CounterSample),
+        }
+    }
+
+    /// Returns the time stamp counter, which runs at 1 GHz, to the current thread.
+    pub fn finish_counter_read(&mut self) {
+        self.task.clock.add_cost(COUNTER_READ_NANOSECONDS);
+        let counter = self.task.clock.get_value(ClockKind::Monotonic);
+        let registers = &mut self.task.threads.get_current_mut().context.registers;
+        (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
+        match self.task.computation.take_slice_end() {
+            true => self.task.threads.yield_current(),
+            false => self.task.threads.consume_slice(),
+        }
     }
 
     /// Replaces the details of `fault` that depend on the host.

@@ -71,8 +71,9 @@ pub fn bind_to_agent() -> io::Result<()> {
 pub fn confine_process() -> Result<(), Box<dyn Error>> {
     let private_wake = (libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG) as u64;
     let advice = [libc::MADV_DONTNEED as u64, libc::MADV_POPULATE_WRITE as u64];
-    let restricted_syscalls: [(i64, u8, &[u64]); 5] = [
+    let restricted_syscalls: [(i64, u8, &[u64]); 6] = [
         (libc::SYS_arch_prctl, 0, &[ARCH_SET_CPUID]),
+        (libc::SYS_clock_gettime, 0, &[libc::CLOCK_THREAD_CPUTIME_ID as u64]),
         (libc::SYS_futex, 1, &[libc::FUTEX_WAIT as u64, private_wake]),
         (libc::SYS_ioctl, 1, &TRACKER_IOCTLS),
         (libc::SYS_madvise, 2, &advice),

@@ -1,13 +1,12 @@
 //! Real time for the clock reads of a program that does not listen yet.
 //!
-//! Computing takes no virtual time, so a loop that doubles its work until it measures milliseconds
-//! would never end. During the start-up there is no tick to skip, so a clock read can end the step, and
+//! Estimates describe work that recurs, so they cannot serve a loop that doubles its work until it
+//! measures milliseconds. During the start-up there is no tick to skip, so a clock read can end the step, and
 //! then returns the real time in the next record.
 
 use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
-use crate::threads::{Wait, WaitKind};
 
 /// The reads that are covered. Half of them cost a step, so this bounds the delay of the start.
 const MAX_READ_COUNT: u32 = 4_096;
@@ -41,10 +40,6 @@ impl Executor<'_> {
         let start_up = &mut self.task.start_up;
         start_up.read_count += 1;
         start_up.is_sample_requested = start_up.read_count.wrapping_mul(GOLDEN_RATIO) >> 31 == 1;
-        if start_up.is_sample_requested {
-            let wait = Wait { kind: WaitKind::NextRecord, deadline: None };
-            self.task.threads.get_current_mut().wait = Some(wait);
-        }
         start_up.is_sample_requested
     }
 }

@@ -13,6 +13,7 @@ use understudy_protocol::time::GuestTime;
 
 use crate::busy_wait::BusyWait;
 use crate::clock::Deadline;
+use crate::computation::ReadHistory;
 use crate::cpu::Context;
 use crate::signals::ThreadSignals;
 
@@ -33,6 +34,8 @@ pub enum WaitKind {
     /// A file result or a clock sample. The syscall is repeated in the next step, and no signal
     /// interrupts it.
     NextRecord,
+    /// The clock sample for `rdtsc` or `rdtscp`. The thread is not in a syscall.
+    CounterSample,
     /// A futex wake-up.
     Futex,
     /// The ownership of a priority-inheritance futex.
@@ -59,6 +62,7 @@ pub struct Thread {
     pub wait: Option<Wait>,
     pub signals: ThreadSignals,
     pub busy_wait: BusyWait,
+    pub read_history: ReadHistory,
     /// The number of instructions in the memory spin at which the thread stopped.
     pub spin_length: Option<usize>,
     /// The preemptions since the last syscall.
@@ -131,6 +135,7 @@ impl Scheduler {
                 wait: None,
                 signals,
                 busy_wait: BusyWait::default(),
+                read_history: ReadHistory::default(),
                 spin_length: None,
                 preemption_count: 0,
                 clear_child_tid: 0,
@@ -218,6 +223,11 @@ impl Scheduler {
         if self.slice_syscall_count >= SLICE_SYSCALL_COUNT {
             self.yield_current();
         }
+    }
+
+    /// Makes the current thread finish a wait of `kind` when it next runs. It stays runnable.
+    pub fn defer_current(&mut self, kind: WaitKind) {
+        self.get_current_mut().wait = Some(Wait { kind, deadline: None });
     }
 
     /// Suspends the current thread until it is woken, at `wake_time` at the latest.

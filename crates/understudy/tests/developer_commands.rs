@@ -54,6 +54,22 @@ const ECHO_SERVER: &str = r#"
         sendto(descriptor, buffer, 16, 0, (void *)&address, length);
     }"#;
 
+const OPEN_PORT: &str = r#"
+    struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
+    bind(socket(AF_INET, SOCK_DGRAM, 0), (void *)&address, sizeof address);"#;
+
+/// Binds an ephemeral port and asks for its number, as a server that gives one to each player does.
+const ASSIGN_PORT: &str = r#"
+    int session = socket(AF_INET, SOCK_DGRAM, 0);
+    address.sin_port = 0;
+    bind(session, (void *)&address, sizeof address);
+    getsockname(session, (void *)&address, &(socklen_t){sizeof address});"#;
+
+/// Runs 7 * 10^8 cycles of dependent multiplications, which is over 100 ms on any CPU.
+const COMPUTE: &str = r#"
+    for (register long index = 0, state = 1; index < 2400000; index++)
+        __asm__ volatile(".rept 100\nimul %0, %0\n.endr" : "+r"(state));"#;
+
 /// Counts until another thread ends, so its output depends on where it is preempted.
 const PREEMPTED_SERVER: &str = r#"
     long count = 0;
@@ -81,6 +97,34 @@ fn check_accepts_a_deterministic_server_and_names_its_unsupported_syscall() {
         .assert_result(false, &["never listened on udp/7001", "is not supported"]);
     run_understudy(&directory, "check -- ./missing")
         .assert_result(false, &["missing", "No such file"]);
+}
+
+#[test]
+fn check_fails_traffic_that_is_not_read_and_names_an_unreachable_port() {
+    let directory = compile_server(&format!("{OPEN_PORT} {ASSIGN_PORT} pause();"));
+    fs::write(directory.path().join("input"), "ping").unwrap();
+    run_understudy(&directory, "check --udp 7000 --duration 1s -- ./server").assert_result(
+        true,
+        &["note     traffic", "udp/32769, which players cannot reach", "ok       load"],
+    );
+    run_understudy(&directory, "check --udp 7000 --input input --duration 1s -- ./server")
+        .assert_result(false, &["FAILED   traffic", "it read none of"]);
+}
+
+#[test]
+fn check_names_the_cause_of_an_overload() {
+    let directory = compile_server(&format!("{OPEN_PORT} for (;;) {{ {COMPUTE} usleep(1000); }}"));
+    run_understudy(&directory, "check --udp 7000 --duration 2500ms -- ./server")
+        .assert_result(true, &["warning  load", "need more than the one core"]);
+    let directory = compile_server(&format!(
+        r#"{OPEN_PORT}
+        void *save_world(void *argument) {{ pthread_setname_np(pthread_self(), "saver"); {COMPUTE} pause(); }}
+        sleep(1);
+        pthread_create(&(pthread_t){{0}}, NULL, save_world, NULL);
+        for (;;) usleep(33000);"#
+    ));
+    run_understudy(&directory, "check --udp 7000 -- ./server")
+        .assert_result(true, &["warning  load", "a long computation", "thread 101 (saver)"]);
 }
 
 #[test]
@@ -136,6 +180,16 @@ fn replay_runs_a_recording_of_release_0_1_0_in_which_a_player_leaves() {
     fs::write(directory.path().join("recording"), include_bytes!("format_1/recording")).unwrap();
     run_understudy(&directory, "replay recording --content-dir .")
         .assert_result(true, &["first input", "signal 13"]);
+}
+
+#[test]
+fn replay_gives_a_recording_of_release_0_1_0_the_clocks_and_files_of_that_release() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("machine"), include_bytes!("format_1/machine")).unwrap();
+    let recording = include_bytes!("format_1/machine_recording");
+    fs::write(directory.path().join("recording"), recording).unwrap();
+    run_understudy(&directory, "replay recording --content-dir .")
+        .assert_result(true, &["model name\t: x86-64", "exited with code 0"]);
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Guest {
         runner
     }
 
-    fn run_natively(&self, expected_status: &ExitStatus) -> String {
+    pub fn run_natively(&self, expected_status: &ExitStatus) -> String {
         let working_directory = TempDir::new().unwrap();
         let mut command = Command::new(&self.program.program);
         command.args(&self.program.arguments).env_clear().current_dir(&working_directory);

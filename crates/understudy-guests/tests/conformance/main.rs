@@ -1,5 +1,6 @@
 //! Runs small programs natively, under the runtime, and with a restore after every step.
 
+mod computation;
 mod harness;
 mod instructions;
 mod programs;

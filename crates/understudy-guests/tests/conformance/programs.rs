@@ -72,6 +72,7 @@ define_tests! {
     file_locks: "file_locks.c",
     file_mappings: "file_mappings.c",
     virtual_files: "virtual_files.c",
+    machine_description: "machine_description.c",
     sqlite_with_a_rollback_journal: "sqlite_database.py delete",
     sqlite_with_a_write_ahead_log: "sqlite_database.py wal",
 
@@ -91,7 +92,7 @@ define_tests! {
 fn a_calibration_before_listening_measures_real_time() {
     let mut guest = Guest::build_command("slow_calibration.c");
     guest.program.ports = vec![Port { transport: Transport::Udp, number: 4000 }];
-    let options = RunnerOptions { measures_start_up: true, ..RunnerOptions::default() };
+    let options = RunnerOptions { measures_computation: true, ..RunnerOptions::default() };
     let runner = guest.run_to_exit(options);
     let transcript = runner.get_transcript();
     let stderr = String::from_utf8_lossy(&transcript.stderr);

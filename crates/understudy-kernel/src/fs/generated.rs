@@ -1,29 +1,68 @@
 //! The read-only files of `/etc`, `/proc` and `/sys`, which are the same on every host.
 
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 
 use super::process;
+use super::system::SYSTEM_FILES;
 use crate::buffers::Buffers;
 use crate::context::Context;
 use crate::failure::*;
-use crate::guest::ProcessFile;
+use crate::guest::{ProcessFile, ThreadId};
 use crate::identity::*;
+use crate::net::interfaces::{INTERFACES, Interface};
 use crate::open_file::FileId;
 
 pub(super) enum Content {
     Text(&'static str),
     Computed(fn(&mut Context<'_>) -> String),
+    /// The content for the process, or for the thread in whose directory the file is.
+    Task(fn(&mut Context<'_>, Option<ThreadId>) -> SyscallResult<String>),
+    /// One line about the network interface in whose directory the file is.
+    Interface(fn(&Interface) -> String),
     Runtime(ProcessFile),
 }
 
-use Content::{Computed, Runtime, Text};
+use Content::{Computed, Runtime, Task, Text};
 
-pub(super) const PLAYER_FILE_PATH: &str = "/proc/net/players";
+/// A read-only file whose content is produced when it is read.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct GeneratedFile {
+    /// The index in [`iterate_files`].
+    pub index: u16,
+    pub thread: Option<ThreadId>,
+}
 
-const CPU_RANGE: Content = Computed(|_| format_cpu_range() + "\n");
+/// Returns the directory, the name and the content of each file. Later machine versions only append files,
+/// since the order decides the inode numbers.
+pub(super) fn iterate_files() -> impl Iterator<Item = (&'static str, &'static str, &'static Content)>
+{
+    let first_files = FIRST_FILES.iter().map(|(path, content)| {
+        let (directory, name) = path.rsplit_once('/').expect("the paths are absolute");
+        (directory, name, content)
+    });
+    first_files.chain(SYSTEM_FILES.iter().flat_map(|(directories, files)| {
+        directories.iter().flat_map(|&directory| {
+            files.iter().map(move |(name, content)| (directory, *name, content))
+        })
+    }))
+}
 
-/// Nodes refer to these by index, so a change here changes the snapshot format.
-pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
+/// Returns the file `name` of `/proc/self/task/<thread>`, if it differs between threads.
+pub(super) fn find_thread_file(name: &str, thread: ThreadId) -> Option<GeneratedFile> {
+    let mut files = iterate_files();
+    let index =
+        files.position(|(_, other, content)| other == name && matches!(content, Task(_)))?;
+    Some(GeneratedFile { index: index as u16, thread: Some(thread) })
+}
+
+pub(super) const CPU_RANGE: Content = Computed(|_| format_cpu_range() + "\n");
+
+pub(super) const FIRST_FILE_COUNT: u16 = FIRST_FILES.len() as u16;
+
+/// The files of the first machine version.
+const FIRST_FILES: &[(&str, Content)] = &[
     ("/etc/passwd", Computed(|_| format_users())),
     (
         "/etc/group",
@@ -39,7 +78,7 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
         ),
     ),
     ("/etc/resolv.conf", Computed(format_resolver_configuration)),
-    ("/proc/cpuinfo", Computed(|_| format_processors())),
+    ("/proc/cpuinfo", Computed(format_processors)),
     ("/proc/filesystems", Text("nodev\ttmpfs\nnodev\tproc\nnodev\tsysfs\n")),
     ("/proc/loadavg", Computed(|_| format!("0.00 0.00 0.00 1/1 {PROCESS_ID}\n"))),
     ("/proc/meminfo", Computed(process::format_memory)),
@@ -59,9 +98,9 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
     ("/proc/self/mountinfo", Text("1 1 0:1 / / rw - tmpfs tmpfs rw\n")),
     ("/proc/self/mounts", Text("tmpfs / tmpfs rw 0 0\n")),
     ("/proc/self/smaps", Runtime(ProcessFile::DetailedMaps)),
-    ("/proc/self/stat", Computed(process::format_statistics)),
+    ("/proc/self/stat", Task(process::format_statistics)),
     ("/proc/self/statm", Computed(process::format_page_counts)),
-    ("/proc/self/status", Computed(process::format_status)),
+    ("/proc/self/status", Task(process::format_status)),
     ("/proc/sys/fs/file-max", Computed(|_| format!("{MAX_DESCRIPTOR_COUNT}\n"))),
     ("/proc/sys/kernel/hostname", Computed(|_| format!("{HOST_NAME}\n"))),
     ("/proc/sys/kernel/ngroups_max", Text("65536\n")),
@@ -76,10 +115,6 @@ pub(super) const GENERATED_FILES: &[(&str, Content)] = &[
     ("/sys/devices/system/cpu/possible", CPU_RANGE),
     ("/sys/devices/system/cpu/present", CPU_RANGE),
     ("/sys/kernel/mm/transparent_hugepage/enabled", Text("always madvise [never]\n")),
-    (
-        PLAYER_FILE_PATH,
-        Computed(|context| context.kernel.network.player_addresses.format_players()),
-    ),
 ];
 
 pub(super) fn format_cpu_range() -> String {
@@ -113,7 +148,11 @@ fn format_resolver_configuration(context: &mut Context<'_>) -> String {
     format!("nameserver 127.0.0.1\noptions {options}\n")
 }
 
-fn format_processors() -> String {
+fn format_processors(context: &mut Context<'_>) -> String {
+    if context.kernel.machine_version > MachineVersion::First {
+        let text = context.guest.read_process_file(ProcessFile::Processor);
+        return String::from_utf8_lossy(&text).into_owned();
+    }
     let format_processor = |index| {
         format!(
             "processor\t: {index}\nmodel name\t: x86-64\ncpu MHz\t\t: 1000.000\nphysical id\t: 0\n\
@@ -127,6 +166,20 @@ fn format_processors() -> String {
 fn generate_uuid(context: &mut Context<'_>) -> String {
     let mut bytes = [0; 16];
     context.guest.fill_random(&mut bytes);
+    format_uuid(bytes)
+}
+
+/// Returns an identifier that is random for each match, and constant within it.
+pub(super) fn format_boot_id(context: &mut Context<'_>) -> String {
+    let bytes = context.kernel.boot_id.get_or_insert_with(|| {
+        let mut bytes = [0; 16];
+        context.guest.fill_random(&mut bytes);
+        bytes
+    });
+    format_uuid(*bytes)
+}
+
+fn format_uuid(mut bytes: [u8; 16]) -> String {
     // The version and the variant of a random UUID.
     bytes[6] = bytes[6] & 0x0f | 0x40;
     bytes[8] = bytes[8] & 0x3f | 0x80;
@@ -134,33 +187,50 @@ fn generate_uuid(context: &mut Context<'_>) -> String {
     [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]).join("-") + "\n"
 }
 
+impl GeneratedFile {
+    /// Returns the directory and the content.
+    fn get_definition(self) -> (&'static str, &'static Content) {
+        let mut files = iterate_files();
+        let (directory, _, content) = files.nth(self.index.into()).expect("the index is in range");
+        (directory, content)
+    }
+}
+
 impl Context<'_> {
-    fn generate_content(&mut self, index: u8) -> Vec<u8> {
-        match GENERATED_FILES[usize::from(index)].1 {
+    fn generate_content(&mut self, file: GeneratedFile) -> SyscallResult<Vec<u8>> {
+        let (directory, content) = file.get_definition();
+        Ok(match *content {
             Text(text) => text.into(),
             Computed(compute) => compute(self).into(),
+            Task(compute) => compute(self, file.thread)?.into(),
+            Content::Interface(compute) => {
+                let interface = INTERFACES.iter().find(|it| directory.ends_with(it.name));
+                (compute(interface.ok_or(ENODEV)?) + "\n").into()
+            }
             Runtime(file) => self.guest.read_process_file(file),
-        }
+        })
     }
 
     /// Returns the size that `stat` reports, which is 0 in `/proc` and `/sys`.
-    pub(super) fn get_generated_size(&mut self, index: u8) -> u64 {
-        let has_size = GENERATED_FILES[usize::from(index)].0.starts_with("/etc/");
-        if has_size { self.generate_content(index).len() as u64 } else { 0 }
+    pub(super) fn get_generated_size(&mut self, file: GeneratedFile) -> u64 {
+        match file.get_definition() {
+            ("/etc", _) => self.generate_content(file).map_or(0, |bytes| bytes.len() as u64),
+            _ => 0,
+        }
     }
 
     /// Reads from a copy of the content, which a read at offset 0 renews.
     pub fn read_generated_file(
         &mut self,
         id: FileId,
-        index: u8,
+        file: GeneratedFile,
         mut buffers: Buffers,
         offset: Option<u64>,
     ) -> SyscallResult {
         self.transfer_at_offset(id, offset, |context, start| {
             if start == 0 || context.kernel.files[id].get_node_file().buffer.is_empty() {
                 context.kernel.files[id].get_node_file().buffer =
-                    ByteBuf::from(context.generate_content(index));
+                    ByteBuf::from(context.generate_content(file)?);
             }
             let remainder = context.kernel.files[id]
                 .get_node_file()

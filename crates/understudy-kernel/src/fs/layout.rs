@@ -1,13 +1,17 @@
 //! The directories and files that exist before the program starts.
 
+use std::ops::RangeBounds;
+
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::time::WallTime;
 
 use super::device::Device;
-use super::generated::{GENERATED_FILES, PLAYER_FILE_PATH};
+use super::generated::{FIRST_FILE_COUNT, GeneratedFile, iterate_files};
 use super::host::HostCache;
 use super::node::{Node, NodeId, NodeKind, convert_wall_time};
+use super::system::SYSTEM_FILES;
 use super::tree::{FileSystem, ROOT_NODE, join_path};
 use crate::identity::{HOME_DIRECTORY, PROCESS_ID};
 
@@ -34,6 +38,10 @@ const SYMLINKS: [(&str, &str); 7] = [
     ("/proc/self/root", "/"),
 ];
 
+fn expand_process_path(path: &str) -> String {
+    path.replace("/proc/self", &format!("/proc/{PROCESS_ID}"))
+}
+
 struct Builder<'a> {
     file_system: FileSystem,
     /// The host paths that the specification names.
@@ -49,8 +57,7 @@ impl Builder<'_> {
     /// Adds a node at `path`, with its missing ancestors. `/proc/self` stands for its target.
     fn add_node(&mut self, path: &str, kind: NodeKind, permissions: u16) -> NodeId {
         let (parent_path, name) = path.rsplit_once('/').expect("layout paths are absolute");
-        let parent =
-            self.add_directory(&parent_path.replace("/proc/self", &format!("/proc/{PROCESS_ID}")));
+        let parent = self.add_directory(&expand_process_path(parent_path));
         let node = self.create_node(kind, permissions);
         self.file_system.add_node(parent, name.as_bytes(), node)
     }
@@ -107,10 +114,12 @@ impl Builder<'_> {
         }
     }
 
-    fn add_generated_files(&mut self, is_selected: impl Fn(&str) -> bool) {
-        for (index, (path, _)) in (0..).zip(GENERATED_FILES).filter(|(_, file)| is_selected(file.0))
-        {
-            self.add_node(path, NodeKind::Generated(index), 0o444);
+    /// Adds the generated files with an index in `range`.
+    fn add_generated_files(&mut self, range: impl RangeBounds<u16>) {
+        let files = (0..).zip(iterate_files()).filter(|(index, _)| range.contains(index));
+        for (index, (directory, name, _)) in files {
+            let kind = NodeKind::Generated(GeneratedFile { index, thread: None });
+            self.add_node(&format!("{directory}/{name}"), kind, 0o444);
         }
     }
 
@@ -124,7 +133,7 @@ impl Builder<'_> {
 }
 
 impl FileSystem {
-    pub fn new(program: &ProgramSpec, start_time: WallTime) -> Self {
+    pub fn new(program: &ProgramSpec, version: MachineVersion, start_time: WallTime) -> Self {
         let owned_paths = || program.read_paths.iter().chain(&program.working_directory);
         let mut builder = Builder {
             file_system: Self {
@@ -155,16 +164,40 @@ impl FileSystem {
         for (path, target) in SYMLINKS {
             builder.add_symlink(path, target);
         }
-        builder.add_generated_files(|path| path != PLAYER_FILE_PATH);
+        builder.add_generated_files(..FIRST_FILE_COUNT);
+        if version > MachineVersion::First {
+            builder.add_symlink("/proc/self/net", "../net");
+            builder.file_system.list_incomplete_directories();
+        }
         builder.file_system
     }
 
-    /// Adds the file of the players. A recording of release 0.1.0 must not see it, nor other node numbers.
-    pub fn add_player_file(&mut self, start_time: WallTime) {
-        let mut builder =
-            Builder { file_system: std::mem::take(self), declared_paths: Vec::new(), start_time };
-        builder.add_generated_files(|path| path == PLAYER_FILE_PATH);
-        *self = builder.file_system;
+    /// Finds the deepest existing ancestor of each directory of the system files.
+    fn list_incomplete_directories(&mut self) {
+        for path in SYSTEM_FILES.iter().flat_map(|(paths, _)| *paths) {
+            let path = expand_process_path(path);
+            let ancestors = path.split('/').skip(1).scan(ROOT_NODE, |directory, name| {
+                *directory = self.find_cached_entry(*directory, name.as_bytes())?;
+                Some(*directory)
+            });
+            self.incomplete_directories.extend(ancestors.last());
+        }
+        self.incomplete_directories.sort();
+        self.incomplete_directories.dedup();
+    }
+
+    /// Adds the system files if one of them could be the entry `name` of `directory`, or any entry for
+    /// `None`. Few programs read them, and they would double the state of the others.
+    pub fn complete_directory(&mut self, directory: NodeId, name: Option<&[u8]>, time: WallTime) {
+        if self.incomplete_directories.contains(&directory)
+            && name.is_none_or(|name| self.find_cached_entry(directory, name).is_none())
+        {
+            self.incomplete_directories.clear();
+            let file_system = std::mem::take(self);
+            let mut builder = Builder { file_system, declared_paths: Vec::new(), start_time: time };
+            builder.add_generated_files(FIRST_FILE_COUNT..);
+            *self = builder.file_system;
+        }
     }
 
     pub fn set_executable_path(&mut self, path: &[u8]) {

@@ -19,5 +19,6 @@ mod open;
 mod process;
 mod regular;
 pub(crate) mod resolve;
-mod status;
+pub(crate) mod status;
+mod system;
 pub(crate) mod tree;

@@ -46,8 +46,7 @@ pub(crate) enum NodeKind {
     Symlink(ByteBuf),
     Pipe(Box<Pipe>),
     Device(Device),
-    /// A read-only file, by its index in the table of generated files.
-    Generated(u8),
+    Generated(super::generated::GeneratedFile),
     /// `/proc/self/task/N/comm`.
     ThreadName(ThreadId),
     /// `/proc/self/fd/N`, or `/proc/self/cwd` for `AT_FDCWD`.

@@ -1,8 +1,9 @@
 //! The parts of `/proc` that follow the state of the process.
 
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 
-use super::generated::format_cpu_range;
+use super::generated::{find_thread_file, format_cpu_range};
 use super::node::{Node, NodeId, NodeKind};
 use super::status::get_socket_inode;
 use crate::buffers::{Buffers, Source};
@@ -15,33 +16,52 @@ use crate::open_file::{FileId, Object};
 
 const PAGE_BYTES: u64 = 4096;
 const NANOSECONDS_PER_CLOCK_TICK: u64 = 10_000_000;
+const NO_CAPABILITIES: &str = "0000000000000000";
 
-/// The files of a thread that show the state of the whole process.
-const SHARED_THREAD_FILES: [&str; 6] = ["cmdline", "fd", "maps", "stat", "statm", "status"];
+/// The files of a thread besides its name. Most show the state of the whole process.
+const THREAD_FILES: [&str; 6] = ["cmdline", "fd", "maps", "stat", "statm", "status"];
 
 fn get_thread_name(context: &mut Context<'_>, thread: ThreadId) -> SyscallResult<Vec<u8>> {
     let name = context.guest.find_thread_name(thread).ok_or(Failure::Errno(libc::ESRCH))?;
     Ok(name.iter().copied().take_while(|&byte| byte != 0).collect())
 }
 
-fn get_command_name(context: &mut Context<'_>) -> String {
-    String::from_utf8_lossy(&get_thread_name(context, PROCESS_ID).unwrap_or_default()).into_owned()
+/// Returns the id and the name of `thread`, or of the process.
+fn identify_task(
+    context: &mut Context<'_>,
+    thread: Option<ThreadId>,
+) -> SyscallResult<(ThreadId, String)> {
+    let name = match thread {
+        Some(thread) => get_thread_name(context, thread)?,
+        None => get_thread_name(context, PROCESS_ID).unwrap_or_default(),
+    };
+    Ok((thread.unwrap_or(PROCESS_ID), String::from_utf8_lossy(&name).into_owned()))
 }
 
 /// Returns `/proc/self/stat`, with its 52 fields.
-pub(super) fn format_statistics(context: &mut Context<'_>) -> String {
+pub(super) fn format_statistics(
+    context: &mut Context<'_>,
+    thread: Option<ThreadId>,
+) -> SyscallResult<String> {
+    let (id, name) = identify_task(context, thread)?;
     let statistics = context.guest.get_process_statistics();
-    format!(
-        "{PROCESS_ID} ({}) R {PARENT_PROCESS_ID} {PROCESS_ID} {PROCESS_ID} 0 -1 0 0 0 0 0 {} 0 0 0 20 0 {} 0 0 {} {} {} 0 0 {}{}\n",
-        get_command_name(context),
-        statistics.cpu_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
+    let cpu_nanoseconds =
+        thread.map_or(statistics.cpu_nanoseconds, |id| context.guest.get_thread_cpu_time(id));
+    let start_nanoseconds = match context.kernel.machine_version {
+        MachineVersion::First => 0,
+        MachineVersion::Second => context.kernel.start_time.0,
+    };
+    Ok(format!(
+        "{id} ({name}) R {PARENT_PROCESS_ID} {PROCESS_ID} {PROCESS_ID} 0 -1 0 0 0 0 0 {} 0 0 0 20 0 {} 0 {} {} {} {} 0 0 {}{}\n",
+        cpu_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
         statistics.thread_ids.len(),
+        start_nanoseconds / NANOSECONDS_PER_CLOCK_TICK,
         statistics.virtual_bytes,
         statistics.resident_bytes / PAGE_BYTES,
         u64::MAX,
         statistics.stack_start,
         " 0".repeat(24),
-    )
+    ))
 }
 
 /// Returns `/proc/self/statm`.
@@ -52,19 +72,35 @@ pub(super) fn format_page_counts(context: &mut Context<'_>) -> String {
 }
 
 /// Returns `/proc/self/status`.
-pub(super) fn format_status(context: &mut Context<'_>) -> String {
+pub(super) fn format_status(
+    context: &mut Context<'_>,
+    thread: Option<ThreadId>,
+) -> SyscallResult<String> {
+    let (id, name) = identify_task(context, thread)?;
     let statistics = context.guest.get_process_statistics();
     let (virtual_size, resident_size) =
         (statistics.virtual_bytes / 1024, statistics.resident_bytes / 1024);
-    format!(
-        "Name:\t{}\nState:\tR (running)\nTgid:\t{PROCESS_ID}\nPid:\t{PROCESS_ID}\nPPid:\t{PARENT_PROCESS_ID}\nTracerPid:\t0\n\
+    let mut text = format!(
+        "Name:\t{name}\nState:\tR (running)\nTgid:\t{PROCESS_ID}\nPid:\t{id}\nPPid:\t{PARENT_PROCESS_ID}\nTracerPid:\t0\n\
          Uid:\t{USER_ID}\t{USER_ID}\t{USER_ID}\t{USER_ID}\nGid:\t{GROUP_ID}\t{GROUP_ID}\t{GROUP_ID}\t{GROUP_ID}\n\
          VmPeak:\t{virtual_size} kB\nVmSize:\t{virtual_size} kB\nVmHWM:\t{resident_size} kB\nVmRSS:\t{resident_size} kB\n\
          Threads:\t{}\nCpus_allowed_list:\t{}\nMems_allowed_list:\t0\n",
-        get_command_name(context),
         statistics.thread_ids.len(),
         format_cpu_range(),
-    )
+    );
+    if context.kernel.machine_version > MachineVersion::First {
+        let (umask, table_size) =
+            (context.kernel.file_system.umask, context.kernel.descriptors.get_end().max(64));
+        text += &format!(
+            "Umask:\t{umask:04o}\nFDSize:\t{}\nGroups:\t \nNSpid:\t{id}\nVmLck:\t0 kB\n\
+             RssAnon:\t{resident_size} kB\nRssFile:\t0 kB\nRssShmem:\t0 kB\nVmData:\t{resident_size} kB\nVmSwap:\t0 kB\n\
+             CapInh:\t{NO_CAPABILITIES}\nCapPrm:\t{NO_CAPABILITIES}\nCapEff:\t{NO_CAPABILITIES}\nSeccomp:\t0\n\
+             Cpus_allowed:\t{:x}\nMems_allowed:\t1\nvoluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
+            table_size.next_power_of_two(),
+            (1_u64 << CPU_COUNT) - 1,
+        );
+    }
+    Ok(text)
 }
 
 /// Returns `/proc/meminfo`.
@@ -80,7 +116,19 @@ pub(super) fn format_memory(context: &mut Context<'_>) -> String {
         ("SwapTotal", 0),
         ("SwapFree", 0),
     ];
-    fields.map(|(name, kibibytes)| format!("{name}: {kibibytes} kB\n")).concat()
+    let later_fields = [
+        ("Active", total - free),
+        ("Inactive", 0),
+        ("Dirty", 0),
+        ("AnonPages", total - free),
+        ("Shmem", 0),
+        ("Slab", 0),
+        ("SReclaimable", 0),
+    ];
+    let has_later_fields = context.kernel.machine_version > MachineVersion::First;
+    (fields.iter().chain(later_fields.iter().filter(|_| has_later_fields)))
+        .map(|(name, kibibytes)| format!("{name}: {kibibytes} kB\n"))
+        .collect()
 }
 
 /// Returns `/proc/stat`.
@@ -137,7 +185,7 @@ impl Context<'_> {
     }
 
     /// Removes the outdated entries of `/proc/self/fd` or `/proc/self/task`, and adds the missing
-    /// ones: all of them, or only `name`. Other directories are left alone.
+    /// ones: all of them, or only `name`. Other directories get the system files, if they lack them.
     pub(super) fn refresh_process_directory(&mut self, directory: NodeId, name: Option<&[u8]>) {
         let lists_descriptors = directory == self.kernel.file_system.descriptor_directory;
         let numbers: Vec<u32> = if lists_descriptors {
@@ -145,13 +193,15 @@ impl Context<'_> {
         } else if directory == self.kernel.file_system.task_directory {
             self.guest.get_process_statistics().thread_ids
         } else {
-            return;
+            let time = self.guest.get_wall_time();
+            return self.kernel.file_system.complete_directory(directory, name, time);
         };
         let parse_number = |name: &[u8]| str::from_utf8(name).ok()?.parse::<u32>().ok();
         let is_current = |name: &[u8]| {
             parse_number(name).is_some_and(|number| numbers.binary_search(&number).is_ok())
         };
         self.remove_entries(directory, &|name| !is_current(name));
+        let has_thread_files = self.kernel.machine_version > MachineVersion::First;
         let file_system = &mut self.kernel.file_system;
         let requested_number = name.map(parse_number);
         for &number in numbers
@@ -176,9 +226,12 @@ impl Context<'_> {
             }
             let parent = add_node(directory, &name, NodeKind::new_directory(None), 0o555);
             add_node(parent, "comm", NodeKind::ThreadName(number), 0o666);
-            for name in SHARED_THREAD_FILES {
+            for name in THREAD_FILES {
                 let target = ByteBuf::from(format!("../../{name}"));
-                add_node(parent, name, NodeKind::Symlink(target), 0o777);
+                match find_thread_file(name, number).filter(|_| has_thread_files) {
+                    Some(file) => add_node(parent, name, NodeKind::Generated(file), 0o444),
+                    None => add_node(parent, name, NodeKind::Symlink(target), 0o777),
+                };
             }
         }
     }

@@ -77,7 +77,7 @@ struct FileSystemStatus {
 }
 
 /// Returns the inode number of socket `id`, which is above those of all nodes.
-pub(super) fn get_socket_inode(id: FileId) -> u64 {
+pub(crate) fn get_socket_inode(id: FileId) -> u64 {
     (1 << 31) + u64::from(id)
 }
 
@@ -88,7 +88,7 @@ impl Context<'_> {
             NodeKind::Symlink(target) => target.len() as u64,
             NodeKind::Directory(_) => BLOCK_BYTES as u64,
             NodeKind::DescriptorLink(_) => 64,
-            &NodeKind::Generated(index) => self.get_generated_size(index),
+            &NodeKind::Generated(file) => self.get_generated_size(file),
             _ => 0,
         }
     }

@@ -27,6 +27,8 @@ pub(crate) struct FileSystem {
     pub(super) descriptor_directory: NodeId,
     /// `/proc/self/task`, whose entries are created on demand.
     pub(super) task_directory: NodeId,
+    /// The directories that lack entries until the system files are added.
+    pub(super) incomplete_directories: Vec<NodeId>,
     /// `/proc/self/exe`.
     pub(super) executable_link: NodeId,
     /// The number of renames, which pairs their inotify events.

@@ -3,7 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde_bytes::ByteBuf;
-use understudy_protocol::output::Output;
+use understudy_protocol::log::MachineVersion;
+use understudy_protocol::output::{MAX_UNREACHABLE_PORT_COUNT, Output};
 use understudy_protocol::program::{Port, Transport};
 
 use super::address::Address;
@@ -16,8 +17,8 @@ use crate::identity::{INTERFACE_IPV4, INTERFACE_IPV6, PROCESS_ID};
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
-const FIRST_EPHEMERAL_PORT: u32 = 32_768;
-const EPHEMERAL_PORT_COUNT: u32 = 28_232;
+pub(super) const FIRST_EPHEMERAL_PORT: u32 = 32_768;
+pub(super) const EPHEMERAL_PORT_COUNT: u32 = 28_232;
 
 pub(super) fn get_interface_ip(is_ipv6: bool) -> IpAddr {
     if is_ipv6 { INTERFACE_IPV6.into() } else { INTERFACE_IPV4.into() }
@@ -237,6 +238,9 @@ impl Context<'_> {
             )?;
             self.kernel.bind_ip_socket(id, transport, address)?;
             self.announce_receiver(id);
+            if address.port() != 0 {
+                self.report_unreachable_socket(id);
+            }
         } else if socket.domain == Domain::Unix {
             self.bind_unix_socket(id, raw.decode_unix_name()?)?;
         } else {
@@ -256,6 +260,27 @@ impl Context<'_> {
             }
             let datagrams = self.kernel.network.undelivered_datagrams.take_messages();
             self.kernel.redeliver_inputs(datagrams);
+        }
+    }
+
+    /// Reports socket `id` if it waits for traffic from outside on a port that players cannot join.
+    ///
+    /// Clients bind ephemeral UDP ports too, so such a port counts only once the program asks for its
+    /// number, which it needs to tell a player.
+    pub(super) fn report_unreachable_socket(&mut self, id: FileId) {
+        let socket = self.kernel.get_socket(id);
+        let Some(port) = socket.get_port() else { return };
+        let network = &self.kernel.network;
+        if self.kernel.machine_version > MachineVersion::First
+            && socket.is_receiving()
+            && socket.remote.is_none()
+            && !socket.get_local_ip_address().ip().is_loopback()
+            && !network.declared_ports.contains_key(&port)
+            && !network.unreachable_ports.contains(&port)
+            && network.unreachable_ports.len() < MAX_UNREACHABLE_PORT_COUNT
+        {
+            self.kernel.network.unreachable_ports.push(port);
+            self.guest.emit_output(&Output::Unreachable(port));
         }
     }
 

@@ -107,6 +107,7 @@ impl Context<'_> {
         self.kernel.bind_implicitly(id)?;
         self.kernel.get_socket_mut(id).accept_queue.get_or_insert_default();
         self.announce_receiver(id);
+        self.report_unreachable_socket(id);
         Ok(0)
     }
 

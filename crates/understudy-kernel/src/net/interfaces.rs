@@ -18,7 +18,7 @@ pub(super) const INTERFACE_BROADCAST: Ipv4Addr =
 /// The size of `struct ifreq`, which starts with the name.
 const REQUEST_BYTES: usize = 40;
 
-pub(super) struct Interface {
+pub(crate) struct Interface {
     pub index: i32,
     pub name: &'static str,
     pub flags: i32,
@@ -31,7 +31,7 @@ pub(super) struct Interface {
     pub broadcast: Option<Ipv4Addr>,
 }
 
-pub(super) const INTERFACES: [Interface; 2] = [
+pub(crate) const INTERFACES: [Interface; 2] = [
     Interface {
         index: 1,
         name: "lo",
@@ -56,9 +56,58 @@ pub(super) const INTERFACES: [Interface; 2] = [
     },
 ];
 
+/// Returns the interface that carries traffic for `ip`.
+pub(super) fn find_interface(ip: IpAddr) -> &'static Interface {
+    &INTERFACES[usize::from(!ip.is_loopback())]
+}
+
 /// Returns the index of the interface that receives traffic for the local address `ip`.
 pub(super) fn get_interface_index(ip: IpAddr) -> i32 {
-    INTERFACES[usize::from(!ip.is_loopback())].index
+    find_interface(ip).index
+}
+
+/// Returns `/proc/net/dev`. The virtual network counts no packets.
+pub(crate) fn format_devices() -> String {
+    let lines = INTERFACES.map(|it| format!("{:>6}:{}\n", it.name, "       0".repeat(16)));
+    "Inter-|   Receive                                                |  Transmit\n \
+     face |bytes    packets errs drop fifo frame compressed multicast|bytes    packets errs drop fifo colls carrier compressed\n"
+        .to_owned()
+        + &lines.concat()
+}
+
+/// Returns `/proc/net/route`: the default route, through the first address of the subnet, and the subnet.
+pub(crate) fn format_ipv4_routes() -> String {
+    let Interface { name, ipv4: (ip, prefix_length), .. } = find_interface(INTERFACE_IPV4.into());
+    let mask = u32::MAX << (32 - prefix_length);
+    let subnet = ip.to_bits() & mask;
+    let routes =
+        [([0, subnet + 1, 0], libc::RTF_UP | libc::RTF_GATEWAY), ([subnet, 0, mask], libc::RTF_UP)];
+    let lines = routes.map(|(addresses, flags)| {
+        let [destination, gateway, mask] = addresses.map(u32::to_be);
+        format!(
+            "{name}\t{destination:08X}\t{gateway:08X}\t{flags:04X}\t0\t0\t0\t{mask:08X}\t0\t0\t0\n"
+        )
+    });
+    "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n"
+        .to_owned()
+        + &lines.concat()
+}
+
+/// Returns `/proc/net/ipv6_route`, with the same two routes.
+pub(crate) fn format_ipv6_routes() -> String {
+    let Interface { name, ipv6: (ip, prefix_length), .. } = find_interface(INTERFACE_IPV6.into());
+    let subnet = ip.to_bits() & u128::MAX << (128 - prefix_length);
+    let routes = [
+        (subnet, *prefix_length, 0, libc::RTF_UP),
+        (0, 0, subnet + 1, libc::RTF_UP | libc::RTF_GATEWAY),
+    ];
+    let lines = routes.map(|(destination, length, gateway, flags)| {
+        format!(
+            "{destination:032x} {length:02x} {:032x} 00 {gateway:032x} 00000100 00000001 00000000 {flags:08x} {name:>8}\n",
+            0
+        )
+    });
+    lines.concat()
 }
 
 /// Returns `/proc/net/if_inet6`.

@@ -14,6 +14,7 @@ pub(crate) mod player_address;
 mod players;
 pub(crate) mod socket;
 mod stream;
+pub(crate) mod tables;
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,8 @@ use crate::open_file::FileId;
 pub(crate) struct Network {
     /// The ports that players can join, each with whether `Listening` has been emitted.
     declared_ports: BTreeMap<Port, bool>,
+    /// The ports for which `Unreachable` has been emitted.
+    unreachable_ports: Vec<Port>,
     /// The bound IP sockets of each port. Accepted connections are not among them.
     bindings: BTreeMap<Port, Vec<FileId>>,
     /// The Unix sockets with abstract names. Each socket type has its own namespace.

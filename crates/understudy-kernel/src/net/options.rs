@@ -6,14 +6,16 @@ use std::time::Duration;
 use libc::{IPPROTO_IP, IPPROTO_IPV6, IPPROTO_TCP, IPPROTO_UDP, SOL_NETLINK, SOL_SOCKET};
 use serde::{Deserialize, Serialize};
 use understudy_protocol::gateway::CONNECTION_WINDOW_BYTES;
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
 use super::socket::{Domain, Kind, Peer, Socket};
+use super::tables::TCP_INFO_BYTES;
 use crate::context::Context;
 use crate::duration::TimeFormat;
 use crate::failure::*;
 use crate::identity::{GROUP_ID, PROCESS_ID, USER_ID};
-use crate::kernel::MAX_WRITE_BYTES;
+use crate::kernel::{Kernel, MAX_WRITE_BYTES};
 use crate::readiness::WRITABLE;
 
 /// The level and the name of an option.
@@ -23,24 +25,17 @@ const SEND_BUFFER: OptionKey = (SOL_SOCKET, libc::SO_SNDBUF);
 const RECEIVE_BUFFER: OptionKey = (SOL_SOCKET, libc::SO_RCVBUF);
 const IPV6_ONLY: OptionKey = (IPPROTO_IPV6, libc::IPV6_V6ONLY);
 
-const DEFAULT_BUFFER_BYTES: i32 = 212_992;
+pub(super) const DEFAULT_BUFFER_BYTES: i32 = 212_992;
 const MIN_BUFFER_BYTES: i32 = 4608;
 /// The largest buffer size that `getsockopt` reports. Some programs exit if they get less than they
 /// ask for, so it is far above the effective limits.
-const MAX_BUFFER_BYTES: i32 = 1 << 30;
+pub(super) const MAX_BUFFER_BYTES: i32 = 1 << 30;
 /// Acknowledgements of players are logged in batches, so a smaller window would throttle a stream.
 const MIN_SEND_CAPACITY: usize = 64 << 10;
 /// Linux grows the buffers of a loopback connection to about this size, and programs rely on it.
 const LOOPBACK_SEND_CAPACITY: usize = 4 << 20;
 /// The most that local senders can queue at one socket.
 const MAX_RECEIVE_CAPACITY: usize = 8 << 20;
-
-/// The size of `struct tcp_info`, and two of its states.
-const TCP_INFO_BYTES: usize = 232;
-const TCP_ESTABLISHED: u8 = 1;
-const TCP_CLOSE: u8 = 7;
-const TCP_SYN_SENT: u8 = 2;
-const TCP_LISTEN: u8 = 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Options {
@@ -260,16 +255,31 @@ impl Socket {
             (IPPROTO_TCP, libc::TCP_CONGESTION) => b"cubic\0".to_vec(),
             (IPPROTO_TCP, libc::TCP_INFO) => {
                 let mut information = vec![0; TCP_INFO_BYTES];
-                information[0] = match self.peer {
-                    Peer::None if self.accept_queue.is_some() => TCP_LISTEN,
-                    Peer::Connecting(_) => TCP_SYN_SENT,
-                    _ if self.peer == Peer::None || self.is_finished() => TCP_CLOSE,
-                    _ => TCP_ESTABLISHED,
-                };
+                information[0] = self.get_state();
                 information
             }
             _ => self.get_integer_option(key)?.to_ne_bytes().to_vec(),
         })
+    }
+}
+
+impl Kernel {
+    /// Returns the option `key` if it describes the path to the peer. The first machine version has
+    /// constants instead.
+    fn encode_path_option(&self, socket: &Socket, key: OptionKey) -> Option<Vec<u8>> {
+        let value = match key {
+            _ if self.machine_version == MachineVersion::First => return None,
+            (IPPROTO_TCP, libc::TCP_INFO) => return Some(self.encode_tcp_information(socket)),
+            (IPPROTO_TCP, libc::TCP_MAXSEG) if !socket.options.is_enabled(key) => {
+                socket.get_segment_size()
+            }
+            (IPPROTO_IP, libc::IP_MTU) => socket.get_path_mtu(),
+            (IPPROTO_IPV6, libc::IPV6_MTU) if !socket.options.is_enabled(key) => {
+                socket.get_path_mtu()
+            }
+            _ => return None,
+        };
+        Some(value.to_ne_bytes().to_vec())
     }
 }
 
@@ -284,12 +294,15 @@ impl Context<'_> {
         let id = self.kernel.get_socket_file(descriptor)?;
         let capacity =
             usize::try_from(self.read_value::<i32>(length_address)?).map_err(|_| EINVAL)?;
-        let socket = self.kernel.get_socket_mut(id);
+        let socket = self.kernel.get_socket(id);
         socket.check_option_level(
             key.0,
             if socket.domain == Domain::Ipv4 { EOPNOTSUPP } else { ENOPROTOOPT },
         )?;
-        let mut value = socket.encode_option(key)?;
+        let mut value = match self.kernel.encode_path_option(socket, key) {
+            Some(value) => value,
+            None => self.kernel.get_socket_mut(id).encode_option(key)?,
+        };
         value.truncate(capacity);
         self.write_value(address, value.as_slice())?;
         self.write_value(length_address, &(value.len() as u32)).map(|()| 0)

@@ -259,7 +259,9 @@ impl Context<'_> {
         address: u64,
         length_address: u64,
     ) -> SyscallResult {
-        let socket = self.kernel.get_socket(self.kernel.get_socket_file(descriptor)?);
+        let id = self.kernel.get_socket_file(descriptor)?;
+        self.report_unreachable_socket(id);
+        let socket = self.kernel.get_socket(id);
         let raw = match socket.get_transport() {
             Some(_) => RawAddress::encode_address(
                 socket.domain,

@@ -17,7 +17,7 @@ use support::machine::Machine;
 use support::system::System;
 use understudy_protocol::codec::SequenceDecoder;
 use understudy_protocol::ids::PlayerIndex;
-use understudy_protocol::log::Event;
+use understudy_protocol::log::{Event, MachineVersion};
 use understudy_protocol::output::Output;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 
@@ -30,16 +30,32 @@ fn negate_errno(errno: i32) -> i64 {
 }
 
 fn create_machine() -> Machine {
-    Machine::new(&ProgramSpec {
+    Machine::new(&create_program())
+}
+
+/// Returns the machine on which a recording of release 0.1.0 runs.
+fn create_first_machine() -> Machine {
+    Machine::with_version(&create_program(), MachineVersion::First)
+}
+
+fn create_program() -> ProgramSpec {
+    ProgramSpec {
         ports: vec![UDP_PORT, TCP_PORT],
         read_paths: vec!["/game".into()],
         ..ProgramSpec::new("/game/server", Vec::new())
-    })
+    }
 }
 
 impl Machine {
     /// Returns a socket that receives on `port` of `ip`. `flags` are added to its type.
     fn open_server(&mut self, ip: &str, port: Port, flags: i32) -> i64 {
+        let socket = self.bind_socket(ip, port, flags);
+        self.assert_outputs(&[Output::Listening(port)]);
+        socket
+    }
+
+    /// Does the same without checking the outputs.
+    fn bind_socket(&mut self, ip: &str, port: Port, flags: i32) -> i64 {
         let address = SocketAddr::new(ip.parse().unwrap(), port.number);
         let family = if address.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 };
         let kind =
@@ -49,7 +65,6 @@ impl Machine {
         if port.transport == Transport::Tcp {
             assert_eq!(run_syscall!(self, SYS_listen, socket, 1), 0);
         }
-        self.assert_outputs(&[Output::Listening(port)]);
         socket
     }
 

@@ -234,8 +234,8 @@ fn closes_players_that_nothing_accepts() {
 }
 
 #[test]
-fn refuses_outbound_traffic_and_reports_it_once() {
-    let mut machine = create_machine();
+fn the_first_machine_refuses_outbound_traffic_and_reports_it_once() {
+    let mut machine = create_first_machine();
     let destination = "192.0.2.1:80".parse().unwrap();
     let stream = run_syscall!(machine, SYS_socket, AF_INET, SOCK_STREAM, 0);
     let datagram = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM, 0);
@@ -295,7 +295,6 @@ fn join_with_identity(
 #[test]
 fn all_sessions_of_a_player_have_one_ip_address() {
     let mut machine = create_machine();
-    machine.apply_event(Event::Destinations(Vec::new()));
     let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
     let sessions = [(7, 2, 1), (8, 2, 1), (7, 2, 2), (9, 4096, 1), (9, 4096, 2), (9, 4096, 1)];
     for (index, (player_id, session_limit, salt)) in (0..).zip(sessions) {
@@ -327,7 +326,7 @@ fn all_sessions_of_a_player_have_one_ip_address() {
 
 #[test]
 fn a_recording_of_the_first_release_has_one_ip_address_for_each_session() {
-    let mut machine = create_machine();
+    let mut machine = create_first_machine();
     let socket = machine.open_server("0.0.0.0", UDP_PORT, 0);
     for index in 0..2 {
         join_with_identity(&mut machine, index, 7, 2, 0);
@@ -335,4 +334,20 @@ fn a_recording_of_the_first_release_has_one_ip_address_for_each_session() {
         assert_eq!(machine.receive_from(socket, 16, 0).2, Some(expected));
     }
     assert_eq!(machine.open_path("/proc/net/players", O_RDONLY), negate_errno(ENOENT));
+}
+
+#[test]
+fn reports_each_undeclared_port_that_waits_for_outside_traffic_once() {
+    let mut machine = create_machine();
+    let [tcp_port, udp_port] = [TCP_PORT, UDP_PORT].map(|port| Port { number: 9000, ..port });
+    machine.bind_socket("127.0.0.1", Port { number: 9001, ..TCP_PORT }, 0);
+    let ephemeral_socket = machine.bind_socket("0.0.0.0", Port { number: 0, ..UDP_PORT }, 0);
+    machine.assert_outputs(&[]);
+
+    let sockets = [tcp_port, udp_port].map(|port| machine.bind_socket("0.0.0.0", port, 0));
+    let [_, _, number] = [sockets[0], sockets[1], ephemeral_socket]
+        .map(|socket| machine.query_address(SYS_getsockname, socket).1.unwrap().port());
+    machine.assert_outputs(
+        &[tcp_port, udp_port, Port { number, ..UDP_PORT }].map(Output::Unreachable),
+    );
 }

@@ -126,6 +126,10 @@ impl Guest for TestGuest {
         }
     }
 
+    fn get_thread_cpu_time(&self, thread: u32) -> u64 {
+        u64::from(thread) * 10_000_000
+    }
+
     fn find_thread_name(&mut self, _: u32) -> Option<&mut [u8; 16]> {
         Some(&mut self.thread_name)
     }

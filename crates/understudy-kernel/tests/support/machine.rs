@@ -8,7 +8,7 @@ use understudy_protocol::files::{
     ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
 };
 use understudy_protocol::ids::ContentHash;
-use understudy_protocol::log::Event;
+use understudy_protocol::log::{Event, MachineVersion};
 use understudy_protocol::program::ProgramSpec;
 
 use super::guest::TestGuest;
@@ -26,9 +26,13 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(program: &ProgramSpec) -> Self {
+        Self::with_version(program, MachineVersion::CURRENT)
+    }
+
+    pub fn with_version(program: &ProgramSpec, version: MachineVersion) -> Self {
         let guest = TestGuest::default();
         Self {
-            kernel: Kernel::new(program, guest.get_wall_time()),
+            kernel: Kernel::new(program, version, guest.get_time(), guest.get_wall_time()),
             guest,
             host_files: BTreeMap::new(),
             request_count: 0,

@@ -118,6 +118,7 @@ fn the_interface_to_the_runtime_has_not_changed_under_its_version() {
         "channel/src/frames.rs",
         "channel/src/manifest.rs",
         "channel/src/shared_memory.rs",
+        "protocol/src/computation.rs",
         "protocol/src/files",
         "protocol/src/gateway.rs",
         "protocol/src/log.rs",

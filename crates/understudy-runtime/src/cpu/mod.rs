@@ -2,6 +2,7 @@
 
 mod context;
 pub mod cpuid;
+pub mod description;
 mod extended_state;
 mod setup;
 mod switch;
@@ -9,7 +10,7 @@ mod switch;
 pub use context::{Context, Registers};
 pub use extended_state::{EXTENDED_STATE_BYTES, ExtendedState};
 pub use setup::{
-    ARCH_SET_CPUID, HWCAP2_FSGSBASE, InstructionTraps, TICK_INTERVAL, get_resident_bytes,
-    install_traps, set_instruction_traps,
+    ARCH_SET_CPUID, HWCAP2_FSGSBASE, InstructionTraps, TICK_INTERVAL, get_cpu_nanoseconds,
+    get_resident_bytes, install_traps, set_instruction_traps,
 };
 pub use switch::{CALL_GATE, Exit, Fault, get_tick_count, run_guest, step_guest};

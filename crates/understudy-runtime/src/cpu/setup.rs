@@ -109,6 +109,16 @@ pub fn get_resident_bytes() -> u64 {
     resident_count.unwrap_or(0).saturating_sub(file_count.unwrap_or(0)) * PAGE_BYTES
 }
 
+/// Returns the CPU time of the calling thread. It differs between replicas.
+pub fn get_cpu_nanoseconds() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: The pointer addresses a live local. The raw syscall avoids the vDSO, which may use `rdtsc`.
+    let result =
+        unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    expect_success(result == 0, "read the CPU clock");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32).as_nanos() as u64
+}
+
 /// Checks that the guest range is free, and maps the page of the call gate after it.
 fn map_call_gate() {
     let guest_bytes = (CALL_GATE - GUEST_START) as usize;

@@ -23,9 +23,11 @@ const MONOTONIC_CLOCKS: u32 = 1 << libc::CLOCK_MONOTONIC
     | 1 << libc::CLOCK_MONOTONIC_COARSE
     | 1 << libc::CLOCK_BOOTTIME;
 
-/// The start of the data page: the time, its limit, the cost of a read and the wall offset. The
-/// count of reads until the next long one follows, and only the vDSO uses it.
+/// The start of the data page: the time, its limit, the cost of a read and the wall offset.
 const CLOCK_DATA: *mut [u64; 4] = (VDSO_START + PAGE_BYTES) as *mut [u64; 4];
+
+/// The count of reads until the next long one, which only the vDSO writes.
+const LONG_READ_COUNTDOWN: *const u64 = CLOCK_DATA.wrapping_add(1).cast();
 
 global_asm!(
     include_str!("vdso.s"),
@@ -57,25 +59,45 @@ pub fn map_vdso(memory: &mut AddressSpace, content: &mut dyn ContentSource) -> R
 pub struct PublishedClock {
     time: u64,
     limit: u64,
+    read_cost: u64,
+    countdown: u64,
 }
 
-/// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read. With
-/// `traps_reads`, every read enters the runtime instead.
-pub fn publish_clock(clock: &Clock, read_cost: u64, traps_reads: bool) -> PublishedClock {
+fn read_countdown() -> u64 {
+    // SAFETY: As in `publish_clock`.
+    unsafe { LONG_READ_COUNTDOWN.read() }.clamp(1, LONG_READ_PERIOD)
+}
+
+/// Lets the thread that is about to run read `clock`, at `read_cost` nanoseconds a read. After
+/// about `max_read_count` reads at the latest, a read enters the runtime.
+pub fn publish_clock(clock: &Clock, read_cost: u64, max_read_count: u64) -> PublishedClock {
     let time = clock.get_time().0;
     let mean_cost = read_cost + MEAN_SURCHARGE_NANOSECONDS;
-    let read_count = if traps_reads { 0 } else { MAX_READ_COUNT };
+    let read_count = max_read_count.min(MAX_READ_COUNT);
     let limit = time.saturating_add(READ_BUDGET_NANOSECONDS.min(mean_cost * read_count));
     // SAFETY: A thread exists only after `map_vdso`, and the guest cannot unmap or protect the page.
     unsafe { CLOCK_DATA.write([time, limit, read_cost, clock.get_wall_offset()]) };
-    PublishedClock { time, limit }
+    PublishedClock { time, limit, read_cost, countdown: read_countdown() }
 }
 
 impl PublishedClock {
-    /// Returns the cost of the reads of the run. A guest that overwrites the page stays in bounds.
-    pub fn get_consumed_nanoseconds(&self) -> u64 {
+    /// Returns the number of reads that the vDSO has answered in the run, and their cost in nanoseconds.
+    /// A guest that overwrites the page stays in bounds.
+    pub fn count_reads(&self) -> (u64, u64) {
         // SAFETY: As in `publish_clock`.
         let [time, ..] = unsafe { CLOCK_DATA.read() };
-        time.clamp(self.time, self.limit) - self.time
+        let nanoseconds = time.clamp(self.time, self.limit) - self.time;
+        if nanoseconds == 0 {
+            return (0, 0);
+        }
+        // The countdown gives the count modulo its period, and the cost gives the whole periods.
+        let (countdown, period_cost) =
+            (read_countdown(), LONG_READ_PERIOD * self.read_cost + LONG_READ_NANOSECONDS);
+        let period_count = ((time - self.time).saturating_add(countdown * self.read_cost))
+            .saturating_sub(self.countdown * self.read_cost)
+            / period_cost;
+        let read_count = (period_count * LONG_READ_PERIOD + self.countdown)
+            .saturating_sub(countdown + u64::from(time > self.limit));
+        (read_count.min(2 * MAX_READ_COUNT), nanoseconds)
     }
 }

@@ -1,6 +1,7 @@
 //! Syscalls for clocks, sleeps and timers.
 
 use understudy_kernel::Errno;
+use understudy_protocol::log::MachineVersion;
 use zerocopy::FromBytes;
 
 use super::signals::check_signal;
@@ -50,6 +51,17 @@ fn decode_timeval([seconds, fraction]: [u64; 2]) -> Result<u64, Errno> {
 }
 
 impl Executor<'_> {
+    /// Returns the clock with the `clockid_t` value `clock_id`.
+    fn find_clock(&mut self, clock_id: u64) -> Result<ClockKind, Errno> {
+        match ClockKind::from_id(clock_id, self.task.threads.get_current_id())? {
+            ClockKind::ThreadCpu(_) if self.task.machine_version == MachineVersion::First => {
+                Ok(ClockKind::Cpu)
+            }
+            ClockKind::ThreadCpu(id) if self.task.threads.find_thread(id).is_none() => Err(EINVAL),
+            clock => Ok(clock),
+        }
+    }
+
     /// Charges a clock read to the current thread, and returns the value in nanoseconds.
     fn read_clock(&mut self, clock: ClockKind) -> u64 {
         let busy_wait = &mut self.task.threads.get_current_mut().busy_wait;
@@ -75,12 +87,13 @@ impl Executor<'_> {
     }
 
     pub(super) fn handle_clock_gettime(&mut self, clock_id: u64, address: u64) -> SyscallResult {
-        let value = self.read_clock(ClockKind::from_id(clock_id)?);
+        let clock = self.find_clock(clock_id)?;
+        let value = self.read_clock(clock);
         self.memory.write_value(address, encode_timespec(value)).and(SUCCESS)
     }
 
     pub(super) fn handle_clock_getres(&mut self, clock_id: u64, address: u64) -> SyscallResult {
-        ClockKind::from_id(clock_id)?;
+        self.find_clock(clock_id)?;
         self.memory.write_optional(address, encode_timespec(1)).and(SUCCESS)
     }
 
@@ -105,21 +118,23 @@ impl Executor<'_> {
 
     pub(super) fn handle_getrusage(&mut self, target: u64, address: u64) -> SyscallResult {
         let mut usage = [0_u64; size_of::<libc::rusage>() / 8];
-        match target as i32 {
-            libc::RUSAGE_SELF | libc::RUSAGE_THREAD => {
-                [usage[0], usage[1]] = encode_timeval(self.task.clock.get_value(ClockKind::Cpu));
-                usage[4] = self.memory.get_committed_bytes() / 1_024;
-            }
-            libc::RUSAGE_CHILDREN => {}
+        let clock = match target as i32 {
+            libc::RUSAGE_SELF => Some(ClockKind::Cpu),
+            libc::RUSAGE_THREAD => Some(self.find_clock(libc::CLOCK_THREAD_CPUTIME_ID as u64)?),
+            libc::RUSAGE_CHILDREN => None,
             _ => return Err(EINVAL),
+        };
+        if let Some(clock) = clock {
+            [usage[0], usage[1]] = encode_timeval(self.task.clock.get_value(clock));
+            usage[4] = self.memory.get_committed_bytes() / 1_024;
         }
         self.memory.write_value(address, usage).and(SUCCESS)
     }
 
     pub(super) fn handle_clock_nanosleep(&mut self, arguments: Arguments) -> SyscallResult {
         let [clock_id, flags, address, remaining_address, ..] = arguments;
-        let clock = ClockKind::from_id(clock_id)?;
-        if clock == ClockKind::Cpu {
+        let clock = self.find_clock(clock_id)?;
+        if clock.counts_cpu_time() {
             self.report_unsupported("clock_nanosleep on a CPU clock");
             return Err(EINVAL);
         }
@@ -207,7 +222,7 @@ impl Executor<'_> {
         event_address: u64,
         id_address: u64,
     ) -> SyscallResult {
-        let clock = ClockKind::from_id(clock_id)?;
+        let clock = self.find_clock(clock_id)?;
         let id = self.task.timers.next_posix_id;
         let event = self.memory.read_optional(event_address)?.unwrap_or(SignalEvent {
             value: id.into(),

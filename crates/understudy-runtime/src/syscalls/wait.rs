@@ -5,6 +5,7 @@ use understudy_kernel::{Errno, Interruption};
 use super::Action;
 use super::time::encode_timespec;
 use crate::busy_wait::{BusyWait, PollKey, SYSCALL_NANOSECONDS};
+use crate::clock::ClockKind;
 use crate::executor::Executor;
 use crate::signals::SignalAction;
 use crate::threads::{Wait, WaitKind};
@@ -22,10 +23,21 @@ fn is_clock_read(number: u32) -> bool {
 impl Executor<'_> {
     /// Begins the syscall in the registers of the current thread.
     pub fn handle_syscall(&mut self) {
-        let number = self.task.threads.get_current().context.registers.rax as u32;
-        if !(is_clock_read(number) && self.request_clock_sample()) {
-            self.attempt_syscall();
+        let thread = self.task.threads.get_current_mut();
+        let number = thread.context.registers.rax as u32;
+        let reads_cpu_time = match number.into() {
+            libc::SYS_clock_gettime => ClockKind::from_id(thread.context.registers.rdi, thread.id)
+                .is_ok_and(ClockKind::counts_cpu_time),
+            number => matches!(number, libc::SYS_getrusage | libc::SYS_times),
+        };
+        if !is_clock_read(number) && !reads_cpu_time {
+            thread.read_history.record_syscall(number);
+        } else if (is_clock_read(number) && self.request_clock_sample())
+            || !self.charge_clock_read(reads_cpu_time)
+        {
+            return self.task.threads.defer_current(WaitKind::NextRecord);
         }
+        self.attempt_syscall();
     }
 
     fn attempt_syscall(&mut self) {
@@ -40,7 +52,9 @@ impl Executor<'_> {
             Action::Return(result) => {
                 self.finish_syscall(result);
                 let threads = &mut self.task.threads;
-                if is_clock_read && threads.get_current().busy_wait.is_waiting_for_clock() {
+                if self.task.computation.take_slice_end()
+                    || (is_clock_read && threads.get_current().busy_wait.is_waiting_for_clock())
+                {
                     threads.yield_current();
                 } else {
                     threads.consume_slice();
@@ -53,8 +67,7 @@ impl Executor<'_> {
             Action::Block(wait) => self.begin_wait(wait),
             Action::RequestFile(request) => {
                 self.file_request = Some(request);
-                let wait = Wait { kind: WaitKind::NextRecord, deadline: None };
-                self.task.threads.get_current_mut().wait = Some(wait);
+                self.task.threads.defer_current(WaitKind::NextRecord);
             }
             Action::Continue => {}
         }
@@ -70,8 +83,12 @@ impl Executor<'_> {
 
     /// Charges a round of a polling loop of the current thread, and lets the other threads run.
     fn record_empty_poll(&mut self, key: PollKey) {
-        match self.task.threads.get_current_mut().busy_wait.record_empty_poll(key) {
+        let busy_wait = &mut self.task.threads.get_current_mut().busy_wait;
+        match busy_wait.record_empty_poll(key) {
             Some(cost) => {
+                if busy_wait.is_polling() {
+                    self.task.computation.clear_allowed_lead();
+                }
                 self.task.clock.add_cost(cost);
                 self.task.threads.yield_current();
             }
@@ -87,6 +104,7 @@ impl Executor<'_> {
         let thread = self.task.threads.get_current_mut();
         thread.wait = Some(wait);
         thread.busy_wait = BusyWait::default();
+        thread.read_history.record_wait();
         let wake_time = wait.deadline.and_then(|deadline| self.task.clock.get_expiry(deadline));
         self.task.threads.block_current(wake_time);
     }
@@ -97,6 +115,7 @@ impl Executor<'_> {
             wait.deadline.is_some_and(|deadline| self.task.clock.get_remaining(deadline) == 0);
         match wait.kind {
             WaitKind::Descriptor | WaitKind::NextRecord => self.attempt_syscall(),
+            WaitKind::CounterSample => self.finish_counter_read(),
             WaitKind::Signal { mask, information_address }
                 if self.get_pending_mask() & mask != 0 || has_expired =>
             {
@@ -120,7 +139,7 @@ impl Executor<'_> {
         let id = self.task.threads.get_current_id();
         self.task.futexes.remove_waiter(id);
         let interruption = match wait.kind {
-            WaitKind::Preemption => return,
+            WaitKind::Preemption | WaitKind::CounterSample => return,
             WaitKind::FutexLock | WaitKind::NextRecord => return self.restart_syscall(),
             WaitKind::Descriptor => {
                 self.call_kernel(|kernel, guest| kernel.interrupt_syscall(guest, id))

@@ -15,11 +15,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
 use understudy_core::clock::MatchClock;
+use understudy_core::overload::OverloadMonitor;
 use understudy_protocol::codec::{DecodeError, encode_into};
 use understudy_protocol::files::{FileRequest, FileResult};
 use understudy_protocol::ids::{PlayerIndex, Step};
-use understudy_protocol::log::{Event, RecordWriter};
-use understudy_protocol::output::StepOutput;
+use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
+use understudy_protocol::output::{StepOutput, StepStatus};
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_protocol::recording;
 use understudy_protocol::time::{HostTime, WallTime};
@@ -114,9 +115,9 @@ pub struct RunnerOptions {
     pub seed: [u8; 32],
     /// Whether the run follows the clocks of this host. Otherwise time jumps to the next timer.
     pub uses_real_time: bool,
-    /// Whether steps take their real duration until the program listens on all its ports, as in a
-    /// cluster. Two such runs differ.
-    pub measures_start_up: bool,
+    /// Whether steps take their CPU time, and the clocks of the program advance with its computation, as in
+    /// a cluster. Two such runs differ.
+    pub measures_computation: bool,
     /// Whether the declared paths are copied at the start, as in a cluster. Otherwise each file is copied
     /// when it is first opened, and the log names it.
     pub captures_declared_paths: bool,
@@ -146,6 +147,9 @@ pub struct LocalRunner {
     acknowledged_counts: Vec<(PlayerIndex, usize)>,
     missing_paths: BTreeSet<PathBuf>,
     transcript: Transcript,
+    /// The status of the latest step, with its measurement if the run uses that.
+    status: StepStatus,
+    overload_monitor: OverloadMonitor,
     record: Vec<u8>,
     output: Vec<u8>,
     recording: Vec<u8>,
@@ -179,12 +183,15 @@ impl LocalRunner {
             acknowledged_counts: Vec::new(),
             missing_paths: BTreeSet::new(),
             transcript: Transcript::default(),
+            status: StepStatus::default(),
+            overload_monitor: OverloadMonitor::default(),
             record: Vec::new(),
             output: Vec::new(),
             recording: Vec::new(),
         };
         recording::encode_header(&mut runner.recording);
         runner.push_event(&Event::Start { program: Box::new(program), seed: runner.options.seed });
+        runner.push_event(&Event::MachineVersion(MachineVersion::CURRENT));
         Ok(runner)
     }
 
@@ -196,6 +203,12 @@ impl LocalRunner {
     /// Returns the paths that the program looked up, and that exist on this host but are hidden from it.
     pub fn list_hidden_paths(&self) -> Vec<&Path> {
         self.missing_paths.iter().map(PathBuf::as_path).filter(|path| path.exists()).collect()
+    }
+
+    /// Returns what an ended run has shown about the CPU time of the program, if it has measured that.
+    pub fn finish_measuring(&mut self) -> &OverloadMonitor {
+        self.overload_monitor.finish_run(self.get_host_time());
+        &self.overload_monitor
     }
 
     /// Returns the log so far, in the format of [`understudy_protocol::recording`].
@@ -248,11 +261,11 @@ impl LocalRunner {
             true => WallTime::from(SystemTime::now()),
             false => VIRTUAL_START_TIME + self.get_elapsed_time(),
         };
-        let is_starting = self.options.measures_start_up
+        let is_starting = self.options.measures_computation
             && self.transcript.status.step != Step(0)
             && self.transcript.listening_ports.len() < self.port_count;
-        let next_timer = self.transcript.status.next_timer;
-        let header = self.clock.sample_header(self.get_host_time(), wall_time, next_timer);
+        let started_at = self.get_host_time();
+        let header = self.clock.sample_header(started_at, wall_time, self.status.get_time_limit());
         let is_due = |interval: Option<u64>| {
             interval.is_some_and(|interval| header.step.0.is_multiple_of(interval))
         };
@@ -266,18 +279,27 @@ impl LocalRunner {
         if is_starting {
             writer.write_event(&Event::StartUp);
         }
-
-        let started_at = Instant::now();
-        self.process.steps.run_record(&self.record, &mut self.output)?;
-        if is_starting {
-            self.virtual_time = self.virtual_time + started_at.elapsed();
+        if let Some(update) = self.status.measurement.cost_update.take() {
+            writer.write_event(&Event::CostUpdate(update));
         }
+
+        self.process.steps.run_record(&self.record, &mut self.output)?;
         let diagnostics = self.process.steps.take_diagnostics();
         // Even an empty print waits for the lock of standard error, which a blocked log writer holds.
         if !diagnostics.is_empty() {
             eprint!("{diagnostics}");
         }
-        self.transcript.apply_output(StepOutput::decode_bytes(&self.output)?)?;
+        let output = StepOutput::decode_bytes(&self.output)?;
+        self.status = output.status.clone();
+        self.transcript.apply_output(output)?;
+        if self.options.measures_computation {
+            let cpu_time = Duration::from_nanos(self.status.measurement.cpu_nanoseconds);
+            self.virtual_time = self.virtual_time + cpu_time;
+            let is_listening = self.transcript.listening_ports.len() >= self.port_count;
+            self.overload_monitor.record_step(started_at, &header, &self.status, is_listening);
+        } else {
+            self.status.measurement = Default::default();
+        }
         recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
         self.queue_responses()?;
         if is_due(self.options.restore_interval) {
@@ -379,7 +401,7 @@ impl LocalRunner {
     fn wait_for_time(&mut self, time: HostTime) {
         match self.options.uses_real_time {
             true => std::thread::sleep(time - self.get_host_time()),
-            false => self.virtual_time = time,
+            false => self.virtual_time = self.virtual_time.max(time),
         }
     }
 }

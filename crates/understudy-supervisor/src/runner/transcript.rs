@@ -25,7 +25,7 @@ pub struct PlayerTranscript {
 /// The accumulated step outputs of one match. Runs in exact step have equal transcripts.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Transcript {
-    /// The status of the latest step.
+    /// The status of the latest step, without its measurement.
     pub status: StepStatus,
     /// The standard output.
     pub stdout: Vec<u8>,
@@ -35,6 +35,8 @@ pub struct Transcript {
     pub players: Vec<PlayerTranscript>,
     /// The ports on which the program has listened.
     pub listening_ports: Vec<Port>,
+    /// The undeclared ports on which the program has waited for traffic from outside.
+    pub unreachable_ports: Vec<Port>,
     /// The unsupported syscalls and features that the program has used.
     pub unsupported_features: Vec<String>,
     /// The destinations to which traffic has failed, each with the cause.
@@ -76,6 +78,7 @@ impl Transcript {
                     self.stderr.extend(bytes)
                 }
                 Output::Listening(port) => self.listening_ports.push(port),
+                Output::Unreachable(port) => self.unreachable_ports.push(port),
                 Output::Unsupported(name) => self.unsupported_features.push(name.to_owned()),
                 Output::GatewayNeeded => {}
                 Output::ConnectionFailed { destination, cause } => {
@@ -86,7 +89,7 @@ impl Transcript {
         self.digest = extend_digest(self.digest, &output);
         self.memory_digests.extend(output.status.memory_digest);
         self.preemption_count += u64::from(output.status.was_preempted);
-        self.status = output.status;
+        self.status = StepStatus { measurement: Default::default(), ..output.status };
         Ok(())
     }
 

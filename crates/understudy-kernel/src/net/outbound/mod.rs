@@ -17,6 +17,7 @@ use serde_bytes::ByteBuf;
 use understudy_protocol::destination::{Destination, DestinationHost, FailureCause};
 use understudy_protocol::gateway::{MAX_CONNECTION_COUNT, RequestId, Target};
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::GuestTime;
@@ -58,8 +59,7 @@ struct Connection {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outbound {
-    /// Absent if the log has no `Event::Destinations`.
-    destinations: Option<Vec<Destination>>,
+    destinations: Vec<Destination>,
     /// The session of the gateway.
     gateway: Option<PlayerIndex>,
     last_request_id: RequestId,
@@ -77,7 +77,7 @@ pub(super) struct Outbound {
 
 impl Outbound {
     fn get_destinations(&self) -> &[Destination] {
-        self.destinations.as_deref().unwrap_or_default()
+        &self.destinations
     }
 
     /// Returns whether `number` is the port of a destination.
@@ -99,13 +99,13 @@ impl Outbound {
 
 impl Kernel {
     pub(crate) fn allow_destinations(&mut self, destinations: &[Destination]) {
-        self.network.outbound.destinations = Some(destinations.to_vec());
+        self.network.outbound.destinations = destinations.to_vec();
     }
 
-    /// Returns whether the log is a recording of release 0.1.0, which has no destinations. Its replay must
+    /// Returns whether the log is a recording of release 0.1.0. Its replay must
     /// reproduce the outputs and the player addresses of that release.
     pub(super) fn is_first_release_log(&self) -> bool {
-        self.network.outbound.destinations.is_none()
+        self.machine_version == MachineVersion::First
     }
 
     /// Returns whether the match may connect to any destination.
@@ -172,9 +172,10 @@ impl Context<'_> {
     }
 
     fn report_failure(&mut self, destination: String, cause: FailureCause) {
+        let is_reported = !self.kernel.is_first_release_log();
         let outbound = &mut self.kernel.network.outbound;
         let report = (destination, cause);
-        if outbound.destinations.is_some()
+        if is_reported
             && outbound.reported_failures.len() < MAX_REPORT_COUNT
             && !outbound.reported_failures.contains(&report)
         {

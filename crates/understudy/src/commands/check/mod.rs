@@ -2,6 +2,7 @@
 
 mod gateway;
 mod instructions;
+mod play;
 
 use std::io::Read;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::{PlayerIndex, Step};
+use understudy_protocol::ids::Step;
 use understudy_protocol::log::Event;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
@@ -25,6 +26,7 @@ use understudy_supervisor::runner::{
 
 use self::gateway::{EXCHANGE_INTERVAL, LocalGateway};
 use self::instructions::find_untrappable_instructions;
+use self::play::{Player, report_load, report_traffic};
 use crate::findings::{Findings, Severity};
 use crate::output::print_bytes;
 use crate::program::ProgramArguments;
@@ -103,7 +105,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     let options = RunnerOptions {
         host: Some(host.clone()),
         digest_interval: Some(1),
-        measures_start_up: true,
+        measures_computation: true,
         // Backends answer in real time, so a skipped wait would be a timeout.
         uses_real_time: !destinations.is_empty(),
         ..Default::default()
@@ -125,6 +127,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
 
     let mut findings = Findings::default();
     report_run(&mut findings, &runner, &program.ports, &players)?;
+    report_load(&mut findings, &mut runner)?;
     let contents = compare_replay(&mut findings, &runner, checkpoint, host.clone())?;
     report_instructions(&mut findings, &host, &contents)?;
     findings.report_verdict(&program.program)
@@ -153,7 +156,7 @@ fn run_program(
     destinations: &[Destination],
     input: Option<&[u8]>,
     duration: Duration,
-) -> Result<(Vec<PlayerIndex>, Option<Checkpoint>)> {
+) -> Result<(Vec<Player>, Option<Checkpoint>)> {
     let (deadline, mut checkpoint) = (Instant::now() + RUN_TIMEOUT, None);
     let (mut unjoined_ports, mut players) = (ports.to_vec(), Vec::new());
     let (mut gateway, mut interval, mut next_input_time) = (None, INPUT_INTERVAL, Duration::ZERO);
@@ -184,9 +187,16 @@ fn run_program(
         }
         let listening_ports = runner.get_transcript().listening_ports.clone();
         let new_ports = unjoined_ports.extract_if(.., |port| listening_ports.contains(port));
-        players.extend(new_ports.map(|port| runner.join_player(port)));
+        players.extend(new_ports.map(|port| Player {
+            index: runner.join_player(port),
+            port,
+            sent_input_count: 0,
+        }));
         if let Some(input) = input {
-            players.iter().for_each(|&player| runner.send_input(player, input));
+            for player in &mut players {
+                runner.send_input(player.index, input);
+                player.sent_input_count += 1;
+            }
         }
     }
     if let Some(mut gateway) = gateway {
@@ -200,7 +210,7 @@ fn report_run(
     findings: &mut Findings,
     runner: &LocalRunner,
     ports: &[Port],
-    players: &[PlayerIndex],
+    players: &[Player],
 ) -> Result<()> {
     let transcript = runner.get_transcript();
     let (severity, ending) = match &transcript.status.exit_status {
@@ -236,13 +246,7 @@ fn report_run(
         let text = format_args!("it looked for {path:?}, which is hidden without --read");
         findings.report_finding(Severity::Note, "files", text)?;
     }
-    for (index, player) in players.iter().map(|&player| transcript.get_player(player)).enumerate() {
-        let (input_count, update_count) = (player.consumed_input_count, player.updates.len());
-        let text = format_args!(
-            "{input_count} inputs of player {index} were read, and it received {update_count} updates"
-        );
-        findings.report_finding(Severity::Ok, "traffic", text)?;
-    }
+    report_traffic(findings, transcript, players)?;
 
     for (destination, cause) in &transcript.connection_failures {
         findings.report_finding(

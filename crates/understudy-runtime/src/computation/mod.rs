@@ -1,0 +1,298 @@
+//! Advances the clocks by the time that the program computes.
+//!
+//! A replica cannot show its own measurements to the program. So a step is divided into segments, each
+//! of which ends at a clock read or a thread switch, and a segment is charged what the primary measured
+//! for its key in earlier steps. If no estimate can be trusted, the read ends the step, and the next
+//! record brings the measured time. journal/computation-clocks.md compares the alternatives.
+//!
+//! All state here is a function of the log. Only [`profiler`] holds measurements.
+
+pub mod profiler;
+mod sampling;
+mod segment;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use understudy_kernel::ThreadId;
+use understudy_kernel::identity::PROCESS_ID;
+use understudy_protocol::computation::{CostUpdate, StepMeasurement, ThreadIdentity};
+use understudy_protocol::log::RecordHeader;
+use understudy_protocol::time::GuestTime;
+
+use self::profiler::{Segment, StepEnd};
+use self::sampling::{SampleCause, SamplePolicy};
+pub use self::segment::ReadHistory;
+use self::segment::SegmentKey;
+use crate::clock::ClockKind;
+use crate::executor::Executor;
+
+/// The bound on estimates. Beyond it all are dropped, and the primary reports those in use again.
+const MAX_ESTIMATE_COUNT: usize = 512;
+
+/// How long segments are charged after a heavy step or a read of a CPU clock.
+const PREDICTION_NANOSECONDS: u64 = 10_000_000_000;
+
+/// The bound on the estimates by which the clock is ahead of its sample. A read that would pass it
+/// ends the step, which limits the error of a wrong estimate, and lets inputs in and updates out.
+const MAX_PREDICTED_NANOSECONDS: u64 = 20_000_000;
+
+/// The vDSO answers the reads of a loop whose rounds take at most this long.
+const MAX_BATCHED_ESTIMATE_NANOSECONDS: u64 = 4_000;
+
+/// The charged computation after which a thread that reads a clock lets the others run.
+const SLICE_NANOSECONDS: u64 = 4_000_000;
+
+/// How the vDSO answers the next clock reads of a thread.
+#[derive(Debug, Clone, Copy)]
+pub struct ReadPlan {
+    /// The computation that each read is charged.
+    pub estimate_nanoseconds: u64,
+    /// The reads after which it enters the runtime.
+    pub max_read_count: u64,
+}
+
+/// A clock read that has ended the step.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct SampleRequest {
+    cause: SampleCause,
+    /// The estimates that the sample replaces.
+    expected_nanoseconds: u64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Computation {
+    /// False for the first machine version, on which computing takes no time.
+    is_enabled: bool,
+    predicts_until: GuestTime,
+    /// Whether the segments of this step are charged.
+    is_predicting: bool,
+    estimates: BTreeMap<SegmentKey, u32>,
+    policy: SamplePolicy,
+    request: Option<SampleRequest>,
+    /// The estimates by which the monotonic clock has advanced in this step.
+    charged_nanoseconds: u64,
+    /// The estimates of the thread switches since the last read, which only the CPU clocks show yet.
+    deferred_nanoseconds: u64,
+    /// The part of the lead of the clock that stands for computation, and so does not end the step.
+    lead_nanoseconds: u64,
+    slice_nanoseconds: u64,
+    /// The reads that the vDSO has answered in the current segment, and their estimates.
+    batched_read_count: u64,
+    batched_nanoseconds: u64,
+}
+
+impl Computation {
+    pub fn new(is_enabled: bool) -> Self {
+        Self { is_enabled, ..Self::default() }
+    }
+
+    /// Returns whether a clock read has ended the step.
+    pub fn is_sample_requested(&self) -> bool {
+        self.request.is_some()
+    }
+
+    /// Returns the part of the lead of the clock that does not end the step.
+    pub fn get_allowed_lead(&self) -> u64 {
+        self.lead_nanoseconds
+    }
+
+    /// Makes the whole lead count, for a thread that polls and so waits for the next record.
+    pub fn clear_allowed_lead(&mut self) {
+        self.lead_nanoseconds = 0;
+    }
+
+    /// Returns whether the current thread has computed for a whole slice, and if so begins the next.
+    pub fn take_slice_end(&mut self) -> bool {
+        let has_ended = self.slice_nanoseconds >= SLICE_NANOSECONDS;
+        if has_ended {
+            self.slice_nanoseconds = 0;
+        }
+        has_ended
+    }
+
+    fn get_estimate(&self, key: SegmentKey) -> u64 {
+        self.estimates.get(&key).map_or(0, |&nanoseconds| nanoseconds.into())
+    }
+
+    fn extend_prediction(&mut self, now: GuestTime) {
+        self.predicts_until = GuestTime(now.0.saturating_add(PREDICTION_NANOSECONDS));
+    }
+
+    /// Records that the monotonic clock has advanced by estimates of `nanoseconds`.
+    fn record_charge(&mut self, nanoseconds: u64) {
+        self.charged_nanoseconds += nanoseconds;
+        self.lead_nanoseconds += nanoseconds;
+        self.slice_nanoseconds += nanoseconds;
+    }
+}
+
+impl Executor<'_> {
+    /// Evaluates the sample in `header`, if a read has requested it. The clock has yet to take it.
+    pub fn evaluate_sample(&mut self, header: &RecordHeader) {
+        let (computation, now) = (&mut self.task.computation, self.task.clock.get_time());
+        if let Some(SampleRequest { cause, expected_nanoseconds }) = computation.request.take() {
+            let error = header.time.0.saturating_sub(now.0).saturating_sub(expected_nanoseconds);
+            let predicted = computation.charged_nanoseconds + expected_nanoseconds;
+            computation.policy.record_sample(cause, predicted, error);
+        }
+    }
+
+    pub fn apply_cost_update(&mut self, update: &CostUpdate) {
+        let task = &mut *self.task;
+        if update.extends_prediction {
+            task.computation.extend_prediction(task.clock.get_time());
+        }
+        let estimates = &mut task.computation.estimates;
+        if estimates.len() >= MAX_ESTIMATE_COUNT {
+            estimates.clear();
+        }
+        for &(key, nanoseconds) in &update.estimates {
+            match nanoseconds {
+                0 => estimates.remove(&key),
+                _ => estimates.insert(key, nanoseconds),
+            };
+        }
+        for &(id, nanoseconds) in &update.thread_times {
+            let thread = task.threads.find_thread(id).map(|thread| thread.id);
+            task.clock.add_computation(thread, nanoseconds);
+        }
+    }
+
+    /// Begins the first segment of a step whose events have been applied.
+    pub fn begin_computation(&mut self) {
+        let (computation, clock) = (&mut self.task.computation, &self.task.clock);
+        let now = clock.get_time();
+        computation.is_predicting = computation.is_enabled && now < computation.predicts_until;
+        computation.policy.begin_step(now);
+        computation.lead_nanoseconds = computation.lead_nanoseconds.min(clock.get_lead(now));
+        computation.charged_nanoseconds = 0;
+        computation.deferred_nanoseconds = 0;
+        computation.slice_nanoseconds = 0;
+        (computation.batched_read_count, computation.batched_nanoseconds) = (0, 0);
+        self.profiler.begin_segments(now, clock.get_value(ClockKind::Cpu));
+    }
+
+    /// Ends the segment of the thread that ran last, unless it is the current thread.
+    pub fn switch_segment(&mut self) {
+        let (previous, current) =
+            (self.task.clock.get_running_thread(), self.task.threads.get_current_id());
+        if previous == current {
+            return;
+        }
+        let history = self.task.threads.find_thread(previous).map(|thread| thread.read_history);
+        if self.task.computation.is_predicting && self.profiler.has_run_guest {
+            let key = history.unwrap_or_default().get_switch_key(previous);
+            let estimate = self.task.computation.get_estimate(key);
+            self.task.clock.add_computation(Some(previous), estimate);
+            self.task.computation.deferred_nanoseconds += estimate;
+            self.end_segment(previous, Some((key, 1)), estimate);
+        } else if self.profiler.has_new_tick() {
+            self.end_segment(previous, None, 0);
+        }
+        self.task.computation.slice_nanoseconds = 0;
+        self.task.clock.switch_thread(current);
+        if history.is_none() {
+            let threads = &mut self.task.threads;
+            self.task.clock.retain_threads(|id| threads.find_thread(id).is_some());
+        }
+    }
+
+    pub fn plan_clock_reads(&self) -> ReadPlan {
+        let (computation, thread) = (&self.task.computation, self.task.threads.get_current());
+        let trapping_plan = ReadPlan { estimate_nanoseconds: 0, max_read_count: 0 };
+        if self.task.start_up.covers_reads() {
+            return trapping_plan;
+        }
+        if !computation.is_enabled {
+            return ReadPlan { estimate_nanoseconds: 0, max_read_count: u64::MAX };
+        }
+        let estimate = match computation.is_predicting {
+            true => (thread.read_history.find_loop_key(thread.id))
+                .map(|key| computation.get_estimate(key))
+                .filter(|&estimate| estimate <= MAX_BATCHED_ESTIMATE_NANOSECONDS),
+            false => Some(0),
+        };
+        estimate.map_or(trapping_plan, |estimate_nanoseconds| ReadPlan {
+            estimate_nanoseconds,
+            max_read_count: computation.policy.get_remaining_read_count(),
+        })
+    }
+
+    /// Records `read_count` reads of the vDSO, which have advanced the clock by estimates of `nanoseconds`.
+    pub fn record_batched_reads(&mut self, read_count: u64, nanoseconds: u64) {
+        let computation = &mut self.task.computation;
+        computation.policy.record_reads(read_count);
+        computation.batched_read_count += read_count;
+        computation.batched_nanoseconds += nanoseconds;
+        computation.record_charge(nanoseconds);
+    }
+
+    /// Ends the segment at a clock read of the current thread. Returns false if the read must wait for
+    /// the next record.
+    pub fn charge_clock_read(&mut self, reads_cpu_time: bool) -> bool {
+        let (computation, clock) = (&mut self.task.computation, &mut self.task.clock);
+        if !computation.is_enabled {
+            return true;
+        }
+        if reads_cpu_time {
+            computation.extend_prediction(clock.get_time());
+        }
+        let thread = self.task.threads.get_current_mut();
+        let (id, is_loop) = (thread.id, thread.read_history.is_in_loop());
+        let key = (computation.is_predicting)
+            .then(|| thread.read_history.record_read(id, thread.context.registers.rsp));
+        let estimate = key.map_or(0, |key| computation.get_estimate(key));
+        let deferred = std::mem::take(&mut computation.deferred_nanoseconds);
+        let expected_nanoseconds = estimate + deferred;
+
+        let is_too_far_ahead =
+            computation.lead_nanoseconds + expected_nanoseconds > MAX_PREDICTED_NANOSECONDS;
+        let cause = computation.policy.find_cause(reads_cpu_time, is_too_far_ahead);
+        computation.policy.record_reads(1);
+        computation.request = cause.map(|cause| SampleRequest { cause, expected_nanoseconds });
+        if cause.is_none() {
+            clock.add_cost(estimate);
+            clock.advance_to(GuestTime(clock.get_time().0.saturating_add(deferred)));
+            computation.record_charge(expected_nanoseconds);
+        }
+        if let Some(key) = key {
+            let run_count = if is_loop { computation.batched_read_count + 1 } else { 1 };
+            let charged = if cause.is_none() { estimate } else { 0 };
+            self.end_segment(id, Some((key, run_count)), charged);
+        }
+        cause.is_none()
+    }
+
+    /// Measures a segment of `thread`, whose end has been charged `estimate` nanoseconds. `runs` holds its
+    /// key, and the number of runs for which it stands.
+    fn end_segment(&mut self, thread: ThreadId, runs: Option<(SegmentKey, u64)>, estimate: u64) {
+        let computation = &mut self.task.computation;
+        computation.batched_read_count = 0;
+        self.profiler.end_segment(Segment {
+            thread,
+            runs,
+            predicted_nanoseconds: estimate + std::mem::take(&mut computation.batched_nanoseconds),
+            guest_cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
+        });
+    }
+
+    /// Ends the last segment, and returns what the host has measured in the step.
+    pub fn finish_computation(&mut self) -> StepMeasurement {
+        self.end_segment(self.task.clock.get_running_thread(), None, 0);
+        let (now, task) = (self.task.clock.get_time(), &mut *self.task);
+        let remaining_prediction = task.computation.predicts_until.0.saturating_sub(now.0);
+        let mut measurement = self.profiler.finish_step(&StepEnd {
+            time: now,
+            estimates: &task.computation.estimates,
+            is_sampled: task.computation.request.is_some() || task.start_up.is_sample_requested,
+            needs_extension: remaining_prediction < PREDICTION_NANOSECONDS / 2,
+        });
+        measurement.busiest_thread = self.profiler.find_busiest_thread().map(|id| ThreadIdentity {
+            id,
+            is_main: id == PROCESS_ID,
+            name: task.threads.find_thread(id).map(|thread| thread.name).unwrap_or_default(),
+        });
+        measurement
+    }
+}

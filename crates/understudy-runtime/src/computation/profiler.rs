@@ -1,0 +1,234 @@
+//! Measures the CPU time of steps and segments on this host.
+//!
+//! Nothing here is part of a snapshot or reaches the program. It leaves the process in the status of a
+//! step, and the primary may log it. CPU time excludes a pause of the host, so a freeze stays invisible.
+
+use std::collections::BTreeMap;
+
+use understudy_kernel::ThreadId;
+use understudy_protocol::computation::{CostUpdate, MAX_COST_ENTRY_COUNT, StepMeasurement};
+use understudy_protocol::time::GuestTime;
+
+use super::MAX_ESTIMATE_COUNT;
+use super::segment::SegmentKey;
+use crate::cpu::{get_cpu_nanoseconds, get_tick_count};
+
+/// The CPU time beyond the fixed costs from which a step is heavy. Lighter programs are not profiled.
+const HEAVY_STEP_NANOSECONDS: u64 = 1_000_000;
+
+/// The CPU time from which a step names its busiest thread.
+const LONG_STEP_NANOSECONDS: u64 = 10_000_000;
+
+/// An estimate is replaced once it is wrong by this much in a step, and by this fraction of its value.
+const MIN_ERROR_NANOSECONDS: u64 = 100_000;
+const ERROR_DIVISOR: u64 = 8;
+
+/// The CPU time that the CPU clocks lack before it is reported.
+const MAX_UNREPORTED_NANOSECONDS: i64 = 10_000_000;
+
+/// The runs of a segment in a sampled step whose mean replaces all earlier measurements.
+const MIN_RELIABLE_RUN_COUNT: u64 = 4;
+
+/// A segment that has just ended.
+pub struct Segment {
+    pub thread: ThreadId,
+    /// The key, and the number of runs for which the segment stands.
+    pub runs: Option<(SegmentKey, u64)>,
+    /// The estimates that the segment was charged.
+    pub predicted_nanoseconds: u64,
+    /// The CPU clock of the guest process.
+    pub guest_cpu_nanoseconds: u64,
+}
+
+/// The state of the guest at the end of a step.
+pub struct StepEnd<'a> {
+    pub time: GuestTime,
+    pub estimates: &'a BTreeMap<SegmentKey, u32>,
+    /// Whether a clock read waits for the next record.
+    pub is_sampled: bool,
+    /// Whether prediction is off or ends soon.
+    pub needs_extension: bool,
+}
+
+#[derive(Debug, Default)]
+struct SegmentStatistics {
+    /// The sums of the current step.
+    nanoseconds: u64,
+    run_count: u64,
+    /// The means of the two preceding steps with this segment, latest first.
+    earlier_means: Option<[u64; 2]>,
+}
+
+impl SegmentStatistics {
+    /// Ends the step, and returns the estimate that should replace `estimate`, if any.
+    fn update_estimate(&mut self, estimate: u64, is_sampled: bool) -> Option<u64> {
+        let run_count = std::mem::take(&mut self.run_count);
+        let mean = std::mem::take(&mut self.nanoseconds) / run_count;
+        let [latest, earlier] = match is_sampled && run_count >= MIN_RELIABLE_RUN_COUNT {
+            true => [mean; 2],
+            false => self.earlier_means.unwrap_or([estimate; 2]),
+        };
+        self.earlier_means = Some([mean, latest]);
+        // The median ignores one slow step, such as a save, which would make the next step jump ahead.
+        let median = mean.clamp(latest.min(earlier), latest.max(earlier));
+        let error = median.abs_diff(estimate);
+        (error * run_count >= MIN_ERROR_NANOSECONDS && error >= estimate / ERROR_DIVISOR)
+            .then_some(median)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Profiler {
+    /// Whether a thread has run in this step.
+    pub has_run_guest: bool,
+    /// The CPU clock of the host thread at the start of the step and of the segment.
+    step_start_nanoseconds: u64,
+    segment_start_nanoseconds: u64,
+    segment_start_tick_count: u64,
+    /// The guest's monotonic clock at the start of the step, and its CPU clock at that of the segment.
+    guest_start_time: GuestTime,
+    guest_cpu_nanoseconds: u64,
+    /// The CPU time of the step beyond the fixed costs.
+    computed_nanoseconds: u64,
+    /// The latest and the longest run of one thread in the step, each with its CPU time.
+    current_run: (ThreadId, u64),
+    longest_run: (ThreadId, u64),
+    /// At most [`MAX_ESTIMATE_COUNT`] entries. A full table takes no key, and is cleared after the step.
+    statistics: BTreeMap<SegmentKey, SegmentStatistics>,
+    step_keys: Vec<SegmentKey>,
+    /// The CPU time that the clock of each thread lacks. It is reported before the table passes
+    /// [`MAX_COST_ENTRY_COUNT`] entries by more than the threads of one step.
+    unreported_times: BTreeMap<ThreadId, i64>,
+    has_due_thread_time: bool,
+}
+
+impl Profiler {
+    pub fn begin_step(&mut self) {
+        self.step_start_nanoseconds = get_cpu_nanoseconds();
+        self.segment_start_nanoseconds = self.step_start_nanoseconds;
+        self.segment_start_tick_count = get_tick_count();
+        (self.has_run_guest, self.computed_nanoseconds) = (false, 0);
+        (self.current_run, self.longest_run) = Default::default();
+    }
+
+    /// Takes the guest's clocks after the events of the record.
+    pub fn begin_segments(&mut self, time: GuestTime, guest_cpu_nanoseconds: u64) {
+        (self.guest_start_time, self.guest_cpu_nanoseconds) = (time, guest_cpu_nanoseconds);
+    }
+
+    /// Returns whether the CPU timer has fired in this segment, which makes it worth a measurement.
+    pub fn has_new_tick(&self) -> bool {
+        get_tick_count() != self.segment_start_tick_count
+    }
+
+    pub fn end_segment(&mut self, segment: Segment) {
+        let now = get_cpu_nanoseconds();
+        let measured = now - std::mem::replace(&mut self.segment_start_nanoseconds, now);
+        self.segment_start_tick_count = get_tick_count();
+        let charged = segment.guest_cpu_nanoseconds - self.guest_cpu_nanoseconds;
+        self.guest_cpu_nanoseconds = segment.guest_cpu_nanoseconds;
+        let computed = (measured + segment.predicted_nanoseconds).saturating_sub(charged);
+        self.computed_nanoseconds += computed;
+
+        let unreported = self.unreported_times.entry(segment.thread).or_default();
+        *unreported = (*unreported + measured as i64).saturating_sub_unsigned(charged);
+        *unreported = (*unreported).max(-MAX_UNREPORTED_NANOSECONDS);
+        self.has_due_thread_time |= *unreported >= MAX_UNREPORTED_NANOSECONDS;
+
+        if self.current_run.0 != segment.thread {
+            self.current_run = (segment.thread, 0);
+        }
+        self.current_run.1 += measured;
+        if self.current_run.1 > self.longest_run.1 {
+            self.longest_run = self.current_run;
+        }
+
+        if let Some((key, run_count)) = segment.runs
+            && self.statistics.len() < MAX_ESTIMATE_COUNT
+        {
+            let statistics = self.statistics.entry(key).or_default();
+            if statistics.run_count == 0 {
+                self.step_keys.push(key);
+            }
+            statistics.nanoseconds += computed;
+            statistics.run_count += run_count;
+        }
+    }
+
+    /// Returns the thread that ran longest without a switch, if the step was long.
+    pub fn find_busiest_thread(&self) -> Option<ThreadId> {
+        (self.get_step_nanoseconds() >= LONG_STEP_NANOSECONDS).then_some(self.longest_run.0)
+    }
+
+    fn get_step_nanoseconds(&self) -> u64 {
+        self.segment_start_nanoseconds - self.step_start_nanoseconds
+    }
+
+    /// Returns the measurement of a step whose last segment has ended, without its busiest thread.
+    pub fn finish_step(&mut self, end: &StepEnd<'_>) -> StepMeasurement {
+        let is_heavy = self.computed_nanoseconds >= HEAVY_STEP_NANOSECONDS;
+        let update = CostUpdate {
+            extends_prediction: is_heavy && end.needs_extension,
+            estimates: self.take_estimates(end),
+            thread_times: self.take_thread_times(end.is_sampled),
+        };
+        let cpu_nanoseconds = self.get_step_nanoseconds();
+        let uncharged = cpu_nanoseconds.saturating_sub(end.time.0 - self.guest_start_time.0);
+        StepMeasurement {
+            cpu_nanoseconds,
+            uncharged_nanoseconds: if end.is_sampled { uncharged } else { 0 },
+            busiest_thread: None,
+            cost_update: (update != CostUpdate::default()).then(|| Box::new(update)),
+        }
+    }
+
+    fn take_estimates(&mut self, end: &StepEnd<'_>) -> Vec<(SegmentKey, u32)> {
+        let mut changes = Vec::new();
+        for key in self.step_keys.drain(..) {
+            let estimate = end.estimates.get(&key).map_or(0, |&nanoseconds| nanoseconds.into());
+            if let Some(statistics) = self.statistics.get_mut(&key)
+                && let Some(estimate) = statistics.update_estimate(estimate, end.is_sampled)
+                && changes.len() < MAX_COST_ENTRY_COUNT
+            {
+                changes.push((key, u32::try_from(estimate).unwrap_or(u32::MAX)));
+            }
+        }
+        if self.statistics.len() >= MAX_ESTIMATE_COUNT {
+            self.statistics.clear();
+        }
+        changes
+    }
+
+    fn take_thread_times(&mut self, is_sampled: bool) -> Vec<(ThreadId, u64)> {
+        let is_full = self.unreported_times.len() >= MAX_COST_ENTRY_COUNT;
+        if !(std::mem::take(&mut self.has_due_thread_time) || is_sampled || is_full) {
+            return Vec::new();
+        }
+        // A negative time offsets later ones, unless the table needs its entry.
+        (self.unreported_times.extract_if(.., |_, nanoseconds| *nanoseconds > 0 || is_full))
+            .filter_map(|(thread, nanoseconds)| Some((thread, u64::try_from(nanoseconds).ok()?)))
+            .take(MAX_COST_ENTRY_COUNT)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the estimate after each of the steps, in which a segment ran once for `milliseconds`.
+    fn list_estimates(milliseconds: &[u64]) -> Vec<u64> {
+        let (mut statistics, mut estimate) = (SegmentStatistics::default(), 0);
+        let run_step = |duration: &u64| {
+            (statistics.nanoseconds, statistics.run_count) = (duration * 1_000_000, 1);
+            estimate = statistics.update_estimate(estimate, false).unwrap_or(estimate);
+            estimate / 1_000_000
+        };
+        milliseconds.iter().map(run_step).collect()
+    }
+
+    #[test]
+    fn follows_a_lasting_change_and_ignores_one_slow_step() {
+        assert_eq!(list_estimates(&[5, 5, 200, 5, 5, 12, 12, 1, 1]), [0, 5, 5, 5, 5, 5, 12, 12, 1]);
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides which clock reads end the step to get a measured time. A sample costs a step, so a program
+//! gets fewer once they have shown nothing that the estimates had missed.
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::time::GuestTime;
+
+/// A step with at most this many reads of the monotonic and wall clocks needs no sample.
+const MIN_READ_LIMIT: u64 = 16;
+const READ_LIMIT_GROWTH_FACTOR: u64 = 4;
+
+/// The period in which the read limit falls to twice the most reads of a step.
+const DECAY_NANOSECONDS: u64 = 10_000_000_000;
+
+/// The needless samples for CPU clocks after which those clocks rely on estimates.
+const MAX_NEEDLESS_CPU_SAMPLE_COUNT: u32 = 32;
+
+/// A sample that corrects the clock by less than this was needless.
+const MIN_CORRECTION_NANOSECONDS: u64 = 250_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SampleCause {
+    /// The step has read the clock more often than earlier steps, so it may be waiting for it.
+    ReadCount,
+    /// The estimates of the step have reached their bound.
+    Lead,
+    /// The program reads a CPU clock, often around work that it does only once.
+    CpuClock,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SamplePolicy {
+    read_count: u64,
+    read_limit: u64,
+    peak_read_count: u64,
+    next_decay_time: GuestTime,
+    needless_cpu_sample_count: u32,
+}
+
+impl Default for SamplePolicy {
+    fn default() -> Self {
+        Self {
+            read_count: 0,
+            read_limit: MIN_READ_LIMIT,
+            peak_read_count: 0,
+            next_decay_time: GuestTime(0),
+            needless_cpu_sample_count: 0,
+        }
+    }
+}
+
+impl SamplePolicy {
+    pub fn begin_step(&mut self, now: GuestTime) {
+        self.peak_read_count = self.peak_read_count.max(std::mem::take(&mut self.read_count));
+        if now >= self.next_decay_time {
+            let peak_read_count = std::mem::take(&mut self.peak_read_count);
+            self.read_limit = (2 * peak_read_count).clamp(MIN_READ_LIMIT, self.read_limit);
+            self.next_decay_time = GuestTime(now.0.saturating_add(DECAY_NANOSECONDS));
+        }
+    }
+
+    pub fn get_remaining_read_count(&self) -> u64 {
+        self.read_limit.saturating_sub(self.read_count)
+    }
+
+    pub fn record_reads(&mut self, read_count: u64) {
+        self.read_count += read_count;
+    }
+
+    /// Returns why the next read needs a sample, if it does.
+    pub fn find_cause(&self, reads_cpu_time: bool, is_too_far_ahead: bool) -> Option<SampleCause> {
+        if is_too_far_ahead {
+            Some(SampleCause::Lead)
+        } else if self.get_remaining_read_count() == 0 {
+            Some(SampleCause::ReadCount)
+        } else {
+            (reads_cpu_time && self.needless_cpu_sample_count < MAX_NEEDLESS_CPU_SAMPLE_COUNT)
+                .then_some(SampleCause::CpuClock)
+        }
+    }
+
+    /// Records a sample that exceeded the `predicted` nanoseconds of its step by `error` nanoseconds.
+    pub fn record_sample(&mut self, cause: SampleCause, predicted: u64, error: u64) {
+        let was_needed = error > predicted.max(MIN_CORRECTION_NANOSECONDS);
+        match (cause, was_needed) {
+            (SampleCause::ReadCount, true) => {
+                self.read_limit = (self.read_limit / 2).max(MIN_READ_LIMIT);
+            }
+            (SampleCause::ReadCount, false) => self.read_limit *= READ_LIMIT_GROWTH_FACTOR,
+            // The read that began the measurement was needed too.
+            (SampleCause::CpuClock, true) => {
+                self.needless_cpu_sample_count = self.needless_cpu_sample_count.saturating_sub(1);
+            }
+            (SampleCause::CpuClock, false) => self.needless_cpu_sample_count += 1,
+            (SampleCause::Lead, _) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a tick at `second` with `read_count` reads that follow no computation, and counts its samples.
+    fn count_samples(policy: &mut SamplePolicy, second: u64, read_count: u64, is_cpu: bool) -> u64 {
+        let now = GuestTime(second * 1_000_000_000);
+        policy.begin_step(now);
+        let mut sample_count = 0;
+        for _ in 0..read_count {
+            let cause = policy.find_cause(is_cpu, false);
+            policy.record_reads(1);
+            if let Some(cause) = cause {
+                policy.record_sample(cause, 0, 0);
+                policy.begin_step(now);
+                sample_count += 1;
+            }
+        }
+        sample_count
+    }
+
+    #[test]
+    fn steady_reads_stop_causing_samples() {
+        for (read_count, is_cpu, expected_count) in
+            [(16, false, 0), (1_000, false, 3), (2, true, 32)]
+        {
+            let mut policy = SamplePolicy::default();
+            let counts =
+                (0..100).map(|second| count_samples(&mut policy, second, read_count, is_cpu));
+            assert_eq!(counts.sum::<u64>(), expected_count, "{read_count} reads");
+        }
+    }
+
+    #[test]
+    fn the_limit_returns_to_its_minimum_after_a_burst() {
+        let mut policy = SamplePolicy::default();
+        count_samples(&mut policy, 0, 100_000, false);
+        (1..=20).for_each(|second| assert_eq!(count_samples(&mut policy, second, 2, false), 0));
+        assert_eq!(count_samples(&mut policy, 21, MIN_READ_LIMIT + 1, false), 1);
+    }
+}
