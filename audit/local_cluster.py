@@ -18,7 +18,7 @@ from etcd_relay import EtcdRelay
 from record import Interval, Members, Record
 
 ETCD_CLIENT_PORTS = (2379, 2381, 2383)
-RECOMMENDED_ETCD_FLAGS = "--heartbeat-interval 25 --election-timeout 250 --pre-vote"
+RECOMMENDED_ETCD_FLAGS = "--heartbeat-interval 10 --election-timeout 100 --pre-vote"
 # Each agent runs with a group id of its own, by which nftables attributes its TCP connections.
 BASE_GROUP_ID = 5000
 RULESET = """

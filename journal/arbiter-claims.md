@@ -9,7 +9,7 @@ delays of arbiter requests overlapped.
 Figures are from `measure claims`, in ms from when a claim is due until it has won, pooled over 4 to 10 bursts. They include up to 2 ms
 of timer delay. etcd is 3.4.23 with TLS, and the build has `opt-level = 2`. "Loopback" is one 8-core VM with two cores for each member
 and two for all clients. "Separate" is a VM for each member and one for all clients, with a round trip of 2 ms. **The VMs were noisy:** the p99 is
-in effect the worst burst, and equal runs differed by a factor of up to 3.6. `fac78f5` has the variants as switches.
+in effect the worst burst, and equal runs differed by a factor of up to 3.6. `fac78f5` has most variants as switches, and its parent has home members.
 
 ## Roofline
 
@@ -26,7 +26,7 @@ The built-in arbiter has about the same rate (p99 145), and neither gRPC nor rep
 **The 15 ms are missed on etcd:** 300 claims take 18 at the median on loopback, and 24 on separate VMs.
 
 In a profile, 44% of the apply thread is a copy of the read buffer that etcd 3.4 makes for each transaction. Compares are 22% and puts 16%.
-With TLS, gRPC runs through Go's `net/http`, which shows as much of the leader's remaining CPU.
+With TLS, etcd serves gRPC through Go's `net/http`, and flushing responses took 16% of the leader's CPU.
 
 ## Evidence in place of the read
 
