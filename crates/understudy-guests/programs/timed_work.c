@@ -3,6 +3,7 @@
 //   timed_work budget CLOCK ROUNDS   runs jobs of ROUNDS rounds until 5 ms have elapsed on CLOCK
 //   timed_work fixed CLOCK ROUNDS    runs one job, between two reads of CLOCK
 //   timed_work worker CLOCK ROUNDS   the same, with the job in another thread
+//   timed_work beside CLOCK ROUNDS   does nothing, while another thread runs jobs and reads CLOCK forever
 //
 // CLOCK is monotonic, wall, thread or rdtsc. It runs only under the runtime, where rdtsc counts nanoseconds.
 #include "check.h"
@@ -35,6 +36,11 @@ static void *run_worker(void *) {
     return NULL;
 }
 
+static void *run_background_jobs(void *) {
+    for (;; read_selected_clock()) run_job();
+    return NULL;
+}
+
 int main(int, char **arguments) {
     const char *mode = arguments[1];
     clock_name = arguments[2];
@@ -43,6 +49,7 @@ int main(int, char **arguments) {
         CHECK(sem_init(&job_start, 0, 0) == 0 && sem_init(&job_end, 0, 0) == 0);
         start_thread(run_worker, NULL);
     }
+    if (strcmp(mode, "beside") == 0) start_thread(run_background_jobs, NULL);
     int64_t tick_time = read_clock(CLOCK_MONOTONIC), measured = 0;
     for (int tick = 0; tick < 90; tick++) {
         struct timespec deadline = convert_nanoseconds(tick_time += 1000 * MILLISECOND / 30);
@@ -52,7 +59,7 @@ int main(int, char **arguments) {
             while (read_selected_clock() - start < 5 * MILLISECOND) run_job();
         } else if (strcmp(mode, "fixed") == 0) {
             run_job();
-        } else {
+        } else if (strcmp(mode, "worker") == 0) {
             CHECK(sem_post(&job_start) == 0 && sem_wait(&job_end) == 0);
         }
         measured += read_selected_clock() - start;

@@ -221,7 +221,7 @@ impl Executor<'_> {
         let counter = self.task.clock.get_value(ClockKind::Monotonic);
         let registers = &mut self.task.threads.get_current_mut().context.registers;
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
-        match self.task.computation.take_slice_end() {
+        match self.take_slice_end() {
             true => self.task.threads.yield_current(),
             false => self.task.threads.consume_slice(),
         }

@@ -69,6 +69,14 @@ fn a_tick_measures_the_work_of_another_thread_without_further_steps() {
 }
 
 #[test]
+fn a_background_thread_that_reads_the_clock_shares_the_core_with_the_tick() {
+    let runner = run_measured(&Guest::build_command("timed_work.c beside monotonic 100000"));
+    let (elapsed, step) = (runner.get_elapsed_time(), runner.get_transcript().status.step);
+    assert!(elapsed < RUN_TIME + RUN_TIME / 10, "the ticks took {elapsed:?}");
+    assert!(step.0 > 3 * TICK_COUNT, "updates would wait for each of only {step} steps");
+}
+
+#[test]
 fn the_cpu_clock_of_a_thread_counts_only_that_thread() {
     let guest = Guest::build_command("thread_clocks.c");
     guest.run_natively(&Exited(0));

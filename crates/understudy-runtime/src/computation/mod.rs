@@ -35,7 +35,7 @@ const PREDICTION_NANOSECONDS: u64 = 10_000_000_000;
 
 /// The bound on the estimates by which the clock is ahead of its sample. A read that would pass it
 /// ends the step, which limits the error of a wrong estimate, and lets inputs in and updates out.
-const MAX_PREDICTED_NANOSECONDS: u64 = 20_000_000;
+const MAX_PREDICTED_NANOSECONDS: u64 = 30_000_000;
 
 /// The vDSO answers the reads of a loop whose rounds take at most this long.
 const MAX_BATCHED_ESTIMATE_NANOSECONDS: u64 = 4_000;
@@ -100,15 +100,6 @@ impl Computation {
     /// Makes the whole lead count, for a thread that polls and so waits for the next record.
     pub fn clear_allowed_lead(&mut self) {
         self.lead_nanoseconds = 0;
-    }
-
-    /// Returns whether the current thread has computed for a whole slice, and if so begins the next.
-    pub fn take_slice_end(&mut self) -> bool {
-        let has_ended = self.slice_nanoseconds >= SLICE_NANOSECONDS;
-        if has_ended {
-            self.slice_nanoseconds = 0;
-        }
-        has_ended
     }
 
     fn get_estimate(&self, key: SegmentKey) -> u64 {
@@ -196,6 +187,21 @@ impl Executor<'_> {
             let threads = &mut self.task.threads;
             self.task.clock.retain_threads(|id| threads.find_thread(id).is_some());
         }
+    }
+
+    /// Returns whether the current thread has computed for a whole slice, and if so begins the next.
+    pub fn take_slice_end(&mut self) -> bool {
+        let computation = &mut self.task.computation;
+        if computation.slice_nanoseconds < SLICE_NANOSECONDS {
+            return false;
+        }
+        computation.slice_nanoseconds = 0;
+        // A background thread that keeps reading the clock must not hold the inputs and updates of the
+        // others until it is done.
+        if self.task.threads.get_thread_count() > 1 && computation.policy.has_frequent_reads() {
+            computation.clear_allowed_lead();
+        }
+        true
     }
 
     pub fn plan_clock_reads(&self) -> ReadPlan {

@@ -58,6 +58,11 @@ impl SamplePolicy {
         }
     }
 
+    /// Returns whether this step has read the clocks more often than one that never needs a sample.
+    pub fn has_frequent_reads(&self) -> bool {
+        self.read_count > MIN_READ_LIMIT
+    }
+
     pub fn get_remaining_read_count(&self) -> u64 {
         self.read_limit.saturating_sub(self.read_count)
     }

@@ -51,8 +51,9 @@ impl Executor<'_> {
         match action.unwrap_or_else(|errno| Action::Return(encode_errno(errno))) {
             Action::Return(result) => {
                 self.finish_syscall(result);
+                let has_slice_ended = self.take_slice_end();
                 let threads = &mut self.task.threads;
-                if self.task.computation.take_slice_end()
+                if has_slice_ended
                     || (is_clock_read && threads.get_current().busy_wait.is_waiting_for_clock())
                 {
                     threads.yield_current();
