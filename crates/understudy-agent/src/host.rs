@@ -29,6 +29,7 @@ pub(crate) struct Host {
     /// The paths that no match may read.
     pub hidden_paths: Vec<PathBuf>,
     pub drain_timeout: Duration,
+    pub failure_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
     pub arbiter: Arbiter,
     pub membership: Membership,
@@ -60,6 +61,7 @@ impl Host {
         ReplicaContext {
             host: &self.identity,
             cluster_key: &self.cluster_key,
+            failure_timeout: self.failure_timeout,
             random_seed: u64::from_le_bytes(generate_random_bytes()),
         }
     }

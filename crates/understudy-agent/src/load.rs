@@ -87,18 +87,27 @@ impl LoadTracker {
 }
 
 impl Reservation {
-    /// Returns false, and changes nothing, if a spare would become a replica on a full host.
-    pub fn set_usage(&mut self, usage: Usage) -> bool {
-        usage == self.usage
-            || self.tracker.update_load(|load| {
-                let has_room = self.usage != Usage::Spare || self.tracker.has_replica_room(load);
-                if has_room {
-                    *get_count(load, self.usage) -= 1;
-                    *get_count(load, usage) += 1;
-                    self.usage = usage;
-                }
-                has_room
-            })
+    /// A spare that a claim has named counts as a member even on a full host.
+    pub fn set_usage(&mut self, usage: Usage) {
+        if usage != self.usage {
+            self.tracker.clone().update_load(|load| self.move_share(load, usage));
+        }
+    }
+
+    /// Counts a spare as a backup. Returns false, and changes nothing, if the host is full.
+    pub fn try_become_member(&mut self) -> bool {
+        self.tracker.clone().update_load(|load| {
+            let has_room = self.usage != Usage::Spare || self.tracker.has_replica_room(load);
+            if has_room {
+                self.move_share(load, Usage::Backup);
+            }
+            has_room
+        })
+    }
+
+    fn move_share(&mut self, load: &mut HostLoad, usage: Usage) {
+        *get_count(load, std::mem::replace(&mut self.usage, usage)) -= 1;
+        *get_count(load, usage) += 1;
     }
 }
 

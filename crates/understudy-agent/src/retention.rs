@@ -21,6 +21,16 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// Content stays at least this long, which covers the time between its import and its log record.
 const MIN_CONTENT_AGE: Duration = Duration::from_secs(600);
 
+const POOL_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Ends the pooled processes whose pages no member uses any more.
+pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
+    loop {
+        tokio::time::sleep(POOL_EXPIRY_INTERVAL).await;
+        host.spares.remove_expired(host.is_draining());
+    }
+}
+
 pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
     loop {
         tokio::time::sleep((retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL)).await;

@@ -1,9 +1,14 @@
-//! The running digest that verified commit compares.
+//! The running digests that verified commit compares.
 
-use twox_hash::XxHash3_128;
+use twox_hash::{XxHash3_64, XxHash3_128};
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::ids::OutputDigest;
 use understudy_protocol::output::StepOutput;
+
+/// Returns the digest of all records up to `record`, given the digest of those before it.
+pub fn extend_log_digest(previous: u64, record: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(previous, record)
+}
 
 /// Returns the digest of all outputs up to `output`, given the digest of those before it.
 ///

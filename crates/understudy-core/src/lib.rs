@@ -9,3 +9,4 @@ pub mod overload;
 pub mod placement;
 pub mod replica;
 pub mod session;
+pub mod transfer;

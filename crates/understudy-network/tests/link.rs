@@ -150,13 +150,23 @@ fn read_socket_priority(peer_address: std::net::SocketAddr) -> Option<u32> {
 }
 
 #[tokio::test]
-async fn changes_the_mark_of_an_open_link() {
-    let mut fixture = Fixture::start_trusted();
-    let (client, _server) = fixture.connect_pair(Priority::Seeding).await;
+async fn marks_the_packets_of_a_link_by_its_priority() {
     for (priority, expected) in [(Priority::Staging, 2), (Priority::Seeding, 0)] {
-        client.mark_packets(priority).unwrap();
+        let mut fixture = Fixture::start_trusted();
+        let _pair = fixture.connect_pair(priority).await;
         assert_eq!(read_socket_priority(fixture.host.peer_address), Some(expected));
     }
+}
+
+#[tokio::test]
+async fn monitor_reports_received_bytes_once() {
+    let mut fixture = Fixture::start_trusted();
+    let (mut client, mut server) = fixture.connect_pair(Priority::Seeding).await;
+    let mut monitor = client.create_monitor().unwrap();
+    server.send_frame(&[]).await.unwrap();
+    assert_eq!(client.receive_frame().await.unwrap(), [0u8; 0]);
+    assert!(monitor.take_progress().unwrap());
+    assert!(!monitor.take_progress().unwrap());
 }
 
 #[tokio::test]

@@ -22,5 +22,6 @@ pub mod queue;
 pub mod recording;
 pub mod records;
 pub mod sink;
+pub mod spare;
 pub mod time;
 pub mod token;

@@ -1,19 +1,19 @@
 //! Datagrams between the replicas of a match. They may be lost, duplicated or reordered.
 //!
-//! A *follower* is a backup, or a candidate for backup. Its *leader* is the replica that seeded it.
-//! A follower receives the log from that one leader for its whole life.
+//! A *follower* is a backup or a spare, and a *leader* is a member that sends it the log. The primary
+//! leads both. The backup leads the spare too, while it prepares a takeover.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::ids::{AgentId, Epoch, OutputDigest, ReplicaId, Step};
-use crate::records::HostIdentity;
+use crate::ids::{Epoch, OutputDigest, ReplicaId, Revision, Step};
+use crate::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
 use crate::time::HostTime;
 
 /// The version of the messages between agents. It is part of the compatibility class.
-pub const PEER_PROTOCOL_VERSION: u32 = 2;
+pub const PEER_PROTOCOL_VERSION: u32 = 3;
 
 /// The largest `fragment` of an [`Append`].
 pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_072;
@@ -57,8 +57,12 @@ pub enum PeerBody<'a> {
     Append(#[serde(borrow)] Append<'a>),
     /// Follower to leader: progress and a lease grant.
     Acknowledgement(Acknowledgement),
-    /// Primary to backup: the current spare.
-    Spare(Option<SpareLocation>),
+    /// Primary to backup: what a takeover needs to know in advance.
+    Configuration(Box<Configuration>),
+    /// Leader to spare: the sender, on this host, is about to send records. The answer is an `Offer`.
+    Follow(Box<HostIdentity>),
+    /// Spare to member: the sender can follow from its position.
+    Offer(Box<Offer>),
     /// Member to member: the sender asks to be replaced.
     ReplaceMe {
         /// The host for the new backup, if the operator named one.
@@ -70,18 +74,18 @@ pub enum PeerBody<'a> {
     Sealed,
     /// Primary to sealed backup: the sender will never send to players again in its epoch.
     LeaseReturned,
-    /// The receiver is not the backup, the candidate or the primary of the sender, and never will be.
+    /// In the epoch of the sender, the receiver is neither a member nor a spare that the sender needs.
     Dismissed,
     /// The sender does not exist, or has lost its process.
     Gone,
     /// Primary to backup, once: how the epoch began.
-    Report(Box<crate::records::ReconfigurationReport>),
+    Report(Box<ReconfigurationReport>),
 }
 
 /// A part of the log, which is a byte stream of records that each follow a 32-bit little-endian length.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append<'a> {
-    /// The stream offset of `fragment`. Offset 0 is the first record after the snapshot.
+    /// The stream offset of `fragment`. Offset 0 is the first record of the match.
     pub offset: u64,
     /// The bytes, which may be empty.
     #[serde(with = "serde_bytes")]
@@ -90,8 +94,64 @@ pub struct Append<'a> {
     pub is_probe: bool,
     /// The latest step that is committed, and up to which the leader has verified the receiver.
     pub committed_step: Step,
+    /// The step after which the leader keeps the records for spares. A backup keeps the same ones.
+    pub retained_step: Step,
+    /// What the receiver is to the leader.
+    pub role: FollowerRole,
     /// The lease that the leader asks for.
     pub lease: LeaseTerm,
+}
+
+/// What a follower is to its leader.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FollowerRole {
+    /// It does not count for commit.
+    Spare,
+    /// The leader has sealed its epoch and may name the receiver in its claim. The receiver must
+    /// therefore stay until it learns of a later epoch.
+    Candidate,
+    /// The record of the epoch of the leader names it.
+    Backup,
+}
+
+/// The end of a record in the log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The step of the record.
+    pub step: Step,
+    /// The stream offset after the record.
+    pub offset: u64,
+    /// A chained hash of all records up to this one. A takeover step and the next step of the old
+    /// primary have one number and may have equal outputs, so only this hash tells them apart.
+    pub digest: u64,
+}
+
+/// The state of a spare that looks for a leader, or that answers [`PeerBody::Follow`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The host of the spare.
+    pub host: HostIdentity,
+    /// The last record that its process was given, or `None` if its state may not follow from the log.
+    pub position: Option<LogPosition>,
+    /// Whether it accepts records from the receiver.
+    pub is_attached: bool,
+}
+
+/// The state of an epoch that only its primary would know otherwise.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// It starts at 1 in each epoch, and grows with each change.
+    pub version: u32,
+    /// The revision of the record of the epoch, which the next claim expects.
+    pub revision: Revision,
+    /// The `cause` of that record.
+    pub cause: ReconfigurationCause,
+    /// The `drift_count` of that record.
+    pub drift_count: u32,
+    /// The `preemption_count` of that record.
+    pub preemption_count: u32,
+    /// The best spare.
+    pub spare: Option<SpareLocation>,
 }
 
 /// An interval in which a follower promises not to send to players.
@@ -114,6 +174,8 @@ pub struct Acknowledgement {
     pub executed_step: Step,
     /// The running digest after `executed_step`.
     pub digest: OutputDigest,
+    /// The `digest` of the [`LogPosition`] of `executed_step`.
+    pub log_digest: u64,
     /// One byte of the running digest after each of the latest steps, at the index `step % 32`. It
     /// locates the first differing step.
     pub recent_checks: [u8; RECENT_CHECK_COUNT],
@@ -127,15 +189,32 @@ pub struct Acknowledgement {
     pub is_fetching_content: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
-    /// The agent and the staging state of the spare that the follower knows.
-    pub known_spare: Option<(AgentId, bool)>,
+    /// Whether the follower stays until it learns of a later epoch, as [`FollowerRole::Candidate`] asks.
+    pub is_candidate: bool,
+    /// The `version` of the latest [`Configuration`] that has arrived, or 0.
+    pub configuration_version: u32,
 }
 
-/// The host that holds a spare.
+/// A spare, as the primary describes it to its backup.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpareLocation {
     /// The host.
     pub host: HostIdentity,
-    /// Whether a complete staging pass has finished.
-    pub is_staged: bool,
+    /// The replica that replays the log, or `None` if the host holds only pages.
+    pub replica: Option<ReplicaId>,
+    /// Whether it has caught up, or has been staged, and answers.
+    pub is_ready: bool,
+    /// Whether a snapshot for it would be small.
+    pub has_most_pages: bool,
+    /// What its creation has cost, if a migration needed it.
+    pub cost: TransferCost,
+}
+
+/// What the snapshot for a new replica has cost.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferCost {
+    /// The bytes that were sent.
+    pub byte_count: u64,
+    /// The longest time between two commits that it caused.
+    pub freeze: Duration,
 }

@@ -30,12 +30,14 @@ const MIN_RESEND_DELAY: Time = 100 * MILLISECOND;
 const MAX_RESEND_DELAY: Time = SECOND;
 const FAST_RESEND_COUNT: u32 = 4;
 const LATENCY_SAMPLE_LIFETIME: Time = 2 * SECOND;
+const EVIDENCE_LIFETIME: Time = 500 * MILLISECOND;
 const LIVENESS_TIME_TO_LIVE: Time = 10 * SECOND;
 
 pub(crate) enum Call {
     ReadRecord { slot: usize },
     SwapRecord { slot: usize, expected: Revision, record: Box<MatchRecord> },
     PublishStatus,
+    Probe,
     Locate { request: Box<LocateRequest>, source: SocketAddr },
     RegisterHost(Arc<HostRecord>),
     RenewLiveness(HostLiveness),
@@ -70,6 +72,16 @@ pub(crate) struct ArbiterClient {
 }
 
 impl ArbiterClient {
+    /// Returns whether the arbiter has answered lately.
+    pub fn is_answering(&self, now: Time) -> bool {
+        self.latency_sample.0 > 0 && now - self.latency_sample.0 < EVIDENCE_LIFETIME
+    }
+
+    /// Returns whether the evidence for `is_answering` would expire without a request.
+    pub fn needs_probe(&self, now: Time) -> bool {
+        self.batch.is_none() && now - self.latency_sample.0 > EVIDENCE_LIFETIME / 4
+    }
+
     /// Returns whether a request of the player at `address` waits to be sent. The agent merges those.
     pub fn has_pending_locate(&self, address: SocketAddr) -> bool {
         (self.pending_calls.iter())
@@ -192,7 +204,7 @@ impl World {
                 self.slots[*slot].match_index
             }
             Call::Locate { request, .. } => request.match_id.0 as usize,
-            Call::PublishStatus => return Answer::Done,
+            Call::PublishStatus | Call::Probe => return Answer::Done,
             Call::RegisterHost(record) => {
                 // The client fences a delayed write, so it never undoes that of a later agent.
                 let agent = self.hosts[batch.host].agent.as_ref();

@@ -1,6 +1,7 @@
 //! The deliberate defects that alter messages between replicas.
 
 use understudy_protocol::codec::encode_value;
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::records::MatchRecord;
 
@@ -21,17 +22,18 @@ impl World {
                 let process = &self.slots[slot].process;
                 (acknowledgement.executed_step, acknowledgement.digest) =
                     (process.program.step, process.digest);
+                acknowledgement.log_digest = process.log_digest;
             }
             _ => {}
         }
     }
 
-    /// Tells the candidate in `record` that its seeder has abandoned it.
+    /// Tells the candidate in `record` that its leader has abandoned it.
     pub fn forge_dismissal(&mut self, record: &MatchRecord) {
         let message = PeerMessage {
             sender: record.primary.replica,
             receiver: record.backup.replica,
-            epoch: record.epoch,
+            epoch: Epoch(record.epoch.0 - 1),
             body: PeerBody::Dismissed,
         };
         let [source, destination] = [&record.primary, &record.backup]

@@ -9,7 +9,7 @@ use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::peer::{PeerBody, PeerMessage};
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::WallTime;
 
@@ -19,13 +19,12 @@ use crate::network::get_address_index;
 use crate::scenario::{Defect, Stage};
 use crate::slot::Slot;
 use crate::time::{MILLISECOND, Time};
-use crate::transfer::Purpose;
 use crate::world::{Work, World, trace_event};
 
 /// One call of a replica on its environment.
 pub(crate) enum Effect {
     Packet(SocketAddr, Vec<u8>),
-    Message { host: usize, bytes: Vec<u8>, is_seal: bool },
+    Message { host: usize, bytes: Vec<u8>, stage: Option<Stage> },
     Record(Vec<u8>),
     Console { offset: u64, bytes: Vec<u8> },
     Action(Action),
@@ -55,8 +54,12 @@ impl Environment for SlotEnvironment<'_> {
         if self.misjudged_agent == Some(agent) { PeerHealth::Failed } else { health }
     }
 
-    fn is_cordoned(&self, agent: AgentId) -> bool {
-        self.agent.is_cordoned(agent)
+    fn is_draining(&self, agent: AgentId) -> bool {
+        self.agent.is_draining(agent)
+    }
+
+    fn is_arbiter_answering(&self, _: &MatchDescriptor) -> bool {
+        self.agent.arbiter.is_answering(self.now)
     }
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
@@ -73,7 +76,11 @@ impl Environment for SlotEnvironment<'_> {
         self.effects.push(Effect::Message {
             host: get_address_index(host.peer_address),
             bytes: encode_value(message),
-            is_seal: message.body == PeerBody::Sealed,
+            stage: match &message.body {
+                PeerBody::Sealed => Some(Stage::Sealed),
+                PeerBody::Follow(_) => Some(Stage::SeedingStarted),
+                _ => None,
+            },
         });
     }
 
@@ -117,36 +124,34 @@ impl World {
                 self.schedule_event(resolved_at, slot, ReplicaEvent::FileResolved(Ok(result)));
             }
             Action::FetchContent { source, content } => {
-                self.start_transfer(slot, Purpose::Fetching(content.hash), &source, None)
+                self.fetch_content(slot, content.hash, &source)
             }
-            Action::StartSeeding { candidate, target, prerequisites, should_precopy } => {
-                trace_event!(self, "slot {slot} seeds {}", target.name);
-                self.matches[match_index].latest_candidate_host =
-                    Some(get_address_index(target.peer_address));
-                self.reach_stage(slot, Stage::SeedingStarted);
-                let purpose = Purpose::Seeding { candidate, should_precopy };
-                self.start_transfer(slot, purpose, &target, Some(prerequisites));
+            Action::StartTransfer(request) => {
+                trace_event!(
+                    self,
+                    "slot {slot} starts {:?} to {}",
+                    request.kind,
+                    request.target.name
+                );
+                let target = Some(get_address_index(request.target.peer_address));
+                if !request.kind.is_queued() {
+                    self.matches[match_index].latest_candidate_host = target;
+                    self.reach_stage(slot, Stage::SeedingStarted);
+                } else {
+                    self.matches[match_index].latest_spare_host = target;
+                    self.reach_stage(slot, Stage::StagingStarted);
+                }
+                self.start_transfer(slot, *request);
             }
             Action::SendSnapshot { state, prerequisites, .. } => {
                 self.reach_stage(slot, Stage::SnapshotOrdered);
                 self.order_snapshot(slot, state, prerequisites);
             }
-            Action::CancelSeeding => self.end_seeding(slot),
-            Action::StageSpare { target, prerequisites, is_first_pass, is_incremental } => {
-                trace_event!(self, "slot {slot} stages {}", target.name);
-                self.matches[match_index].latest_spare_host =
-                    Some(get_address_index(target.peer_address));
-                if is_first_pass {
-                    self.reach_stage(slot, Stage::StagingStarted);
-                }
-                let purpose = Purpose::Staging { is_first_pass, is_incremental };
-                self.start_transfer(slot, purpose, &target, Some(prerequisites));
-            }
-            Action::CancelStaging => self.end_staging(slot),
-            Action::DropSpare(target) => {
-                let epoch = self.slots[slot].get_replica().get_epoch();
-                let target = (get_address_index(target.peer_address), target.agent);
-                self.send_work(host, target, Work::DropSpare { match_index, epoch });
+            Action::CancelTransfer => self.end_transfer(slot),
+            Action::DropPages(target) => {
+                let replica = self.slots[slot].get_replica();
+                let work = Work::DropPages(replica.get_descriptor().id, replica.get_epoch());
+                self.send_work(host, (get_address_index(target.peer_address), target.agent), work);
             }
             Action::ExportFiles => {}
             Action::ReportReconfiguration(_) => {

@@ -2,18 +2,23 @@
 
 use std::sync::Arc;
 
-use understudy_core::replica::{ReplicaEvent, SignalCommand};
+use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
 
 use crate::arbiter::Call;
 use crate::host::Disk;
 use crate::network::{Node, Rule, Selector, get_address_index};
 use crate::program::TERMINATION_SIGNAL;
-use crate::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage, Target, Trigger};
+use crate::scenario::{
+    Direction, Fault, Impairment, PlannedFault, Remote, SpareDamage, Stage, Target, Trigger,
+};
 use crate::time::{SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
 
 /// The time after `not_before` for which a fault waits for its stage.
 const TRIGGER_LIFETIME: Time = 3 * SECOND;
+
+/// The time for which `SpareDamage::Stopped` stops a process that replays the log.
+const STOPPED_SPARE_TIME: Time = 5 * SECOND;
 
 /// The end of a fault.
 pub(crate) enum Recovery {
@@ -126,9 +131,7 @@ impl World {
                 agent.paused_until = agent.paused_until.max(ends_at);
             }
             (Fault::KillProcess, Some(slot)) => {
-                self.slots[slot].process.is_dead = true;
-                self.slots[slot].history.is_destroyed = true;
-                self.schedule_event(now, slot, ReplicaEvent::ProcessFailed("killed".into()));
+                self.kill_process(slot);
                 is_lasting = false;
             }
             (Fault::StopProcess, Some(slot)) => {
@@ -152,8 +155,12 @@ impl World {
                 self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
             }
             (Fault::DamageSpare(damage), _) => {
-                self.get_agent_mut(host).spares.damage_spare(match_index, damage);
+                self.damage_spare(match_index, host, damage);
                 is_lasting = false;
+            }
+            (Fault::StallTransfers, _) => {
+                let stalled_until = &mut self.hosts[host].transfers_stalled_until;
+                *stalled_until = ends_at.max(*stalled_until);
             }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
@@ -192,6 +199,38 @@ impl World {
         }
         self.disturbances.injected_count += 1;
         self.note_disturbance(if is_lasting { ends_at } else { now });
+    }
+
+    fn kill_process(&mut self, slot: usize) {
+        self.slots[slot].process.is_dead = true;
+        self.slots[slot].history.is_destroyed = true;
+        self.schedule_event(self.now, slot, ReplicaEvent::ProcessFailed("killed".into()));
+    }
+
+    fn damage_spare(&mut self, match_index: usize, host: usize, damage: SpareDamage) {
+        let mut processes = self.get_agent_mut(host).pool.iterate_processes();
+        if let Some((.., process)) = processes.find(|(id, ..)| id.0 == match_index as u64) {
+            match damage {
+                SpareDamage::Stale => process.copied_bytes = 0,
+                SpareDamage::HalfStaged => process.copied_bytes /= 2,
+                _ => process.damage = Some(damage),
+            }
+        }
+        drop(processes);
+        for slot in self.matches[match_index].slots.clone() {
+            let state = &mut self.slots[slot];
+            if state.host != host || state.get_replica().get_role() != Role::Spare {
+                continue;
+            }
+            match damage {
+                SpareDamage::Dead => self.kill_process(slot),
+                SpareDamage::Stopped => {
+                    state.process.stopped_until = self.now + STOPPED_SPARE_TIME;
+                    self.note_disturbance(self.now + STOPPED_SPARE_TIME);
+                }
+                _ => state.process.program.perturb_state(self.random.u64(..)),
+            }
+        }
     }
 
     pub fn crash_host(&mut self, host: usize) {

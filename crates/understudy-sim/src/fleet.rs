@@ -107,7 +107,8 @@ pub fn simulate_rack_loss(options: &FleetOptions) -> Result<FleetReport, Violati
 
     let is_failing = |host: usize| host.is_multiple_of(rack_count);
     let (affected, mut unaffected): (Vec<_>, Vec<_>) = all_matches.clone().partition(|index| {
-        world.matches[*index].slots.iter().any(|slot| is_failing(world.slots[*slot].host))
+        let record = world.arbiter.get_record(*index).expect("every match has started");
+        world.find_members(record).iter().any(|slot| is_failing(world.slots[*slot].host))
     });
     unaffected = unaffected.into_iter().step_by(UNAFFECTED_SAMPLE_INTERVAL).collect();
     let measured = [&affected[..], &unaffected[..]].concat();
@@ -204,9 +205,9 @@ fn is_staged(world: &World, match_index: usize) -> bool {
     let Some(record) = world.arbiter.get_record(match_index) else { return false };
     let [primary, _] = world.find_members(record);
     world.slots[primary].replica.as_ref().is_some_and(|replica| {
-        let [_, _, spare_host, ..] = replica.list_watched_hosts();
+        let spare_host = replica.get_spare().map(|spare| &spare.host);
         replica.is_protected()
-            && replica.is_staging_settled()
+            && replica.is_spare_settled()
             && spare_host.is_some_and(|host| {
                 world.hosts[get_address_index(host.peer_address)].agent.is_some()
             })

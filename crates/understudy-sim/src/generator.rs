@@ -1,15 +1,16 @@
 //! Derives a random scenario from a seed.
 
 use fastrand::Rng;
+use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 
 use crate::scenario::{
     Cluster, Direction, Fault, Impairment, MEBIBYTE, MatchPlan, PlannedFault, Remote, Scenario,
-    SpareDamage, Stage, Target, Trigger,
+    SpareDamage, SpareMode, Stage, Target, Trigger,
 };
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The number of kinds in `generate_fault`.
-const FAULT_KIND_COUNT: u32 = 28;
+const FAULT_KIND_COUNT: u32 = 29;
 
 /// Returns the scenario of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
@@ -24,6 +25,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         link_bytes_per_second: choose_item(random, [100, 1_200]) * MEBIBYTE,
         // A grant outlasts its lease by 1%, which must cover the errors of two clocks.
         max_clock_rate_error: choose_item(random, [0.000_1, 0.004_9]),
+        failure_timeout: DEFAULT_FAILURE_TIMEOUT * choose_item(random, [1, 1, 1, 2]),
     };
     let mut matches = vec![generate_match(random)];
     if random.u8(..6) == 0 {
@@ -109,6 +111,7 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         preemption_tick: (random.u8(..10) == 0).then(|| random.u32(1..50)),
         memory_bytes,
         changing_bytes: memory_bytes / 16,
+        spare_mode: choose_item(random, [SpareMode::Replay, SpareMode::Replay, SpareMode::Pages]),
     }
 }
 
@@ -141,7 +144,7 @@ fn generate_lease_race(random: &mut Rng, time: Time, match_index: usize) -> [Pla
     let slow_path = Impairment { delay: random.u64(..25 * MILLISECOND), ..Impairment::default() };
     let slow_path = Fault::Network(Remote::Host(Target::Backup), Direction::Both, slow_path);
     let aim = |stage| Trigger::Stage { stage, not_before: time, delay: 0 };
-    let partition_stage = choose_item(random, [Stage::SnapshotOrdered, Stage::CandidateCreated]);
+    let partition_stage = choose_item(random, [Stage::SeedingStarted, Stage::Sealed]);
     let second_fault = choose_item(random, [migration, Fault::KillProcess]);
     [
         (Trigger::At(time.saturating_sub(300 * MILLISECOND)), Target::Primary, slow_path),
@@ -166,15 +169,15 @@ fn generate_late_claim(random: &mut Rng, time: Time, match_index: usize) -> [Pla
     let partition =
         Fault::Network(Remote::Host(Target::Candidate), Direction::Both, Impairment::PARTITION);
     let second_fault = choose_item(random, [partition, partition, Fault::Crash, Fault::Pause]);
-    [(Stage::CandidateCreated, slow_path), (Stage::ClaimSent, second_fault)].map(
-        |(stage, fault)| PlannedFault {
+    [(Stage::Sealed, slow_path), (Stage::ClaimSent, second_fault)].map(|(stage, fault)| {
+        PlannedFault {
             trigger: Trigger::Stage { stage, not_before: time, delay: 0 },
             match_index,
             target: Target::Seeder,
             fault,
             duration: random.u64(SECOND..3 * SECOND),
-        },
-    )
+        }
+    })
 }
 
 /// Returns a player that stops reading, and a takeover while the players cannot hear the primary that
@@ -252,6 +255,7 @@ fn generate_fault(random: &mut Rng, kind: u32, host_count: usize) -> (Fault, Tim
         24 => Fault::Terminate,
         25 => Fault::Join,
         26 => Fault::Leave,
+        27 => Fault::StallTransfers,
         _ => Fault::StartMatch,
     };
     (fault, sample_logarithmic(random, 20 * MILLISECOND, 5 * SECOND))

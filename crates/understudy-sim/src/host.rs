@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, POLL_INTERVAL};
+use understudy_core::detector::{Detector, POLL_INTERVAL};
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
 use understudy_core::replica::{ReplicaContext, Role};
+use understudy_core::transfer::ProcessPool;
 use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
 use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
@@ -15,13 +16,15 @@ use understudy_protocol::time::HostTime;
 use crate::arbiter::{ArbiterClient, Call};
 use crate::network::{Node, PEER_PORT, PLAYER_PORT, get_address_index, get_host_address};
 use crate::queue::{Timer, TimerState};
-use crate::spare::SparePool;
 use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
-use crate::transfer::TransferScheduler;
+use crate::transfer::{PooledProcess, TransferScheduler};
 use crate::world::{Work, World, trace_event};
 
 /// The time over which the work that a pause has held back is spread.
 pub(crate) const RESUMPTION_TIME: Time = 500 * MICROSECOND;
+
+/// The interval at which the agent probes an arbiter that has no other request from it.
+const REFRESH_INTERVAL: Time = 200 * MILLISECOND;
 
 /// The intervals of the agent for reads of the host list.
 const MIN_POLL_INTERVAL: Time = 500 * MILLISECOND;
@@ -44,6 +47,8 @@ pub(crate) struct Host {
     /// Absent while the host is down.
     pub agent: Option<Box<Agent>>,
     pub disk: Disk,
+    /// Until when the links to this host carry nothing, while its datagrams pass.
+    pub transfers_stalled_until: Time,
     pub sent_heartbeat_count: u64,
     pub arbiter_request_count: u64,
 }
@@ -71,7 +76,7 @@ pub(crate) struct Agent {
     pub is_load_stale: bool,
     /// The slots that have a replica.
     pub slots: Vec<usize>,
-    pub spares: SparePool,
+    pub pool: ProcessPool<PooledProcess>,
     pub transfers: TransferScheduler,
     pub arbiter: ArbiterClient,
 }
@@ -103,7 +108,7 @@ impl Agent {
         host_time
     }
 
-    pub fn is_cordoned(&self, agent: AgentId) -> bool {
+    pub fn is_draining(&self, agent: AgentId) -> bool {
         if agent == self.identity.agent {
             return self.detector.get_local_record().is_draining;
         }
@@ -131,6 +136,7 @@ impl World {
         ReplicaContext {
             host: &self.get_agent(host).identity,
             cluster_key: &self.cluster_key,
+            failure_timeout: self.scenario.cluster.failure_timeout,
             random_seed,
         }
     }
@@ -172,7 +178,7 @@ impl World {
         let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
         let now = clock.get_host_time(self.now);
         self.hosts[host].agent = Some(Box::new(Agent {
-            detector: Detector::new(now, record.clone(), DEFAULT_FAILURE_TIMEOUT),
+            detector: Detector::new(now, record.clone(), self.scenario.cluster.failure_timeout),
             placement: Placement::new(now, Arc::new(record), identity.agent.0),
             identity,
             clock,
@@ -190,7 +196,7 @@ impl World {
             next_renewal_at: self.now + self.random.u64(..get_renewal_interval()),
             is_load_stale: false,
             slots: Vec::new(),
-            spares: SparePool::default(),
+            pool: ProcessPool::default(),
             transfers: TransferScheduler::default(),
             arbiter: ArbiterClient::default(),
         }));
@@ -224,23 +230,24 @@ impl World {
 
     pub fn refresh_membership(&mut self, host: usize) {
         let now = self.now;
-        let delay = self.random.u64(MIN_POLL_INTERVAL * 4 / 5..MIN_POLL_INTERVAL * 6 / 5);
+        let delay = self.random.u64(REFRESH_INTERVAL * 4 / 5..REFRESH_INTERVAL * 6 / 5);
         self.schedule_work(now + delay, host, Work::RefreshMembership);
         let agent = self.get_agent_mut(host);
         if !agent.has_joined {
             return self.join_cluster(host);
         }
-        agent.synchronize_placement(now);
-        agent.spares.remove_expired_spares(now);
+        let host_time = agent.synchronize_placement(now);
+        agent.pool.remove_expired(host_time, now < agent.cordoned_until);
         agent.is_load_stale = true;
-        let mut calls = Vec::new();
+        let mut calls = Vec::from_iter(agent.arbiter.needs_probe(now).then_some(Call::Probe));
         if agent.next_renewal_at <= now {
             agent.next_renewal_at = now + get_renewal_interval();
             calls.push(Call::RenewLiveness(agent.get_liveness()));
         }
         if agent.next_poll_at <= now {
-            agent.next_poll_at =
-                now + POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64;
+            agent.next_poll_at = now
+                + MIN_POLL_INTERVAL
+                    .max(POLL_INTERVAL_PER_HOST * agent.placement.get_host_count() as u64);
             agent.poll_count += 1;
             calls.push(Call::ListHosts { changed_since: agent.listed_revision });
             let is_scan_due = agent.poll_count.is_multiple_of(POLLS_PER_LIVENESS_SCAN);
@@ -310,13 +317,17 @@ impl World {
         }
     }
 
-    fn measure_load(&self, host: usize) -> HostLoad {
-        let agent = self.get_agent(host);
-        let mut load = agent.spares.measure_load();
-        for slot in agent.slots.iter().map(|slot| &self.slots[*slot]) {
+    fn measure_load(&mut self, host: usize) -> HostLoad {
+        let mut load = HostLoad::default();
+        for (.., process) in self.get_agent_mut(host).pool.iterate_processes() {
+            load.spare_count += 1;
+            load.memory_bytes += process.memory_bytes;
+        }
+        for slot in self.get_agent(host).slots.iter().map(|slot| &self.slots[*slot]) {
             match slot.replica.as_ref().map(|replica| replica.get_role()) {
                 Some(Role::Primary) => load.primary_count += 1,
-                _ => load.backup_count += 1,
+                Some(Role::Backup) => load.backup_count += 1,
+                _ => load.spare_count += 1,
             }
             load.memory_bytes += self.matches[slot.match_index].plan.memory_bytes;
         }

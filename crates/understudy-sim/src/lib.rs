@@ -17,7 +17,6 @@ mod queue;
 mod runner;
 pub mod scenario;
 mod slot;
-mod spare;
 pub mod time;
 mod transfer;
 mod world;

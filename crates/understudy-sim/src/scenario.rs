@@ -1,5 +1,10 @@
 //! The description of one run: a cluster, its matches and its faults.
 
+use std::time::Duration;
+
+use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
+pub use understudy_protocol::spare::SpareMode;
+
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// One mebibyte.
@@ -43,6 +48,8 @@ pub struct Cluster {
     pub link_bytes_per_second: u64,
     /// The largest relative error of the rate of a clock.
     pub max_clock_rate_error: f64,
+    /// The failure timeout of every agent.
+    pub failure_timeout: Duration,
 }
 
 impl Default for Cluster {
@@ -54,6 +61,7 @@ impl Default for Cluster {
             player_latency: 10 * MILLISECOND,
             link_bytes_per_second: 100 * MEBIBYTE,
             max_clock_rate_error: 0.000_1,
+            failure_timeout: DEFAULT_FAILURE_TIMEOUT,
         }
     }
 }
@@ -87,6 +95,8 @@ pub struct MatchPlan {
     pub memory_bytes: u64,
     /// The part of the memory that differs from a staged spare.
     pub changing_bytes: u64,
+    /// What the spare holds.
+    pub spare_mode: SpareMode,
 }
 
 impl Default for MatchPlan {
@@ -105,6 +115,7 @@ impl Default for MatchPlan {
             preemption_tick: None,
             memory_bytes: 4 * MEBIBYTE,
             changing_bytes: MEBIBYTE / 2,
+            spare_mode: SpareMode::Replay,
         }
     }
 }
@@ -143,11 +154,12 @@ pub enum Trigger {
 /// The stages of a reconfiguration that are visible outside a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
-    /// A member has chosen the host of its candidate.
+    /// A member has started to prepare a candidate: it asks the spare for its position, or starts a
+    /// transfer that players wait for.
     SeedingStarted,
-    /// It has ordered the snapshot.
+    /// It has ordered a snapshot.
     SnapshotOrdered,
-    /// The candidate runs.
+    /// The replica from that snapshot runs.
     CandidateCreated,
     /// The member has sealed the epoch.
     Sealed,
@@ -157,7 +169,7 @@ pub enum Stage {
     ClaimStored,
     /// The member has resumed output.
     Resumed,
-    /// The primary has started the first pass to a spare.
+    /// The primary has started a transfer that creates a spare.
     StagingStarted,
 }
 
@@ -184,9 +196,9 @@ pub enum Target {
     Backup,
     /// The replica that most recently reached a [`Stage`].
     Seeder,
-    /// The target of the latest seeding.
+    /// The host that a member has most recently prepared for its claim.
     Candidate,
-    /// The target of the latest staging.
+    /// The spare of the primary, or the host on which it creates one.
     Spare,
     /// The host with this index.
     Host(usize),
@@ -239,7 +251,7 @@ impl Impairment {
         Self { loss: 1.0, duplication: 0.0, delay: 0, jitter: 0, drops_heartbeats: false };
 }
 
-/// The damage to a spare.
+/// The damage to a spare. In one that replays the log, each kind of wrong page makes it drift.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SpareDamage {
     /// The process has died.
@@ -282,6 +294,8 @@ pub enum Fault {
     Drift,
     /// Every tick of the match differs between its processes.
     PersistentDrift,
+    /// Links to the host carry nothing, while its datagrams pass.
+    StallTransfers,
     /// The spare on the host is damaged.
     DamageSpare(SpareDamage),
     /// The replica asks to be replaced, until the duration is over.
@@ -326,7 +340,7 @@ pub enum Defect {
     StoppedClock,
     /// A host reports a healthy peer as failed.
     FalseVerdict,
-    /// No staging pass ever finishes.
+    /// No transfer that creates a spare ever finishes.
     StuckStaging,
     /// A fetch of content succeeds without the content.
     MissingContent,

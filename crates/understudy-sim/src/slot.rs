@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use understudy_core::digest::extend_digest;
-use understudy_core::replica::{Completion, Replica, ReplicaEvent, answer_for_missing_replica};
+use understudy_core::digest::{extend_digest, extend_log_digest};
+use understudy_core::replica::{
+    Completion, Replica, ReplicaEvent, WATCHED_HOST_COUNT, answer_for_missing_replica,
+};
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::ids::{AgentId, OutputDigest};
 use understudy_protocol::output::StepOutput;
@@ -18,9 +20,9 @@ use crate::environment::{Effect, SlotEnvironment};
 use crate::network::{Node, get_address_index};
 use crate::program::{Program, StepContext};
 use crate::queue::{Timer, TimerState};
-use crate::scenario::{Defect, Stage};
+use crate::scenario::{Defect, SpareDamage, Stage};
 use crate::time::{MICROSECOND, SECOND, Time};
-use crate::transfer::Task;
+use crate::transfer::{PooledProcess, Task};
 use crate::world::{Event, Work, World, trace_event};
 
 /// The bound on the lateness of a timer, and on the time for which inputs accumulate in a busy shard.
@@ -29,12 +31,14 @@ const MAX_SCHEDULING_DELAY: Time = 200 * MICROSECOND;
 /// This many consecutive deadlines that are already due are a busy loop.
 const MAX_OVERDUE_COUNT: u32 = 8;
 
+#[derive(Clone)]
 pub(crate) struct Process {
     pub program: Program,
     /// The records that have been submitted and have not run. The replica bounds them.
     records: VecDeque<Vec<u8>>,
-    /// The running digest of the outputs, which only a defect needs.
+    /// The running digests of the outputs and of the records, which only a defect needs.
     pub digest: OutputDigest,
+    pub log_digest: u64,
     pub stopped_until: Time,
     pub is_dead: bool,
 }
@@ -46,12 +50,11 @@ pub(crate) struct Slot {
     pub replica: Option<Box<Replica>>,
     /// It keeps its last state, for the checkers.
     pub process: Process,
-    pub seeding: Option<Task>,
-    pub staging: Option<Task>,
+    pub transfer: Option<Task>,
     /// The end and the destination of the latest request to migrate.
     pub migration: Option<(Time, Option<String>)>,
     pub history: ReplicaHistory,
-    watched_agents: [Option<AgentId>; 5],
+    watched_agents: [Option<AgentId>; WATCHED_HOST_COUNT],
     timer: Timer,
     overdue_count: u32,
 }
@@ -64,25 +67,31 @@ impl Slot {
 
 impl World {
     pub fn add_slot(&mut self, host: usize, replica: Replica, program: Program) {
+        let process = Process {
+            program,
+            records: VecDeque::new(),
+            digest: OutputDigest::default(),
+            log_digest: 0,
+            stopped_until: 0,
+            is_dead: false,
+        };
+        self.insert_slot(host, Box::new(replica), process);
+        self.schedule_advance(self.slots.len() - 1);
+    }
+
+    fn insert_slot(&mut self, host: usize, replica: Box<Replica>, process: Process) {
         let (slot, match_index) = (self.slots.len(), replica.get_descriptor().id.0 as usize);
         trace_event!(self, "slot {slot} on host {host} is replica {}", replica.get_id());
         self.slots_by_replica.insert(replica.get_id(), slot);
         self.slots.push(Slot {
             host,
             match_index,
-            replica: Some(Box::new(replica)),
-            process: Process {
-                program,
-                records: VecDeque::new(),
-                digest: OutputDigest::default(),
-                stopped_until: 0,
-                is_dead: false,
-            },
-            seeding: None,
-            staging: None,
+            replica: Some(replica),
+            process,
+            transfer: None,
             migration: None,
             history: ReplicaHistory::default(),
-            watched_agents: [None; 5],
+            watched_agents: [None; WATCHED_HOST_COUNT],
             timer: Timer::default(),
             overdue_count: 0,
         });
@@ -90,7 +99,6 @@ impl World {
         let agent = self.get_agent_mut(host);
         agent.slots.push(slot);
         agent.is_load_stale = true;
-        self.schedule_advance(slot);
     }
 
     /// Calls `handle` with the replica in `slot` and the time on its host, and lets it advance.
@@ -213,6 +221,7 @@ impl World {
             && let Ok(output) = StepOutput::decode_bytes(&output)
         {
             process.digest = extend_digest(process.digest, &output);
+            process.log_digest = extend_log_digest(process.log_digest, &record);
         }
         if !process.records.is_empty() {
             self.start_step(slot);
@@ -262,7 +271,7 @@ impl World {
         }
     }
 
-    fn advance_replica(&mut self, slot: usize) {
+    pub fn advance_replica(&mut self, slot: usize) {
         let is_defect_due = self.now > SECOND;
         let has_false_verdict = is_defect_due && self.has_defect(Defect::FalseVerdict);
         let has_stopped_clock = is_defect_due && self.has_defect(Defect::StoppedClock);
@@ -276,6 +285,7 @@ impl World {
         let mut effects = std::mem::take(&mut self.effects);
         let environment =
             &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, misjudged_agent };
+        let role = replica.get_role();
         let deadline = replica.advance_state(replica_time, environment);
 
         let watched_hosts = replica.list_watched_hosts();
@@ -305,6 +315,9 @@ impl World {
             self.report_violation(Property::NoBusyLoop, message);
         }
 
+        if role != self.slots[slot].get_replica().get_role() {
+            self.get_agent_mut(host).is_load_stale = true;
+        }
         self.observe_replica(slot);
         for effect in effects.drain(..) {
             self.apply_effect(slot, effect);
@@ -325,13 +338,21 @@ impl World {
                 self.record_result(result);
                 self.send_to_player(host, destination, bytes);
             }
-            Effect::Message { host: destination, bytes, is_seal } => {
+            Effect::Message { host: destination, bytes, stage } => {
                 let state = &mut self.slots[slot];
                 let epoch = Some(state.get_replica().get_epoch());
-                if is_seal
-                    && std::mem::replace(&mut state.history.surrendered_epoch, epoch) != epoch
-                {
-                    self.reach_stage(slot, Stage::Sealed);
+                match stage {
+                    Some(Stage::Sealed)
+                        if std::mem::replace(&mut state.history.surrendered_epoch, epoch)
+                            == epoch => {}
+                    Some(stage) => {
+                        if stage == Stage::SeedingStarted {
+                            self.matches[state.match_index].latest_candidate_host =
+                                Some(destination);
+                        }
+                        self.reach_stage(slot, stage);
+                    }
+                    None => {}
                 }
                 self.send_datagram(host, destination, bytes);
             }
@@ -354,8 +375,7 @@ impl World {
         trace_event!(self, "slot {slot} completes: {completion:?}");
         let result = self.check_completion(slot, completion);
         self.record_result(result);
-        self.end_seeding(slot);
-        self.end_staging(slot);
+        self.end_transfer(slot);
         let Slot { host, match_index, watched_agents, .. } = self.slots[slot];
         let (now, epoch) = (self.now, self.slots[slot].get_replica().get_epoch());
         let is_reusable =
@@ -368,10 +388,29 @@ impl World {
             .for_each(|watched| agent.detector.unwatch_host(watched));
         agent.slots.retain(|other| *other != slot);
         agent.is_load_stale = true;
-        if is_reusable && agent.cordoned_until <= now {
-            agent.spares.insert_spare(now, match_index, epoch, memory_bytes, memory_bytes);
-        }
+        let (is_draining, host_time) = (now < agent.cordoned_until, agent.clock.get_host_time(now));
+        let replica = self.slots[slot].replica.take().expect("the replica has just completed");
         self.remove_replica(slot);
+        if !is_reusable || is_draining {
+            return;
+        }
+        let process = &self.slots[slot].process;
+        if replica.can_become_spare() {
+            // The slot keeps the last state of its member, for the checkers.
+            let (process, records) = (process.clone(), process.records.len());
+            let spare = replica.into_spare(host_time, &self.create_context(host));
+            let slot = self.slots.len();
+            self.insert_slot(host, spare.expect("it can become a spare"), process);
+            if records > 0 {
+                self.start_step(slot);
+            }
+            self.schedule_advance(slot);
+        } else {
+            let damage = (now < process.stopped_until).then_some(SpareDamage::Stopped);
+            let process = PooledProcess { memory_bytes, copied_bytes: memory_bytes, damage };
+            let match_id = replica.get_descriptor().id;
+            self.get_agent_mut(host).pool.insert_process(host_time, match_id, epoch, process);
+        }
     }
 
     pub fn remove_replica(&mut self, slot: usize) {

@@ -1,69 +1,68 @@
-//! A model of the tasks of an agent that seed, stage and fetch content over reliable links.
+//! A model of the links, the processes and the tasks that carry out transfers and fetch content. The
+//! decisions are those of `understudy_core::transfer`.
 //!
 //! A transfer is one value that moves between its two hosts, and does one phase at each stop.
 
-use std::collections::BTreeMap;
-
 use understudy_core::replica::{
-    COMPETING_SEEDING_TIMEOUT, Prerequisites, Replica, ReplicaEvent, Role, SEEDING_IDLE_TIMEOUT,
-    SeedingProgress,
+    Prerequisites, Replica, ReplicaEvent, TRANSFER_PROGRESS_INTERVAL, TransferKind,
+    TransferProgress, TransferRequest,
 };
-use understudy_protocol::ids::{AgentId, ContentHash, Epoch, ReplicaId};
+use understudy_core::transfer::{
+    IncomingTransfer, TransferPriority, TransferQueue, check_replicas,
+};
+use understudy_protocol::ids::{AgentId, ContentHash, MatchId, ReplicaId};
 use understudy_protocol::records::HostIdentity;
 
 use crate::checker::Property;
 use crate::network::{Node, get_address_index};
 use crate::program::Program;
 use crate::scenario::{Defect, MEBIBYTE, SpareDamage, Stage};
-use crate::spare::Writer;
 use crate::time::{MILLISECOND, SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
 
 /// The time without progress after which a link fails.
-pub(crate) const LINK_TIMEOUT: Time = 20 * SECOND;
+const LINK_TIMEOUT: Time = 20 * SECOND;
 
 /// The first retransmission timeout of TCP. It doubles with each loss, up to the bound that links set.
 const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
 const MAX_RETRANSMISSION_TIMEOUT: Time = SECOND;
 
-/// The limits of the agent.
-const PROCESS_TIMEOUT: Time = 1_500 * MILLISECOND;
-const SPARE_WAIT_TIMEOUT: Time = 5 * SECOND;
-const STAGING_RETIREMENT_TIMEOUT: Time = 2 * SECOND;
-const SEEDING_RETIREMENT_TIMEOUT: Time = 100 * MILLISECOND;
-const MAX_YIELD_TIME: Time = 300 * MILLISECOND;
-const STAGING_CONCURRENCY: usize = 3;
-
-/// The interval at which a waiting transfer checks its condition.
-const POLL_INTERVAL: Time = 20 * MILLISECOND;
-
 const PROCESS_START_TIME: Time = 5 * MILLISECOND;
+const STOPPED_PROCESS_DETECTION_TIME: Time = 80 * MILLISECOND;
 const SNAPSHOT_TIME: Time = 2 * MILLISECOND;
 const RESTORE_TIME: Time = MILLISECOND;
 
+/// A process that holds pages and runs nothing.
+#[derive(Debug)]
+pub(crate) struct PooledProcess {
+    pub memory_bytes: u64,
+    /// The memory that has been copied at least once.
+    pub copied_bytes: u64,
+    pub damage: Option<SpareDamage>,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Purpose {
-    Seeding { candidate: ReplicaId, should_precopy: bool },
-    Staging { is_first_pass: bool, is_incremental: bool },
-    Fetching(ContentHash),
+enum Purpose {
+    Pages(IncomingTransfer),
+    Content(ContentHash),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// At the target: takes over the spare.
+    /// At the target: gets a process.
     Open,
-    /// At the target: reports what the spare lacks.
+    /// At the target: reports what the process lacks.
     BuildManifest,
     /// At the source: sends the next chunk, or ends the pass.
     SendChunk,
     /// At the target.
     LoadChunk(u64),
-    /// At the source: copies the idle process.
+    /// At the source: lists the pages of the idle process.
     TakeSnapshot,
-    /// At the target: ends the pass, or starts the candidate.
+    /// At the target: ends the pass, or starts the replica.
     Finish,
     /// At the source: tells the replica.
-    Report { is_successful: bool },
+    Report(TransferProgress),
 }
 
 struct Snapshot {
@@ -73,10 +72,8 @@ struct Snapshot {
 }
 
 pub(crate) struct Transfer {
-    id: u64,
     slot: usize,
     match_index: usize,
-    epoch: Epoch,
     purpose: Purpose,
     /// The host and the agent at each end.
     source: (usize, AgentId),
@@ -91,117 +88,119 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     fn is_at_source(&self) -> bool {
-        matches!(self.phase, Phase::SendChunk | Phase::TakeSnapshot | Phase::Report { .. })
-    }
-
-    fn is_seeding(&self) -> bool {
-        matches!(self.purpose, Purpose::Seeding { .. })
+        matches!(self.phase, Phase::SendChunk | Phase::TakeSnapshot | Phase::Report(_))
     }
 }
 
-/// A transfer that its replica has not cancelled.
+/// A transfer of pages that its replica has not cancelled.
 pub(crate) struct Task {
-    id: u64,
+    request: IncomingTransfer,
     target: (usize, AgentId),
-    /// A seeding that waits for `Action::SendSnapshot`.
+    /// The transfer, while it waits for `Action::SendSnapshot`.
     waiting: Option<Box<Transfer>>,
+    /// Absent while the transfer is queued.
+    reported_at: Option<Time>,
 }
 
 /// The order of the transfers of one host, and the queues of its link.
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
-    seeding_count: usize,
-    running_stagings: Vec<u64>,
-    /// Incremental first passes, whole ones, refreshes; then by arrival. There is one entry per primary.
-    waiting_stagings: BTreeMap<(bool, bool, Time, u64), Box<Transfer>>,
+    queue: TransferQueue<Box<Transfer>>,
     sending_until: Time,
     receiving_until: Time,
 }
 
 impl World {
-    pub fn start_transfer(
-        &mut self,
+    fn create_transfer(
+        &self,
         slot: usize,
         purpose: Purpose,
         target: &HostIdentity,
-        prerequisites: Option<Prerequisites>,
-    ) {
-        let (host, now) = (self.slots[slot].host, self.now);
-        let (id, target) =
-            (self.random.u64(..), (get_address_index(target.peer_address), target.agent));
-        let transfer = Box::new(Transfer {
-            id,
+    ) -> Box<Transfer> {
+        let host = self.slots[slot].host;
+        Box::new(Transfer {
             slot,
             match_index: self.slots[slot].match_index,
-            epoch: self.slots[slot].get_replica().get_epoch(),
             purpose,
             source: (host, self.get_agent(host).identity.agent),
-            target,
-            prerequisites,
+            target: (get_address_index(target.peer_address), target.agent),
+            prerequisites: None,
             snapshot: None,
             phase: Phase::Open,
-            phase_started_at: now,
+            phase_started_at: self.now,
             remaining_bytes: 0,
             sent_bytes: 0,
-        });
-        let task = Some(Task { id, target, waiting: None });
-        match purpose {
-            Purpose::Seeding { .. } => {
-                self.end_seeding(slot);
-                self.slots[slot].seeding = task;
-                self.get_agent_mut(host).transfers.seeding_count += 1;
-                self.send_phase(transfer, Phase::Open, 0);
-            }
-            Purpose::Staging { is_first_pass, is_incremental } => {
-                self.end_staging(slot);
-                self.slots[slot].staging = task;
-                let waiting = &mut self.get_agent_mut(host).transfers.waiting_stagings;
-                waiting.insert((!is_first_pass, !is_incremental, now, id), transfer);
-                self.start_waiting_stagings(host);
-            }
-            Purpose::Fetching(_) => self.send_phase(transfer, Phase::Open, 0),
+        })
+    }
+
+    pub fn fetch_content(&mut self, slot: usize, hash: ContentHash, source: &HostIdentity) {
+        self.send_phase(self.create_transfer(slot, Purpose::Content(hash), source), Phase::Open, 0);
+    }
+
+    pub fn start_transfer(&mut self, slot: usize, request: TransferRequest) {
+        let TransferRequest { replica: id, target, kind, replaced, is_incremental, prerequisites } =
+            request;
+        let (host, match_index) = (self.slots[slot].host, self.slots[slot].match_index);
+        let (match_id, epoch) =
+            (MatchId(match_index as u64), self.slots[slot].get_replica().get_epoch());
+        let request = IncomingTransfer { match_id, epoch, id, kind, replaced };
+        let mut transfer = self.create_transfer(slot, Purpose::Pages(request), &target);
+        transfer.prerequisites = Some(prerequisites);
+        let reported_at = (!kind.is_queued()).then_some(self.now);
+        let task = Task { request, target: transfer.target, waiting: None, reported_at };
+        assert!(self.slots[slot].transfer.replace(task).is_none(), "a replica runs two transfers");
+        if kind.is_queued() {
+            let priority =
+                TransferPriority::new(is_incremental, self.matches[match_index].plan.memory_bytes);
+            self.get_agent_mut(host).transfers.queue.push_transfer(id, priority, transfer);
+            self.start_queued_transfers(host);
+        } else {
+            self.send_phase(transfer, Phase::Open, 0);
         }
     }
 
     pub fn order_snapshot(&mut self, slot: usize, state: Vec<u8>, prerequisites: Prerequisites) {
-        let seeding = self.slots[slot].seeding.as_mut();
-        let Some(mut transfer) = seeding.and_then(|task| task.waiting.take()) else { return };
+        let task = self.slots[slot].transfer.as_mut();
+        let Some(mut transfer) = task.and_then(|task| task.waiting.take()) else { return };
         transfer.prerequisites = Some(prerequisites);
         transfer.snapshot = Some(Snapshot { program: None, state });
         self.schedule_phase(transfer, Phase::TakeSnapshot, SNAPSHOT_TIME);
     }
 
-    pub fn end_seeding(&mut self, slot: usize) {
-        if let Some(task) = self.slots[slot].seeding.take() {
-            self.get_agent_mut(self.slots[slot].host).transfers.seeding_count -= 1;
-            self.close_link(slot, task.id, task.target);
-        }
-    }
-
-    pub fn end_staging(&mut self, slot: usize) {
-        if let Some(task) = self.slots[slot].staging.take() {
+    pub fn end_transfer(&mut self, slot: usize) {
+        if let Some(task) = self.slots[slot].transfer.take() {
             let host = self.slots[slot].host;
-            let scheduler = &mut self.get_agent_mut(host).transfers;
-            scheduler.running_stagings.retain(|id| *id != task.id);
-            scheduler.waiting_stagings.retain(|(.., id), _| *id != task.id);
-            self.close_link(slot, task.id, task.target);
-            self.start_waiting_stagings(host);
+            self.get_agent_mut(host).transfers.queue.remove_transfer(task.request.id);
+            self.send_work(host, task.target, Work::CloseLink(task.request));
+            self.start_queued_transfers(host);
         }
     }
 
-    fn start_waiting_stagings(&mut self, host: usize) {
-        while let scheduler = &mut self.get_agent_mut(host).transfers
-            && scheduler.running_stagings.len() < STAGING_CONCURRENCY
-            && let Some((_, transfer)) = scheduler.waiting_stagings.pop_first()
-        {
-            scheduler.running_stagings.push(transfer.id);
+    fn start_queued_transfers(&mut self, host: usize) {
+        while let Some(transfer) = self.get_agent_mut(host).transfers.queue.poll_start() {
+            if let Some(task) = &mut self.slots[transfer.slot].transfer {
+                task.reported_at = Some(self.now);
+                let event = ReplicaEvent::Transfer(task.request.id, TransferProgress::Advanced);
+                self.schedule_event(self.now, transfer.slot, event);
+            }
             self.send_phase(transfer, Phase::Open, 0);
         }
     }
 
-    fn close_link(&mut self, slot: usize, transfer_id: u64, target: (usize, AgentId)) {
-        let work = Work::CloseLink { match_index: self.slots[slot].match_index, transfer_id };
-        self.send_work(self.slots[slot].host, target, work);
+    /// Tells each transfer from `source` to `target` that its path moves data.
+    fn report_path_progress(&mut self, source: usize, target: (usize, AgentId)) {
+        let interval = TRANSFER_PROGRESS_INTERVAL.as_nanos() as Time;
+        for index in 0..self.get_agent(source).slots.len() {
+            let slot = self.get_agent(source).slots[index];
+            if let Some(task) = &mut self.slots[slot].transfer
+                && task.target == target
+                && task.reported_at.is_some_and(|time| time + interval <= self.now)
+            {
+                task.reported_at = Some(self.now);
+                let event = ReplicaEvent::Transfer(task.request.id, TransferProgress::Advanced);
+                self.schedule_event(self.now, slot, event);
+            }
+        }
     }
 
     /// Sends a message that is lost if the path fails at this moment.
@@ -230,7 +229,7 @@ impl World {
     }
 
     fn fail_transfer(&mut self, transfer: Box<Transfer>, delay: Time) {
-        self.send_phase(transfer, Phase::Report { is_successful: false }, delay);
+        self.send_phase(transfer, Phase::Report(TransferProgress::Failed), delay);
     }
 
     pub fn attempt_link(&mut self, transfer: Box<Transfer>) {
@@ -242,9 +241,12 @@ impl World {
         }
         let target_agent = find_agent(transfer.target);
         let ends = [transfer.source.0, transfer.target.0].map(Node::Host);
-        let [forward, backward] = [(ends[0], ends[1]), (ends[1], ends[0])]
-            .map(|(from, to)| self.network.route_packet(self.now, from, to).next());
-        let elapsed = self.now - transfer.phase_started_at;
+        let is_stalled = self.now < self.hosts[transfer.target.0].transfers_stalled_until;
+        let [forward, backward] = [(ends[0], ends[1]), (ends[1], ends[0])].map(|(from, to)| {
+            self.network.route_packet(self.now, from, to).next().filter(|_| !is_stalled)
+        });
+        let (elapsed, failure) =
+            (self.now - transfer.phase_started_at, Phase::Report(TransferProgress::Failed));
         match (forward, backward, target_agent) {
             (Some(arrival), Some(_), Some(agent)) if agent == transfer.target.1 => {
                 // Chunks follow each other within the window, so only their bandwidth counts.
@@ -253,15 +255,9 @@ impl World {
                 self.schedule_phase(transfer, phase, delay);
             }
             (Some(_), Some(arrival), Some(_)) => {
-                self.schedule_phase(
-                    transfer,
-                    Phase::Report { is_successful: false },
-                    arrival - self.now,
-                );
+                self.schedule_phase(transfer, failure, arrival - self.now);
             }
-            _ if elapsed >= LINK_TIMEOUT => {
-                self.schedule_phase(transfer, Phase::Report { is_successful: false }, 0)
-            }
+            _ if elapsed >= LINK_TIMEOUT => self.schedule_phase(transfer, failure, 0),
             _ => {
                 let delay = (elapsed + MIN_RETRANSMISSION_TIMEOUT).min(MAX_RETRANSMISSION_TIMEOUT);
                 self.queue.push_event(self.now + delay, Event::LinkAttempt(transfer));
@@ -277,140 +273,135 @@ impl World {
     }
 
     pub fn advance_transfer(&mut self, transfer: Box<Transfer>) {
-        let slot = &self.slots[transfer.slot];
-        let is_cancelled = match transfer.purpose {
-            Purpose::Seeding { .. } => slot.seeding.as_ref().map(|task| task.id),
-            Purpose::Staging { .. } => slot.staging.as_ref().map(|task| task.id),
-            Purpose::Fetching(_) => Some(transfer.id),
-        } != Some(transfer.id);
-        if is_cancelled && transfer.is_at_source() {
-            return self.close_link(transfer.slot, transfer.id, transfer.target);
+        let request = match transfer.purpose {
+            Purpose::Pages(request) => request,
+            Purpose::Content(hash) => return self.advance_fetch(transfer, hash),
+        };
+        if transfer.is_at_source() {
+            let task = self.slots[transfer.slot].transfer.as_ref();
+            if task.is_none_or(|task| task.request.id != request.id) {
+                return self.send_work(
+                    transfer.source.0,
+                    transfer.target,
+                    Work::CloseLink(request),
+                );
+            }
         }
         match transfer.phase {
-            Phase::Open => self.open_transfer(transfer),
-            Phase::SendChunk => self.send_chunk(transfer),
-            Phase::TakeSnapshot => self.take_snapshot(transfer),
-            Phase::Report { is_successful } => self.report_transfer(&transfer, is_successful),
-            Phase::BuildManifest | Phase::LoadChunk(_) | Phase::Finish => self.call_spare(transfer),
+            Phase::Open => self.open_transfer(transfer, request),
+            Phase::SendChunk => self.send_chunk(transfer, request),
+            Phase::TakeSnapshot => self.take_snapshot(transfer, request),
+            Phase::Report(progress) => self.report_transfer(transfer.slot, request.id, progress),
+            Phase::BuildManifest | Phase::LoadChunk(_) | Phase::Finish => {
+                self.call_process(transfer, request)
+            }
         }
     }
 
-    fn open_transfer(&mut self, transfer: Box<Transfer>) {
-        let (now, host) = (self.now, transfer.target.0);
-        if let Purpose::Fetching(hash) = transfer.purpose {
-            let is_successful = self.hosts[host].disk.contents.contains(&hash);
+    fn advance_fetch(&mut self, transfer: Box<Transfer>, hash: ContentHash) {
+        let Phase::Report(progress) = transfer.phase else {
             let delay = self.random.u64(..20 * MILLISECOND);
-            return self.send_phase(transfer, Phase::Report { is_successful }, delay);
-        }
-        let timeout = if transfer.is_seeding() {
-            SEEDING_RETIREMENT_TIMEOUT
-        } else {
-            STAGING_RETIREMENT_TIMEOUT
+            return match self.hosts[transfer.target.0].disk.contents.contains(&hash) {
+                true => self.send_phase(transfer, Phase::Report(TransferProgress::Advanced), delay),
+                false => self.fail_transfer(transfer, delay),
+            };
         };
-        let (elapsed, epoch) = (now - transfer.phase_started_at, transfer.epoch);
-        if !self.get_agent(host).spares.has_spare(transfer.match_index) {
-            if self.find_target_slot(&transfer, |it| it.get_epoch() > epoch).is_some() {
-                return self.fail_transfer(transfer, 0);
-            }
-            let is_former_member =
-                |it: &Replica| it.get_role() != Role::Candidate && it.get_epoch() < epoch;
-            if elapsed < timeout
-                && let Some(slot) = self.find_target_slot(&transfer, is_former_member)
-            {
-                self.schedule_event(now, slot, ReplicaEvent::VerifyRecord);
-                return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
-            }
-            let host_time = self.get_agent(host).clock.get_host_time(now);
-            if self
-                .find_target_slot(&transfer, |it| it.is_awaiting_claim(host_time, epoch))
-                .is_some()
-            {
-                return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
-            }
+        let is_present = progress != TransferProgress::Failed;
+        if is_present && !self.has_defect(Defect::MissingContent) {
+            self.hosts[transfer.source.0].disk.contents.insert(hash);
+        }
+        self.deliver_event(transfer.slot, ReplicaEvent::ContentFetched { hash, is_present });
+    }
+
+    fn open_transfer(&mut self, transfer: Box<Transfer>, request: IncomingTransfer) {
+        let (now, host) = (self.now, transfer.target.0);
+        let mut slots = self.matches[transfer.match_index].slots.clone();
+        slots.retain(|slot| self.slots[*slot].host == host);
+        let mut replicas: Vec<_> =
+            slots.iter().map(|slot| self.slots[*slot].replica.take()).collect();
+        let is_draining = now < self.get_agent(host).cordoned_until;
+        let result = check_replicas(
+            self.get_agent(host).clock.get_host_time(now),
+            &request,
+            is_draining,
+            replicas.iter_mut().flatten().map(Box::as_mut),
+        );
+        for (slot, replica) in slots.into_iter().zip(replicas) {
+            self.slots[slot].replica = replica;
+            self.advance_replica(slot);
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
         let agent = self.get_agent_mut(host);
-        if now < agent.cordoned_until && !transfer.is_seeding() {
-            return self.fail_transfer(transfer, 0);
+        let (host_time, is_new) =
+            (agent.clock.get_host_time(now), !agent.pool.has_process(request.match_id));
+        if result.is_ok() && is_new {
+            let process = PooledProcess { memory_bytes, copied_bytes: 0, damage: None };
+            agent.pool.insert_process(host_time, request.match_id, request.epoch, process);
         }
-        let delay =
-            if agent.spares.has_spare(transfer.match_index) { 0 } else { PROCESS_START_TIME };
-        let spare =
-            agent.spares.insert_spare(now, transfer.match_index, transfer.epoch, memory_bytes, 0);
-        let may_displace = transfer.is_seeding()
-            && (elapsed >= COMPETING_SEEDING_TIMEOUT.as_nanos() as Time
-                || now - spare.advanced_at >= SEEDING_IDLE_TIMEOUT.as_nanos() as Time);
-        let must_wait = epoch == spare.epoch && spare.is_seeded() && !may_displace;
-        if epoch < spare.epoch || (must_wait && elapsed >= SPARE_WAIT_TIMEOUT) {
-            return self.fail_transfer(transfer, 0);
-        }
-        if must_wait {
-            return self.schedule_phase(transfer, Phase::Open, POLL_INTERVAL);
-        }
-        spare.advanced_at = now;
-        let writer = Writer { transfer_id: transfer.id, is_seeding: transfer.is_seeding() };
-        agent.spares.set_writer(transfer.match_index, transfer.epoch, writer);
         agent.is_load_stale = true;
-        self.schedule_phase(transfer, Phase::BuildManifest, delay);
+        match result.and_then(|()| agent.pool.acquire_process(host_time, &request).map(drop)) {
+            Ok(()) => {
+                let delay = if is_new { PROCESS_START_TIME } else { 0 };
+                self.schedule_phase(transfer, Phase::BuildManifest, delay);
+            }
+            Err(refusal) => {
+                self.send_phase(transfer, Phase::Report(TransferProgress::Refused(refusal)), 0)
+            }
+        }
     }
 
-    /// Returns the slot of a replica on the target of `transfer` that satisfies `predicate`.
-    fn find_target_slot(
-        &self,
-        transfer: &Transfer,
-        predicate: impl Fn(&Replica) -> bool,
-    ) -> Option<usize> {
-        self.matches[transfer.match_index].slots.iter().copied().find(|slot| {
-            self.slots[*slot].host == transfer.target.0
-                && predicate(self.slots[*slot].get_replica())
-        })
-    }
-
-    /// Runs a phase that needs the process of the spare.
-    fn call_spare(&mut self, mut transfer: Box<Transfer>) {
-        let (now, match_index) = (self.now, transfer.match_index);
-        let plan = self.matches[match_index].plan;
-        let spares = &mut self.get_agent_mut(transfer.target.0).spares;
-        let Some(spare) = spares.find_written_spare(now, match_index, transfer.id) else {
+    /// Runs a phase that needs the process on the target.
+    fn call_process(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
+        let (now, plan) = (self.now, self.matches[transfer.match_index].plan);
+        let agent = self.get_agent_mut(transfer.target.0);
+        let host_time = agent.clock.get_host_time(now);
+        let Some(process) = agent.pool.use_process(host_time, &request) else {
             return self.fail_transfer(transfer, 0);
         };
-        let is_restoring = transfer.phase == Phase::Finish && transfer.is_seeding();
-        let failure_delay = match spare.damage {
+        let is_restoring = transfer.phase == Phase::Finish && transfer.snapshot.is_some();
+        let failure_delay = match process.damage {
             Some(SpareDamage::Dead) => Some(0),
             Some(SpareDamage::Unloadable) if is_restoring => Some(0),
-            Some(SpareDamage::Stopped) => Some(PROCESS_TIMEOUT),
+            Some(SpareDamage::Stopped) => Some(STOPPED_PROCESS_DETECTION_TIME),
             _ => None,
         };
         if let Some(delay) = failure_delay {
-            spares.take_spare(match_index);
+            agent.pool.take_process(&request);
             return self.fail_transfer(transfer, delay);
         }
+        let delivery =
+            Phase::Report(TransferProgress::Delivered { byte_count: transfer.sent_bytes });
         match transfer.phase {
             Phase::LoadChunk(byte_count) => {
-                spare.staged_bytes = plan.memory_bytes.min(spare.staged_bytes + byte_count);
-                if transfer.is_seeding() {
-                    let agent = self.get_agent_mut(transfer.target.0);
+                process.copied_bytes = plan.memory_bytes.min(process.copied_bytes + byte_count);
+                if request.kind == TransferKind::Foreground {
+                    agent.transfers.queue.record_repair_progress(host_time);
+                }
+                if !request.kind.is_queued() {
                     let host_time = agent.read_heartbeats(now);
                     agent.detector.handle_transfer_data(host_time, transfer.source.1);
                 }
                 self.schedule_phase(transfer, Phase::SendChunk, 0);
             }
             Phase::BuildManifest => {
-                transfer.remaining_bytes = plan.memory_bytes - spare.staged_bytes
-                    + spare.staged_bytes.min(plan.changing_bytes);
+                transfer.remaining_bytes = plan.memory_bytes - process.copied_bytes
+                    + process.copied_bytes.min(plan.changing_bytes);
                 self.copy_prerequisites(&transfer);
                 self.send_phase(transfer, Phase::SendChunk, 0);
             }
             _ if is_restoring => {
-                let is_corrupt = spare.damage == Some(SpareDamage::Corrupt);
-                spares.take_spare(match_index);
-                self.start_candidate(&mut transfer, is_corrupt);
-                self.send_phase(transfer, Phase::Report { is_successful: true }, 0);
+                let is_corrupt = process.damage == Some(SpareDamage::Corrupt);
+                agent.pool.take_process(&request);
+                if request.kind.is_queued() && self.has_defect(Defect::StuckStaging) {
+                    return;
+                }
+                self.start_replica(&mut transfer, is_corrupt);
+                self.send_phase(transfer, delivery, 0);
             }
             _ => {
-                spares.release_writer(now, match_index, transfer.id);
+                agent.pool.release_process(host_time, &request, true);
                 if !self.has_defect(Defect::StuckStaging) {
-                    self.send_phase(transfer, Phase::Report { is_successful: true }, 0);
+                    self.send_phase(transfer, delivery, 0);
                 }
             }
         }
@@ -424,10 +415,10 @@ impl World {
         *length = prerequisites.artifact_lengths[0].max(*length);
     }
 
-    fn start_candidate(&mut self, transfer: &mut Transfer, is_corrupt: bool) {
+    fn start_replica(&mut self, transfer: &mut Transfer, is_corrupt: bool) {
         self.copy_prerequisites(transfer);
         let Some(Snapshot { program: Some(mut program), state }) = transfer.snapshot.take() else {
-            unreachable!("a seeding finishes only after its snapshot");
+            unreachable!("a transfer creates a replica only after its snapshot");
         };
         if is_corrupt {
             program.perturb_state(self.random.u64(..));
@@ -435,11 +426,11 @@ impl World {
         }
         let host = transfer.target.0;
         let now = self.get_agent(host).clock.get_host_time(self.now);
-        let replica = Replica::from_seed(now, &self.create_context(host), &state)
-            .expect("the core accepts its own seeds");
+        let replica = Replica::from_snapshot(now, &self.create_context(host), &state)
+            .expect("the core accepts its own snapshots");
         if replica.get_executed_step() != program.step {
             let message = format!(
-                "the snapshot is of step {}, and the seed of step {}",
+                "the pages are of step {}, and the state of step {}",
                 program.step,
                 replica.get_executed_step()
             );
@@ -449,41 +440,40 @@ impl World {
         self.reach_stage(transfer.slot, Stage::CandidateCreated);
     }
 
-    fn send_chunk(&mut self, mut transfer: Box<Transfer>) {
-        let (now, slot) = (self.now, transfer.slot);
-        if let Purpose::Seeding { candidate, should_precopy } = transfer.purpose
-            && transfer.snapshot.is_none()
-            && (!should_precopy || transfer.remaining_bytes == 0)
-        {
+    fn send_chunk(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
+        let (now, slot, source) = (self.now, transfer.slot, transfer.source.0);
+        self.report_path_progress(source, transfer.target);
+        let is_precopying = request.kind.is_queued() && transfer.remaining_bytes > 0;
+        if request.kind != TransferKind::Staging && transfer.snapshot.is_none() && !is_precopying {
             let changing_bytes = self.matches[transfer.match_index].plan.changing_bytes;
             transfer.remaining_bytes = transfer.remaining_bytes.max(changing_bytes);
             transfer.sent_bytes = 0;
-            self.slots[slot].seeding.as_mut().expect("it is not cancelled").waiting =
+            self.slots[slot].transfer.as_mut().expect("it is not cancelled").waiting =
                 Some(transfer);
-            return self.deliver_event(
-                slot,
-                ReplicaEvent::Seeding(candidate, SeedingProgress::TargetReady),
-            );
+            return self.deliver_progress(slot, request.id, TransferProgress::TargetReady);
         }
         if transfer.remaining_bytes == 0 {
-            let delay = if transfer.is_seeding() { RESTORE_TIME } else { 0 };
-            return self.send_phase(transfer, Phase::Finish, delay);
+            let has_snapshot = transfer.snapshot.is_some();
+            self.send_phase(transfer, Phase::Finish, if has_snapshot { RESTORE_TIME } else { 0 });
+            return self.deliver_progress(slot, request.id, TransferProgress::SnapshotRead);
         }
-        let (source, target) = (transfer.source.0, transfer.target.0);
-        let mut is_seeding = |host: usize| {
-            let agent = self.hosts[host].agent.as_mut();
-            agent.is_some_and(|agent| agent.transfers.seeding_count > 0 || agent.spares.is_seeded())
-        };
-        if !transfer.is_seeding()
-            && now - transfer.phase_started_at < MAX_YIELD_TIME
-            && (is_seeding(source) || is_seeding(target))
-        {
-            return self.schedule_phase(transfer, Phase::SendChunk, POLL_INTERVAL);
+        for host in [source, transfer.target.0] {
+            let Some(agent) = &mut self.hosts[host].agent else { continue };
+            let [host_time, ready_at] =
+                [now, transfer.phase_started_at].map(|time| agent.clock.get_host_time(time));
+            if request.kind == TransferKind::Foreground && host == source {
+                agent.transfers.queue.record_repair_progress(host_time);
+            } else if request.kind.is_queued()
+                && let Some(delay) = agent.transfers.queue.get_yield_time(host_time, ready_at)
+            {
+                let delay = delay.as_nanos() as Time + MILLISECOND;
+                return self.schedule_phase(transfer, Phase::SendChunk, delay);
+            }
         }
 
         // A chunk occupies the links of both hosts. Transfers take turns, which shares them equally.
         let rate = self.scenario.cluster.link_bytes_per_second;
-        let byte_count = transfer.remaining_bytes.min(MEBIBYTE.max(rate / 1_000));
+        let byte_count = transfer.remaining_bytes.min((MEBIBYTE / 2).max(rate / 1_000));
         let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
         transfer.remaining_bytes -= byte_count;
         transfer.sent_bytes += byte_count;
@@ -491,20 +481,17 @@ impl World {
         let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;
         *sending_until = now.max(*sending_until) + duration;
         let mut arrival = *sending_until;
-        if let Some(agent) = &mut self.hosts[target].agent {
+        if let Some(agent) = &mut self.hosts[transfer.target.0].agent {
             agent.transfers.receiving_until = now.max(agent.transfers.receiving_until) + duration;
             arrival = arrival.max(agent.transfers.receiving_until);
         }
         self.send_phase(transfer, Phase::LoadChunk(byte_count), arrival - now);
     }
 
-    fn take_snapshot(&mut self, mut transfer: Box<Transfer>) {
-        let (slot, Purpose::Seeding { candidate, .. }) = (transfer.slot, transfer.purpose) else {
-            unreachable!("only a seeding takes a snapshot");
-        };
-        let process = &self.slots[slot].process;
+    fn take_snapshot(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {
+        let (slot, process) = (transfer.slot, &self.slots[transfer.slot].process);
         if process.is_dead {
-            return self.report_transfer(&transfer, false);
+            return self.report_transfer(slot, request.id, TransferProgress::Failed);
         }
         if self.now < process.stopped_until {
             let delay = process.stopped_until - self.now;
@@ -513,30 +500,21 @@ impl World {
         transfer.snapshot.as_mut().expect("it has been ordered").program =
             Some(process.program.clone());
         self.schedule_phase(transfer, Phase::SendChunk, 0);
-        self.deliver_event(slot, ReplicaEvent::Seeding(candidate, SeedingProgress::SnapshotTaken));
+        // While the match plays, the pages are copied aside. Otherwise the process waits for the link.
+        let progress = match request.kind.is_queued() {
+            true => TransferProgress::SnapshotRead,
+            false => TransferProgress::SnapshotListed,
+        };
+        self.deliver_progress(slot, request.id, progress);
     }
 
-    fn report_transfer(&mut self, transfer: &Transfer, is_successful: bool) {
-        let (slot, byte_count) = (transfer.slot, transfer.sent_bytes);
-        trace_event!(self, "slot {slot}: {:?} has succeeded: {is_successful}", transfer.purpose);
-        let event = match transfer.purpose {
-            Purpose::Seeding { candidate, .. } => {
-                self.end_seeding(slot);
-                let delivered = is_successful.then_some(SeedingProgress::Delivered { byte_count });
-                ReplicaEvent::Seeding(candidate, delivered.unwrap_or(SeedingProgress::Failed))
-            }
-            Purpose::Staging { .. } => {
-                self.end_staging(slot);
-                let byte_count = is_successful.then_some(byte_count);
-                ReplicaEvent::SpareStaged { agent: transfer.target.1, byte_count }
-            }
-            Purpose::Fetching(hash) => {
-                if is_successful && !self.has_defect(Defect::MissingContent) {
-                    self.hosts[transfer.source.0].disk.contents.insert(hash);
-                }
-                ReplicaEvent::ContentFetched { is_present: is_successful }
-            }
-        };
-        self.deliver_event(slot, event);
+    fn deliver_progress(&mut self, slot: usize, id: ReplicaId, progress: TransferProgress) {
+        self.deliver_event(slot, ReplicaEvent::Transfer(id, progress));
+    }
+
+    fn report_transfer(&mut self, slot: usize, id: ReplicaId, progress: TransferProgress) {
+        trace_event!(self, "slot {slot}: the transfer ends with {progress:?}");
+        self.end_transfer(slot);
+        self.deliver_progress(slot, id, progress);
     }
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 use understudy_core::replica::{Replica, ReplicaEvent, StartRequest};
+use understudy_core::transfer::IncomingTransfer;
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId};
 use understudy_protocol::program::ProgramSpec;
@@ -81,14 +82,8 @@ pub(crate) enum Work {
         batch_id: u64,
     },
     Transfer(Box<Transfer>),
-    CloseLink {
-        match_index: usize,
-        transfer_id: u64,
-    },
-    DropSpare {
-        match_index: usize,
-        epoch: Epoch,
-    },
+    CloseLink(IncomingTransfer),
+    DropPages(MatchId, Epoch),
 }
 
 pub(crate) struct Match {
@@ -236,12 +231,12 @@ impl World {
             }
             Work::ArbiterTimeout { batch_id } => self.resend_batch(host, batch_id),
             Work::Transfer(transfer) => self.advance_transfer(transfer),
-            Work::CloseLink { match_index, transfer_id } => {
-                let now = self.now;
-                self.get_agent_mut(host).spares.release_writer(now, match_index, transfer_id)
+            Work::CloseLink(transfer) => {
+                let now = agent.clock.get_host_time(self.now);
+                self.get_agent_mut(host).pool.release_process(now, &transfer, false);
             }
-            Work::DropSpare { match_index, epoch } => {
-                self.get_agent_mut(host).spares.remove_spare(match_index, epoch)
+            Work::DropPages(match_id, epoch) => {
+                self.get_agent_mut(host).pool.drop_pages(match_id, epoch);
             }
         }
     }
@@ -294,7 +289,9 @@ impl World {
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());
         let program = ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/game", Vec::new()) };
-        let request = StartRequest { descriptor, program, seed: [0; 32], backup_host: None };
+        let spare_mode = self.matches[match_index].plan.spare_mode;
+        let request =
+            StartRequest { descriptor, program, seed: [0; 32], backup_host: None, spare_mode };
         let replica = Replica::start_match(now, wall_time, &self.create_context(host), request);
         self.matches[match_index].latest_seeder = Some(self.slots.len());
         self.add_slot(host, replica, Program::default());

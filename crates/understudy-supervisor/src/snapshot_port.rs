@@ -134,6 +134,11 @@ impl SnapshotPort {
         Ok(step)
     }
 
+    /// Returns the private memory of the process, or 0 if it has ended.
+    pub fn read_private_bytes(&self) -> u64 {
+        read_private_bytes(self.child.get_raw_id()).unwrap_or(0) as u64
+    }
+
     /// Starts an inconsistent copy of the pages that differ from `manifest`, while steps go on.
     pub fn begin_staging(&self, manifest: &[u8]) -> Result<StagingPass, SnapshotError> {
         Ok(StagingPass::new(self.clone(), Manifest::decode_bytes(manifest)?))

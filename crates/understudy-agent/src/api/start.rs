@@ -329,7 +329,10 @@ async fn start_locally(state: &Arc<ApiState>, request: &StartMatchRequest) -> Ap
         destinations: request.destinations.clone(),
     };
     let program = request.create_program_spec();
-    let error = match state.node.start_match(descriptor, program, request.backup_host.clone()).await
+    let error = match state
+        .node
+        .start_match(descriptor, program, request.backup_host.clone(), request.spare_mode)
+        .await
     {
         Ok((record, status)) => {
             let hosts = state.read_match_hosts(&record, Some(&status)).await?;

@@ -29,7 +29,7 @@ use crate::clock::read_host_time;
 
 /// The valid failure timeouts. Below this range, one late heartbeat is a failure.
 const FAILURE_TIMEOUT_RANGE: RangeInclusive<Duration> =
-    Duration::from_millis(50)..=Duration::from_secs(60);
+    Duration::from_millis(40)..=Duration::from_secs(60);
 
 /// The interval at which introductions become partners and links to partners are reopened.
 const PARTNER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);

@@ -39,7 +39,8 @@ impl Node {
     /// Makes the member of the match on this host record its end, without running the program.
     pub async fn abort_match(&self, id: MatchId) -> Result<(), CommandError> {
         let replica_count = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
-            slots.map(|slot| slot.replica.request_abort()).count()
+            let members = slots.filter(|slot| slot.is_member_or_candidate());
+            members.map(|slot| slot.replica.request_abort()).count()
         });
         if replica_count.await == 0 { Err(CommandError::NotHosted) } else { Ok(()) }
     }

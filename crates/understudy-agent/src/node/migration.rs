@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::time::MissedTickBehavior;
-use understudy_core::replica::{ReplicaEvent, Role};
+use understudy_core::replica::ReplicaEvent;
 use understudy_protocol::ids::MatchId;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{Command, collect_from_replicas};
+use crate::shard::{Command, Slot, collect_from_replicas};
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -72,8 +72,8 @@ impl Node {
         let mailbox = self.host.get_mailbox(id);
         let (replica, removal) = mailbox
             .visit_replicas(Some(id), |slots| {
-                // A candidate may be a member that has not heard of its epoch yet.
-                let slot = slots.min_by_key(|slot| slot.replica.get_role() == Role::Candidate)?;
+                let slot = (slots.filter(|slot| slot.is_member_or_candidate()))
+                    .min_by_key(|slot| slot.replica.is_candidate())?;
                 slot.replica
                     .handle_event(read_host_time(), ReplicaEvent::RequestMigration(target_host));
                 Some((slot.replica.get_id(), slot.watch_removal()))
@@ -110,9 +110,11 @@ impl Node {
         let announced_at = read_host_time() + ANNOUNCEMENT_TIME;
         let is_draining = || host.is_draining();
         while is_draining() {
-            let match_ids =
-                collect_from_replicas(host, |slot| slot.replica.get_descriptor().id).await;
-            pace_moves(match_ids.clone(), host.drain_timeout)
+            let find_member = |slot: &Slot| {
+                slot.is_member_or_candidate().then(|| slot.replica.get_descriptor().id)
+            };
+            let replicas = collect_from_replicas(host, find_member).await;
+            pace_moves(replicas.iter().flatten().copied().collect(), host.drain_timeout)
                 .take_while(|_| std::future::ready(is_draining()))
                 .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
                     if let Err(error @ CommandError::MigrationTimeout) =
@@ -122,9 +124,9 @@ impl Node {
                     }
                 })
                 .await;
-            // The primaries have seen the drain in the heartbeats, and stage other spares.
-            host.spares.clear_spares();
-            if match_ids.is_empty()
+            // The primaries have seen the drain in the heartbeats, and move their spares themselves.
+            host.spares.remove_expired(true);
+            if replicas.is_empty()
                 && host.spares.list_spares().is_empty()
                 && read_host_time() >= announced_at
             {

@@ -16,6 +16,7 @@ use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchDescriptor, MatchRecord, MatchStatus};
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::generate_random_bytes;
 
 pub use self::errors::{CommandError, StartError};
@@ -88,7 +89,8 @@ fn summarize_slot(slot: &Slot) -> ReplicaSummary {
         role: match replica.get_role() {
             Role::Primary => ReplicaRole::Primary,
             Role::Backup => ReplicaRole::Backup,
-            Role::Candidate => ReplicaRole::Candidate,
+            Role::Spare if replica.is_candidate() => ReplicaRole::Candidate,
+            Role::Spare => ReplicaRole::Spare,
         },
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
@@ -107,18 +109,19 @@ impl Node {
     }
 
     /// Starts a match with this host as its primary. Returns once the program listens and the match is
-    /// protected, and staged if a host has room for a spare. The start continues if the caller stops waiting.
+    /// protected, and has a spare if a host has room for one. The start continues if the caller stops waiting.
     pub async fn start_match(
         &self,
         descriptor: MatchDescriptor,
         program: ProgramSpec,
         backup_host: Option<String>,
+        spare_mode: SpareMode,
     ) -> Result<(MatchRecord, MatchStatus), StartError> {
         let host = &self.host;
         if let Some(fault) = host.membership.get_local_record().fault {
             return Err(StartError::HostUnusable(fault));
         }
-        let result = self.start_primary(descriptor, program, backup_host).await;
+        let result = self.start_primary(descriptor, program, backup_host, spare_mode).await;
         // A broken host can look like a broken program, and only the former is worth another host.
         if let Err(StartError::ProgramEnded { .. } | StartError::ProcessFailed(_)) = result
             && let Some(fault) = host.checker.check_host().await
@@ -133,6 +136,7 @@ impl Node {
         descriptor: MatchDescriptor,
         program: ProgramSpec,
         backup_host: Option<String>,
+        spare_mode: SpareMode,
     ) -> Result<(MatchRecord, MatchStatus), StartError> {
         let host = &self.host;
         let refuse =
@@ -155,8 +159,13 @@ impl Node {
             StartError::HostUnusable(format!("cannot start a match process: {error:#}"))
         })?;
         let mailbox = host.get_mailbox(descriptor.id);
-        let request =
-            StartRequest { descriptor, program, seed: generate_random_bytes(), backup_host };
+        let request = StartRequest {
+            descriptor,
+            program,
+            seed: generate_random_bytes(),
+            backup_host,
+            spare_mode,
+        };
         let replica = Box::new(Replica::start_match(
             read_host_time(),
             read_wall_time(),

@@ -26,9 +26,10 @@ use crate::match_store::MatchStore;
 use crate::membership::host_check::{HostChecker, run_test_program};
 use crate::membership::{FaultSource, Membership, MembershipConfig};
 use crate::metrics::Metrics;
+use crate::retention::run_pool_expiry;
 use crate::retention::run_retention;
 use crate::shard::{Mailbox, ShardResources, spawn_shard};
-use crate::spare_pool::{SparePool, run_spare_expiry};
+use crate::spare_pool::SparePool;
 use crate::transfer::{TransferScheduler, accept_links};
 
 /// Returns the paths that hold secrets or the data of other matches.
@@ -142,6 +143,7 @@ impl Node {
             store,
             load: Arc::new(load),
             spares: SparePool::default(),
+            failure_timeout: limits.get_failure_timeout(),
             scheduler: TransferScheduler::default(),
             mailboxes,
         });
@@ -160,7 +162,7 @@ impl Node {
         tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));
-        tokio::spawn(run_spare_expiry(host.clone()));
+        tokio::spawn(run_pool_expiry(host.clone()));
         tokio::spawn(run_heap_trimming());
         let membership = host.membership.clone();
         tokio::spawn(monitor_directory(state_directory.clone(), move |reason| {

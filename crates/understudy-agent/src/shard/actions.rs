@@ -5,17 +5,17 @@ use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_core::replica::{Action, Prerequisites, ReplicaEvent, SeedingProgress};
+use understudy_core::replica::{Action, ReplicaEvent, TransferProgress, TransferRequest};
 use understudy_protocol::ids::{MatchId, ReplicaId};
-use understudy_protocol::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
+use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::mailbox::Command;
-use super::slot::{SeedingTask, Slot};
+use super::slot::{Slot, TransferTask};
 use crate::host::Host;
 use crate::match_files::MatchFiles;
 use crate::metrics::DriftKind;
 use crate::status_publisher::StatusPublisher;
-use crate::transfer::{self, SeedingOrders, SnapshotOrder, Source};
+use crate::transfer::{self, SnapshotOrder, Source};
 
 /// The way back to one replica.
 #[derive(Clone)]
@@ -69,6 +69,7 @@ impl Slot {
                 });
             }
             Action::FetchContent { source, content } => {
+                let hash = content.hash;
                 return_path.spawn_operation(async move {
                     let result = transfer::fetch_content(&host, &source, content).await;
                     if let Err(error) = &result {
@@ -78,59 +79,25 @@ impl Slot {
                             "cannot fetch content: {error:#}"
                         );
                     }
-                    ReplicaEvent::ContentFetched { is_present: result.is_ok() }
+                    ReplicaEvent::ContentFetched { hash, is_present: result.is_ok() }
                 });
             }
-            Action::StartSeeding { candidate, target, prerequisites, should_precopy } => {
-                self.seeding = self.start_seeding(
-                    return_path,
-                    candidate,
-                    target,
-                    prerequisites,
-                    should_precopy,
-                );
+            Action::StartTransfer(request) => {
+                self.transfer = self.start_transfer(return_path, *request)
             }
-            Action::SendSnapshot { candidate, step, state, prerequisites } => {
-                let seeding =
-                    self.seeding.as_mut().filter(|seeding| seeding.candidate == candidate);
-                if let Some(order) = seeding.and_then(|seeding| seeding.order.take()) {
+            Action::SendSnapshot { replica, step, state, prerequisites } => {
+                let transfer =
+                    self.transfer.as_mut().filter(|transfer| transfer.replica == replica);
+                if let Some(order) = transfer.and_then(|transfer| transfer.order.take()) {
                     // A task that has ended has reported its failure.
-                    let _ = order.send(SnapshotOrder {
-                        step,
-                        state,
-                        prerequisites,
-                        verdict: self.replica.get_verdict(),
-                    });
+                    let _ = order.send(SnapshotOrder { step, state, prerequisites });
                 }
             }
-            Action::CancelSeeding => self.seeding = None,
-            Action::StageSpare { target, prerequisites, is_first_pass, is_incremental } => {
-                let Some(source) = self.create_source(&host) else { return };
-                self.staging =
-                    Some(AbortOnDropHandle::new(return_path.spawn_operation(async move {
-                        let result = transfer::stage_spare(
-                            &source,
-                            &target,
-                            &prerequisites,
-                            is_first_pass,
-                            is_incremental,
-                        )
-                        .await;
-                        if let Err(error) = &result {
-                            tracing::warn!(
-                                name,
-                                target = target.name,
-                                "cannot stage the spare: {error:#}"
-                            );
-                        }
-                        ReplicaEvent::SpareStaged { agent: target.agent, byte_count: result.ok() }
-                    })));
-            }
-            Action::CancelStaging => self.staging = None,
-            Action::DropSpare(target) => {
-                // A spare that is not told expires.
+            Action::CancelTransfer => self.transfer = None,
+            Action::DropPages(target) => {
+                // Pages whose host is not told expire.
                 return_path.host.runtime.spawn(async move {
-                    transfer::drop_spare(&host, &target, match_id, epoch).await
+                    transfer::drop_pages(&host, &target, match_id, epoch).await
                 });
             }
             Action::ExportFiles => {
@@ -158,60 +125,37 @@ impl Slot {
         }
     }
 
-    fn create_source(&self, host: &Arc<Host>) -> Option<Source> {
-        Some(Source {
-            host: host.clone(),
+    fn start_transfer(
+        &self,
+        return_path: ReturnPath,
+        request: TransferRequest,
+    ) -> Option<TransferTask> {
+        let source = Source {
+            host: return_path.host.clone(),
             descriptor: self.replica.get_descriptor().clone(),
             epoch: self.replica.get_epoch(),
             snapshots: self.get_snapshot_port()?,
-            process_id: self.get_process_id()?,
             memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
-        })
-    }
-
-    fn start_seeding(
-        &self,
-        return_path: ReturnPath,
-        candidate: ReplicaId,
-        target: HostIdentity,
-        prerequisites: Prerequisites,
-        should_precopy: bool,
-    ) -> Option<SeedingTask> {
-        let source = self.create_source(&return_path.host)?;
+        };
         let (order, order_receiver) = oneshot::channel();
-        let (decision, decision_receiver) = oneshot::channel();
-        let progress_path = return_path.clone();
+        let (replica, progress_path) = (request.replica, return_path.clone());
         let task = return_path.spawn_operation(async move {
             let report_progress = async move |progress| {
-                progress_path.send_event(ReplicaEvent::Seeding(candidate, progress)).await
+                progress_path.send_event(ReplicaEvent::Transfer(replica, progress)).await
             };
-            let result = transfer::seed_candidate(
-                &source,
-                &target,
-                &prerequisites,
-                should_precopy,
-                SeedingOrders { snapshot: order_receiver, decision: decision_receiver },
-                report_progress,
-            )
-            .await;
-            if let Err(error) = &result {
-                tracing::warn!(
-                    name = source.descriptor.name,
-                    target = target.name,
-                    "cannot seed: {error:#}"
-                );
-            }
-            let progress = result.map_or(SeedingProgress::Failed, |byte_count| {
-                SeedingProgress::Delivered { byte_count }
-            });
-            ReplicaEvent::Seeding(candidate, progress)
+            let result = transfer::send_transfer(&source, &request, order_receiver, report_progress).await;
+            let progress = match result.map_err(anyhow::Error::downcast) {
+                Ok(byte_count) => TransferProgress::Delivered { byte_count },
+                Err(Ok(refusal)) => TransferProgress::Refused(refusal),
+                Err(Err(error)) => {
+                    let (name, target) = (source.descriptor.name, request.target.name);
+                    tracing::warn!(name, target, kind = ?request.kind, "transfer failed: {error:#}");
+                    TransferProgress::Failed
+                }
+            };
+            ReplicaEvent::Transfer(replica, progress)
         });
-        Some(SeedingTask {
-            candidate,
-            order: Some(order),
-            decision: Some(decision),
-            _task: AbortOnDropHandle::new(task),
-        })
+        Some(TransferTask { replica, order: Some(order), _task: AbortOnDropHandle::new(task) })
     }
 
     fn publish_status(&mut self, host: &Arc<Host>, report: Option<ReconfigurationReport>) {

@@ -14,7 +14,6 @@ const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 impl Host {
     /// Returns whether the arbiter of the match has answered this host, with a quorum, within
     /// [`understudy_arbiter::ANSWER_VALIDITY`]. It takes no lock.
-    #[allow(dead_code, reason = "the replica does not call it yet")]
     pub(crate) fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {
         self.arbiter.is_answering(descriptor.arbiter_shard)
     }

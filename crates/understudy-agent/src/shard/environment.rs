@@ -13,7 +13,7 @@ use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::WallTime;
 use understudy_supervisor::StepChannel;
@@ -95,7 +95,11 @@ impl Environment for ShardEnvironment<'_> {
         self.host_states.get_state(&self.host.membership, agent).0
     }
 
-    fn is_cordoned(&self, agent: AgentId) -> bool {
+    fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {
+        self.host.is_arbiter_answering(descriptor)
+    }
+
+    fn is_draining(&self, agent: AgentId) -> bool {
         self.host_states.get_state(&self.host.membership, agent).1
     }
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tokio::sync::mpsc;
 use understudy_core::replica::{
-    Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent, answer_for_missing_replica,
+    Action, MAX_INPUT_POLL_INTERVAL, ReplicaEvent, Role, answer_for_missing_replica,
 };
 use understudy_network::datagram::{DatagramOpener, read_channel};
 use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch};
@@ -296,7 +296,9 @@ impl Shard {
             // It fails only if the descriptor was never added.
             let _ = epoll::delete(&self.epoll, hosted.process.steps.get_event_descriptor());
         }
-        slot.release_replica(&self.host, completion);
+        if let Some(spare) = slot.release_replica(&self.host, completion) {
+            self.add_slot(spare);
+        }
     }
 
     fn receive_commands(&mut self) {
@@ -331,6 +333,8 @@ impl Shard {
     fn add_slot(&mut self, slot: Slot) {
         let index = self.table.insert_slot(slot);
         let Some(slot) = self.table.schedule_index(index) else { return };
+        // The process of a former member may have finished a step since its slot was removed.
+        slot.poll_process(&mut self.output_buffer);
         let Some(hosted) = &slot.hosted else { return };
         let descriptor = hosted.process.steps.get_event_descriptor();
         if let Err(error) = epoll::add(
@@ -369,6 +373,7 @@ impl Shard {
                     let reply = match self.table.schedule_replica(message.receiver) {
                         Some((index, slot)) => {
                             if matches!(&message.body, PeerBody::Append(append) if !append.fragment.is_empty())
+                                && slot.replica.get_role() == Role::Backup
                                 && slot.batch_role == BatchRole::None
                                 && !self.appended_indexes.contains(&index)
                             {

@@ -134,7 +134,9 @@ mod tests {
     use understudy_network::datagram::DatagramOpener;
     use understudy_protocol::codec::{SequenceDecoder, encode_value};
     use understudy_protocol::ids::{Epoch, ReplicaId, Step};
-    use understudy_protocol::peer::{Append, LeaseTerm, MAX_LOG_FRAGMENT_BYTES, PeerBody};
+    use understudy_protocol::peer::{
+        Append, FollowerRole, LeaseTerm, MAX_LOG_FRAGMENT_BYTES, PeerBody,
+    };
     use understudy_protocol::time::HostTime;
     use understudy_protocol::token::ClusterKey;
 
@@ -197,6 +199,8 @@ mod tests {
             fragment: &[0; MAX_LOG_FRAGMENT_BYTES],
             is_probe: true,
             committed_step: Step(u64::MAX),
+            retained_step: Step(u64::MAX),
+            role: FollowerRole::Backup,
             lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
         };
         let (replica, body) = (ReplicaId(u64::MAX), PeerBody::Append(append));

@@ -8,6 +8,7 @@ use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{
     Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, StartFailure,
+    WATCHED_HOST_COUNT,
 };
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::prefetch::prefetch_value;
@@ -40,13 +41,12 @@ const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time of the shard for one update.
 const UPDATE_COST: Duration = Duration::from_micros(10);
 
-/// Receives the first record and status of a match once it is protected and staged.
+/// Receives the first record and status of a match once it is protected and has its spare.
 pub(crate) type StartReply = oneshot::Sender<Result<(MatchRecord, MatchStatus), StartFailure>>;
 
-pub(super) struct SeedingTask {
-    pub candidate: ReplicaId,
+pub(super) struct TransferTask {
+    pub replica: ReplicaId,
     pub order: Option<oneshot::Sender<SnapshotOrder>>,
-    pub decision: Option<oneshot::Sender<()>>,
     pub _task: AbortOnDropHandle<()>,
 }
 
@@ -59,10 +59,9 @@ pub(crate) struct Slot {
     start_reply: Option<StartReply>,
     gateway_search: GatewaySearch,
     queue_reservation: QueueReservation,
-    watched_hosts: [Option<(AgentId, WatchGuard)>; 5],
+    watched_hosts: [Option<(AgentId, WatchGuard)>; WATCHED_HOST_COUNT],
     pub(super) files: Option<Arc<MatchFiles>>,
-    pub(super) seeding: Option<SeedingTask>,
-    pub(super) staging: Option<AbortOnDropHandle<()>>,
+    pub(super) transfer: Option<TransferTask>,
     pub(super) export: Option<JoinHandle<()>>,
     pub(super) status_publisher: Option<StatusPublisher>,
     /// The key of this slot among the timers of the shard.
@@ -95,8 +94,7 @@ impl Slot {
             queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
             files: None,
-            seeding: None,
-            staging: None,
+            transfer: None,
             export: None,
             status_publisher: None,
             deadline: None,
@@ -117,6 +115,11 @@ impl Slot {
     /// Returns whether the request that starts the match still waits for its answer.
     pub fn is_starting(&self) -> bool {
         self.start_reply.is_some()
+    }
+
+    /// A candidate may be a member that has not heard of its epoch yet.
+    pub fn is_member_or_candidate(&self) -> bool {
+        self.replica.get_role() != Role::Spare || self.replica.is_candidate()
     }
 
     pub fn get_snapshot_port(&self) -> Option<SnapshotPort> {
@@ -277,26 +280,22 @@ impl Slot {
         if self.replica.has_process_failed() {
             self.hosted = None;
         }
-        if let Some(hosted) =
-            self.hosted.as_mut().filter(|_| self.replica.get_role() == Role::Primary)
-        {
-            hosted.reservation.set_usage(Usage::Primary);
+        if let Some(hosted) = &mut self.hosted {
+            hosted.reservation.set_usage(match self.replica.get_role() {
+                Role::Primary => Usage::Primary,
+                // The first backup of a match was admitted as a member.
+                Role::Spare if self.replica.get_epoch() > Epoch(0) => Usage::Spare,
+                Role::Backup | Role::Spare => Usage::Backup,
+            });
         }
         self.update_watched_hosts(host);
         self.gateway_search.follow_replica(host, &self.replica);
         for action in actions.drain(..) {
             self.perform_action(host, action);
         }
-        if let Some(seeding) = &mut self.seeding
-            && self.replica.get_verdict().is_some_and(|verdict| verdict.is_decided)
-            && let Some(decision) = seeding.decision.take()
-        {
-            // A task that has ended has reported its failure.
-            let _ = decision.send(());
-        }
         if self.start_reply.is_some()
             && self.replica.has_listened()
-            && self.replica.is_staging_settled()
+            && self.replica.is_spare_settled()
         {
             self.answer_start();
         }
@@ -304,7 +303,7 @@ impl Slot {
 
     fn update_watched_hosts(&mut self, host: &Host) {
         // A host may move to another index, so its new guard is taken before any old one is dropped.
-        let mut replaced_guards = [const { None }; 5];
+        let mut replaced_guards = [const { None }; WATCHED_HOST_COUNT];
         for (index, identity) in self.replica.list_watched_hosts().into_iter().enumerate() {
             let watched = &mut self.watched_hosts[index];
             if watched.as_ref().map(|(agent, _)| *agent) != identity.map(|identity| identity.agent)
@@ -326,8 +325,12 @@ impl Slot {
         }
     }
 
-    /// Releases all that a completed replica holds.
-    pub(super) fn release_replica(mut self, host: &Arc<Host>, completion: Completion) {
+    /// Releases all that a completed replica holds. A member that has retired goes on as a spare.
+    pub(super) fn release_replica(
+        mut self,
+        host: &Arc<Host>,
+        completion: Completion,
+    ) -> Option<Self> {
         let (descriptor, epoch) = (self.replica.get_descriptor().clone(), self.replica.get_epoch());
         tracing::info!(name = descriptor.name, %epoch, role = ?self.replica.get_role(), reason = completion.get_name(), "replica removed");
         match completion {
@@ -338,8 +341,14 @@ impl Slot {
             }
             Completion::Retired => {
                 let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_draining();
-                if let Some(hosted) = self.hosted.take().filter(|_| is_reusable) {
-                    host.spares.insert_retired(&self.replica, hosted);
+                if let Some(hosted) = self.hosted.take_if(|_| is_reusable) {
+                    self.answer_start();
+                    if self.replica.can_become_spare() {
+                        let context = host.create_replica_context();
+                        let spare = self.replica.into_spare(read_host_time(), &context)?;
+                        return Some(Self::new(spare, hosted, None));
+                    }
+                    host.spares.insert_process(&descriptor, epoch, hosted);
                 }
             }
             Completion::MatchOver => {
@@ -364,5 +373,6 @@ impl Slot {
                 drop(hosted);
             });
         }
+        None
     }
 }

@@ -1,35 +1,30 @@
 //! The messages on a link. `PEER_PROTOCOL_VERSION` covers them.
 
 use serde::{Deserialize, Serialize};
+use understudy_core::replica::TransferKind;
+use understudy_core::transfer::IncomingTransfer;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::MatchDescriptor;
 
 use super::RuntimeSource;
 use super::content::ContentOffer;
+use crate::metrics::TrafficClass;
 
 /// The largest frame of an artifact.
 pub(super) const FILE_FRAME_BYTES: usize = 1 << 20;
 
-/// The purpose of a transfer of pages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum TransferKind {
-    /// Creates a candidate.
-    Seeding,
-    /// Refreshes a spare.
-    Staging,
+pub(super) fn get_traffic_class(kind: TransferKind) -> TrafficClass {
+    if kind.is_queued() { TrafficClass::Staging } else { TrafficClass::Seeding }
 }
 
 /// The first message of an exchange.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Starts a sequence of [`Item`]s for the spare of a match.
+    /// Asks for a process. The reply is `Result<(), Refusal>`, and a sequence of [`Item`]s follows `Ok`.
     Transfer {
+        transfer: IncomingTransfer,
         descriptor: MatchDescriptor,
-        epoch: Epoch,
-        kind: TransferKind,
-        /// Whether players wait for this seeding, so that staging must yield to it.
-        is_urgent: bool,
         memory_limit_bytes: u64,
         runtime: Box<RuntimeSource>,
     },
@@ -37,8 +32,8 @@ pub(super) enum Request {
     FetchContent(ContentReference),
     /// Asks for one frame with the runtime executable that has this hash.
     FetchRuntime(ContentHash),
-    /// Frees the spare of a match. It has no reply.
-    DropSpare { match_id: MatchId, epoch: Epoch },
+    /// Frees the pages of a match. It has no reply.
+    DropPages { match_id: MatchId, epoch: Epoch },
 }
 
 /// One part of a transfer.
@@ -48,16 +43,14 @@ pub(super) enum Item {
     QueryInventory(ContentOffer),
     /// One frame follows, with bytes for this offset of the artifact with this index.
     Artifact { index: usize, offset: u64 },
-    /// Starts a load. The reply is followed by one frame with the manifest.
+    /// Starts a load. The reply is the length of the manifest, and frames with it follow.
     QueryManifest,
     /// One frame with pages follows.
     Chunk,
     /// Ends a staging pass.
     EndPass,
-    /// Ends a snapshot, which the target then verifies. One frame with the state of the new replica follows.
-    EndSnapshot,
-    /// Ends a seeding: the process leaves the pool of spares.
-    StartReplica,
+    /// Ends a snapshot, which the target verifies and runs. Frames with the state of the new replica follow.
+    EndSnapshot { state_bytes: usize },
 }
 
 /// What the target holds of the artifacts.
@@ -66,5 +59,6 @@ pub(super) struct Inventory {
     pub artifact_lengths: [u64; 2],
 }
 
-/// The reply to a query or to the end of a transfer: its value, or the reason for the refusal.
+/// The reply to a query or to the end of a transfer: its value, or the reason for the failure.
+/// Empty frames may precede it.
 pub(super) type Reply<T> = Result<T, String>;

@@ -1,4 +1,4 @@
-//! Bulk transfers between hosts: seeds, staging passes and file content. They run as tasks on links
+//! Bulk transfers between hosts: snapshots, staging passes and file content. They run as tasks on links
 //! of their own, so no shard copies pages.
 
 mod artifacts;
@@ -12,10 +12,7 @@ mod sender;
 mod snapshot_reader;
 
 pub(crate) use self::content::{ContentAcquisitions, fetch_content};
-pub(crate) use self::messages::TransferKind;
 pub(crate) use self::receiver::accept_links;
-pub(crate) use self::runtime::RuntimeSource;
+use self::runtime::RuntimeSource;
 pub(crate) use self::scheduler::TransferScheduler;
-pub(crate) use self::sender::{
-    SeedingOrders, SnapshotOrder, Source, drop_spare, seed_candidate, stage_spare,
-};
+pub(crate) use self::sender::{SnapshotOrder, Source, drop_pages, send_transfer};

@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use understudy_supervisor::MAX_CHUNK_PAGES;
+
 use crate::host::run_blocking;
 
 /// Handing work to a thread and back takes less than this while a core is idle.
@@ -37,8 +39,13 @@ pub(super) struct StagingPacer {
 }
 
 impl StagingPacer {
+    /// Creates the pace for a match of `size_bytes`.
+    pub fn from_size(size_bytes: u64) -> Self {
+        Self::new(size_bytes / (MAX_CHUNK_PAGES * 4096))
+    }
+
     /// `chunk_count` is the number of chunks in all memory of the match.
-    pub fn new(chunk_count: u64) -> Self {
+    fn new(chunk_count: u64) -> Self {
         Self {
             max_chunk_pause: MAX_PASS_PAUSE.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_PAUSE),
             owed_pause: Duration::ZERO,

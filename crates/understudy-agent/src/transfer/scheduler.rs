@@ -1,35 +1,25 @@
-//! Orders the transfers of one host: urgent seeding, incremental first staging passes, then whole
-//! ones by size. Refreshes run beside the first passes.
+//! Drives the queue of transfers of one host, and notes which paths move data.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
-use understudy_protocol::ids::AgentId;
+use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
+use understudy_core::transfer::{TransferPriority, TransferQueue};
+use understudy_protocol::ids::{AgentId, ReplicaId};
 
-use super::TransferKind;
+use crate::clock::read_host_time;
 use crate::match_locks::KeyedLocks;
 
-/// The number of concurrent outgoing first passes, and also that of refreshes. More would only share
-/// the same link, and delay the largest matches.
-const STAGING_CONCURRENCY: usize = 3;
+/// A longer transfer continues without its permit, since a match process can prolong it without
+/// bound. 256 MiB take 8 s on a third of 1 Gbit/s.
+const MAX_PERMIT_TIME: Duration = Duration::from_secs(30);
 
-/// A longer pass continues without its turn, since a match process can prolong its pass without
-/// bound. A pass of 256 MiB takes 8 s on a third of 1 Gbit/s.
-const MAX_TURN_TIME: Duration = Duration::from_secs(30);
-
-/// The longest wait of a staging chunk for seeding to end, so that staging cannot starve.
-const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
-
-/// Staging does not yield to seedings that have moved no chunk for this long. One from a dead host
-/// lasts until the idle timeout of its link.
-const MAX_SEEDING_SILENCE: Duration = Duration::from_secs(1);
-
-/// After a yield of its core, staging makes no other for this multiple of the time that the yield took.
-/// Yields thus cost it at most a ninth of its time, also on a saturated host.
+/// After a yield of its core, a thread makes no other for this multiple of the time that the yield took.
+/// Yields thus cost a transfer at most a ninth of its time, also on a saturated host.
 const CORE_YIELD_BACKOFF_FACTOR: u32 = 8;
 
 thread_local! {
@@ -37,74 +27,68 @@ thread_local! {
 }
 
 #[derive(Default)]
-struct StagingQueue {
-    running_count: usize,
-    arrival_count: u64,
-    /// By priority, then by reversed arrival. There is one entry per primary and cancelled pass.
-    waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
-}
-
-#[derive(Default)]
 pub(crate) struct TransferScheduler {
-    seeding_count: watch::Sender<usize>,
-    /// The latest start or chunk of any urgent seeding.
-    seeding_advanced_at: Mutex<Option<Instant>>,
-    first_passes: Mutex<StagingQueue>,
-    /// Refreshes have turns of their own, because a spare expires if they wait too long.
-    refreshes: Mutex<StagingQueue>,
+    /// Dropping the sender of a transfer starts it.
+    queue: Mutex<TransferQueue<oneshot::Sender<()>>>,
+    /// When a link to each agent last moved data. Entries last one `TRANSFER_PROGRESS_INTERVAL`.
+    path_progress: Mutex<HashMap<AgentId, Instant>>,
     /// Held while a runtime executable is fetched from that agent.
     pub(super) runtime_downloads: KeyedLocks<AgentId>,
 }
 
-/// Marks an incoming or outgoing urgent seeding while it lives.
-pub(super) struct SeedingGuard<'a>(&'a TransferScheduler);
-
-/// A turn of a staging pass, which is either awaited or held.
-struct StagingPermit<'a> {
-    queue: &'a Mutex<StagingQueue>,
-    key: (u64, u64),
-}
+/// The position of a transfer in the queue, whether it waits or runs.
+struct Permit<'a>(&'a TransferScheduler, ReplicaId);
 
 impl TransferScheduler {
-    pub(super) fn begin_seeding(&self) -> SeedingGuard<'_> {
-        *self.seeding_advanced_at.lock() = Some(Instant::now());
-        self.seeding_count.send_modify(|count| *count += 1);
-        SeedingGuard(self)
+    fn update_queue(&self, update: impl FnOnce(&mut TransferQueue<oneshot::Sender<()>>)) {
+        let mut queue = self.queue.lock();
+        update(&mut queue);
+        while queue.poll_start().is_some() {}
     }
 
-    pub(super) async fn yield_to_seeding(&self) {
-        if self.seeding_advanced_at.lock().is_none_or(|time| time.elapsed() > MAX_SEEDING_SILENCE) {
-            return;
+    /// Runs `transfer` once the queue lets it start.
+    pub(super) async fn run_queued<T>(
+        &self,
+        id: ReplicaId,
+        priority: TransferPriority,
+        transfer: impl Future<Output = T>,
+    ) -> T {
+        let (grant, granted) = oneshot::channel();
+        let permit = Permit(self, id);
+        self.update_queue(|queue| queue.push_transfer(id, priority, grant));
+        let _ = granted.await;
+        let mut transfer = Box::pin(transfer);
+        let result = tokio::time::timeout(MAX_PERMIT_TIME, &mut transfer).await;
+        drop(permit);
+        match result {
+            Ok(output) => output,
+            Err(_) => transfer.await,
         }
-        let mut seeding_count = self.seeding_count.subscribe();
-        let _ =
-            tokio::time::timeout(MAX_YIELD_TIME, seeding_count.wait_for(|count| *count == 0)).await;
     }
 
     /// Lets more urgent work go first, between two chunks of a transfer.
-    pub(super) async fn yield_after_chunk(&self, kind: TransferKind, is_urgent: bool) {
-        match kind {
-            TransferKind::Staging => {
-                yield_core();
-                self.yield_to_seeding().await
+    pub(super) async fn yield_after_chunk(&self, kind: TransferKind) {
+        let ready_at = read_host_time();
+        if kind == TransferKind::Foreground {
+            self.queue.lock().record_repair_progress(ready_at);
+        } else if kind.is_queued() {
+            yield_core();
+            let get_yield_time = || self.queue.lock().get_yield_time(read_host_time(), ready_at);
+            while let Some(duration) = get_yield_time() {
+                tokio::time::sleep(duration).await;
             }
-            TransferKind::Seeding if is_urgent => {
-                *self.seeding_advanced_at.lock() = Some(Instant::now())
-            }
-            TransferKind::Seeding => {}
         }
         // The claims of other matches share this thread.
         tokio::task::yield_now().await;
     }
 
-    /// Runs a first `pass` once it has a turn. A larger `priority` goes first.
-    pub(super) async fn run_staging<T>(&self, priority: u64, pass: impl Future<Output = T>) -> T {
-        run_in_turn(&self.first_passes, priority, pass).await
-    }
-
-    /// Runs a refreshing `pass` once it has a turn, in the order of arrival.
-    pub(super) async fn run_refresh<T>(&self, pass: impl Future<Output = T>) -> T {
-        run_in_turn(&self.refreshes, 0, pass).await
+    /// Returns whether any link to `agent` has just moved data, given whether that of the caller has.
+    /// Links share their path, so one of many can stand still for long while the path works.
+    pub(super) fn is_path_advancing(&self, agent: AgentId, has_link_advanced: bool) -> bool {
+        let mut paths = self.path_progress.lock();
+        paths.retain(|_, advanced_at| advanced_at.elapsed() <= TRANSFER_PROGRESS_INTERVAL);
+        paths.extend(has_link_advanced.then(|| (agent, Instant::now())));
+        paths.contains_key(&agent)
     }
 }
 
@@ -118,56 +102,9 @@ fn yield_core() {
     }
 }
 
-async fn run_in_turn<T>(
-    queue: &Mutex<StagingQueue>,
-    priority: u64,
-    pass: impl Future<Output = T>,
-) -> T {
-    let permit = wait_for_turn(queue, priority).await;
-    let mut pass = Box::pin(pass);
-    let result = tokio::time::timeout(MAX_TURN_TIME, &mut pass).await;
-    drop(permit);
-    match result {
-        Ok(output) => output,
-        Err(_) => pass.await,
-    }
-}
-
-async fn wait_for_turn(queue: &Mutex<StagingQueue>, priority: u64) -> StagingPermit<'_> {
-    let (grant, granted) = oneshot::channel();
-    let permit = {
-        let mut state = queue.lock();
-        state.arrival_count += 1;
-        let key = (priority, u64::MAX - state.arrival_count);
-        state.waiters.insert(key, grant);
-        state.grant_turns();
-        StagingPermit { queue, key }
-    };
-    let _ = granted.await;
-    permit
-}
-
-impl StagingQueue {
-    fn grant_turns(&mut self) {
-        while self.running_count < STAGING_CONCURRENCY && self.waiters.pop_last().is_some() {
-            self.running_count += 1;
-        }
-    }
-}
-
-impl Drop for SeedingGuard<'_> {
+impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.0.seeding_count.send_modify(|count| *count -= 1);
-    }
-}
-
-impl Drop for StagingPermit<'_> {
-    fn drop(&mut self) {
-        let mut queue = self.queue.lock();
-        if queue.waiters.remove(&self.key).is_none() {
-            queue.running_count -= 1;
-            queue.grant_turns();
-        }
+        self.0.update_queue(|queue| queue.remove_transfer(self.1));
     }
 }
 
@@ -180,36 +117,32 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn staging_yields_only_to_a_seeding_that_advances() {
-        let scheduler = TransferScheduler::default();
-        let measure_yield = async || {
-            let started_at = Instant::now();
-            scheduler.yield_after_chunk(TransferKind::Staging, false).await;
-            started_at.elapsed()
-        };
-        let _seeding = scheduler.begin_seeding();
-        assert_eq!(measure_yield().await, MAX_YIELD_TIME);
-        sleep(MAX_SEEDING_SILENCE).await;
-        assert_eq!(measure_yield().await, Duration::ZERO);
-        scheduler.yield_after_chunk(TransferKind::Seeding, false).await;
-        assert_eq!(measure_yield().await, Duration::ZERO);
-        scheduler.yield_after_chunk(TransferKind::Seeding, true).await;
-        assert_eq!(measure_yield().await, MAX_YIELD_TIME);
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn a_long_pass_loses_its_turn_and_still_completes() {
         let (scheduler, started_at) = (Arc::new(TransferScheduler::default()), Instant::now());
-        let long_passes = [(); STAGING_CONCURRENCY].map(|()| {
+        let priority = TransferPriority::new(false, 1);
+        let long_passes = [1, 2, 3].map(|id| {
             let scheduler = scheduler.clone();
-            tokio::spawn(async move { scheduler.run_staging(1, sleep(9 * MAX_TURN_TIME)).await })
+            tokio::spawn(async move {
+                scheduler.run_queued(ReplicaId(id), priority, sleep(9 * MAX_PERMIT_TIME)).await
+            })
         });
-        sleep(MAX_TURN_TIME / 2).await;
-        assert_eq!(scheduler.run_refresh(async { started_at.elapsed() }).await, MAX_TURN_TIME / 2);
-        assert_eq!(scheduler.run_staging(0, async { started_at.elapsed() }).await, MAX_TURN_TIME);
+        sleep(MAX_PERMIT_TIME / 2).await;
+        let waiting_time =
+            scheduler.run_queued(ReplicaId(4), priority, async { started_at.elapsed() });
+        assert_eq!(waiting_time.await, MAX_PERMIT_TIME);
         for pass in long_passes {
             pass.await.unwrap();
         }
-        assert_eq!(started_at.elapsed(), 9 * MAX_TURN_TIME);
+        assert_eq!(started_at.elapsed(), 9 * MAX_PERMIT_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_shares_the_recent_progress_of_others_on_its_path() {
+        let scheduler = TransferScheduler::default();
+        assert!(scheduler.is_path_advancing(AgentId(1), true));
+        assert!(scheduler.is_path_advancing(AgentId(1), false));
+        assert!(!scheduler.is_path_advancing(AgentId(2), false));
+        sleep(2 * TRANSFER_PROGRESS_INTERVAL).await;
+        assert!(!scheduler.is_path_advancing(AgentId(1), false));
     }
 }

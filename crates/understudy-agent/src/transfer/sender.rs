@@ -1,32 +1,34 @@
-//! The sending end of seeding and staging.
+//! The sending end of a transfer.
 
 use std::future::pending;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
-use understudy_core::replica::{ArtifactKind, Prerequisites, SeedingProgress, Verdict};
-use understudy_network::link::{Link, Priority};
+use understudy_core::replica::{
+    ArtifactKind, Prerequisites, TRANSFER_PROGRESS_INTERVAL, TransferKind, TransferProgress,
+    TransferRequest,
+};
+use understudy_core::transfer::{IncomingTransfer, Refusal, TransferPriority};
+use understudy_network::link::{Link, LinkMonitor, Priority};
+use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
-use understudy_protocol::records::{HostIdentity, MatchDescriptor, ReconfigurationCause};
-use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, Snapshot, SnapshotPort};
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
+use understudy_supervisor::{ChunkBuffer, Snapshot, SnapshotPort};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::content::{ContentOffer, wait_for_contents};
-use super::messages::{Inventory, Item, Reply, Request, TransferKind};
+use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
 use super::pacer::StagingPacer;
 use super::runtime::RuntimeSource;
 use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
-use crate::metrics::{Traffic, TrafficClass};
+use crate::metrics::Traffic;
 
-/// The longest wait for a reply to an offer of content. The target may first wait for the spare.
+/// The longest wait for a reply to an offer of content.
 const OFFER_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The interval between reports that a snapshot advances.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The replica whose pages are sent.
 pub(crate) struct Source {
@@ -34,7 +36,6 @@ pub(crate) struct Source {
     pub descriptor: MatchDescriptor,
     pub epoch: Epoch,
     pub snapshots: SnapshotPort,
-    pub process_id: u32,
     pub memory_limit_bytes: u64,
 }
 
@@ -43,29 +44,11 @@ pub(crate) struct SnapshotOrder {
     pub step: Step,
     pub state: Vec<u8>,
     pub prerequisites: Prerequisites,
-    pub verdict: Option<Verdict>,
-}
-
-impl SnapshotOrder {
-    /// Returns whether output flows during the seeding. In all other cases it is held, and a
-    /// withdrawn suspicion cancels the seeding, so the process may as well wait for the link.
-    fn is_match_playing(&self) -> bool {
-        self.verdict.is_some_and(|verdict| verdict.cause == ReconfigurationCause::Migration)
-    }
-}
-
-/// What a seeding waits for.
-pub(crate) struct SeedingOrders {
-    pub snapshot: oneshot::Receiver<SnapshotOrder>,
-    /// The decision to replace the other member. Until then the process stays the spare of the
-    /// match, which both members may need.
-    pub decision: oneshot::Receiver<()>,
 }
 
 struct Transfer<'a> {
     source: &'a Source,
     kind: TransferKind,
-    is_urgent: bool,
     link: Link,
     /// The number of contents and the lengths of the artifacts that the target is known to hold.
     content_count: usize,
@@ -73,146 +56,156 @@ struct Transfer<'a> {
     byte_count: u64,
 }
 
-/// Creates a candidate on `target`, and returns the bytes of its snapshot.
-pub(crate) async fn seed_candidate(
+/// Carries out `request`, and returns the bytes of its snapshot or pass. The error may be a [`Refusal`].
+pub(crate) async fn send_transfer(
     source: &Source,
-    target: &HostIdentity,
-    prerequisites: &Prerequisites,
-    should_precopy: bool,
-    orders: SeedingOrders,
-    report_progress: impl AsyncFn(SeedingProgress),
+    request: &TransferRequest,
+    order: oneshot::Receiver<SnapshotOrder>,
+    report_progress: impl AsyncFn(TransferProgress),
 ) -> anyhow::Result<u64> {
-    // Starts and precopies can follow each other without a gap, and no player waits for them.
-    let is_urgent = source.epoch > Epoch(0) && !should_precopy;
-    let _seeding = is_urgent.then(|| source.host.scheduler.begin_seeding());
-    let (mut transfer, mut manifest) =
-        Transfer::open_transfer(source, target, TransferKind::Seeding, is_urgent, prerequisites)
-            .await?;
-    if should_precopy {
-        transfer.send_staging_pass(manifest).await?;
-        transfer.link.send_message(&Item::QueryManifest).await?;
-        manifest = transfer.receive_manifest().await?;
-        transfer.link.mark_packets(Priority::Seeding)?;
-    }
-    report_progress(SeedingProgress::TargetReady).await;
-
-    // The sender of an order is dropped only together with this task.
-    let Ok(order) = orders.snapshot.await else { return pending().await };
-    let snapshots = source.snapshots.clone();
-    let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
-    let step = snapshot.get_step();
-    ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
-    transfer.send_snapshot(snapshot, &order, &report_progress).await?;
-    transfer.send_item(Item::EndSnapshot, &order.state).await?;
-    // The claim may be won before the reply arrives, and its report needs the bytes.
-    report_progress(SeedingProgress::SnapshotAdvanced { byte_count: transfer.byte_count }).await;
-    let Ok(()) = orders.decision.await else { return pending().await };
-    transfer.link.send_message(&Item::StartReplica).await?;
-    transfer.finish_transfer().await
-}
-
-/// Copies changed pages to the spare on `target`, and returns their bytes.
-pub(crate) async fn stage_spare(
-    source: &Source,
-    target: &HostIdentity,
-    prerequisites: &Prerequisites,
-    is_first_pass: bool,
-    is_incremental: bool,
-) -> anyhow::Result<u64> {
-    let pass = async {
-        source.host.scheduler.yield_to_seeding().await;
-        let (mut transfer, manifest) =
-            Transfer::open_transfer(source, target, TransferKind::Staging, false, prerequisites)
-                .await?;
-        transfer.send_staging_pass(manifest).await?;
-        transfer.link.send_message(&Item::EndPass).await?;
-        transfer.finish_transfer().await
+    let transfer = async {
+        report_progress(TransferProgress::Advanced).await;
+        // Queues serve the marks in strict order, and no player waits for a start.
+        let is_urgent = request.kind == TransferKind::Foreground;
+        let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
+        let link = source.host.links.open_link(&request.target, priority).await?;
+        let monitor = link.create_monitor()?;
+        let transfer = Transfer {
+            source,
+            kind: request.kind,
+            link,
+            content_count: 0,
+            artifact_lengths: [0; 2],
+            byte_count: 0,
+        };
+        tokio::select! {
+            biased;
+            result = transfer.run_transfer(request, order, &report_progress) => result,
+            error = watch_path(source, &request.target, monitor, &report_progress) => error,
+        }
     };
-    let scheduler = &source.host.scheduler;
-    if !is_first_pass {
-        return scheduler.run_refresh(pass).await;
+    if !request.kind.is_queued() {
+        return transfer.await;
     }
-    // The largest matches need a spare most, since a whole snapshot of them takes longest. Sizes are
-    // rounded, or a stream of starts would starve a match that is a few pages smaller than the rest.
-    let size_class = read_resident_page_count(source.process_id).unwrap_or(0).next_power_of_two();
-    let priority = if is_incremental { u64::MAX } else { size_class };
-    scheduler.run_staging(priority, pass).await
+    let priority =
+        TransferPriority::new(request.is_incremental, source.snapshots.read_private_bytes());
+    source.host.scheduler.run_queued(request.replica, priority, transfer).await
 }
 
-pub(crate) async fn drop_spare(
+/// Reports for as long as the path to `target` moves data. The replica ends a transfer that stalls.
+async fn watch_path<T>(
+    source: &Source,
+    target: &HostIdentity,
+    mut monitor: LinkMonitor,
+    report_progress: &impl AsyncFn(TransferProgress),
+) -> anyhow::Result<T> {
+    loop {
+        tokio::time::sleep(TRANSFER_PROGRESS_INTERVAL).await;
+        if source.host.scheduler.is_path_advancing(target.agent, monitor.take_progress()?) {
+            report_progress(TransferProgress::Advanced).await;
+        }
+    }
+}
+
+pub(crate) async fn drop_pages(
     host: &Host,
     target: &HostIdentity,
     match_id: MatchId,
     epoch: Epoch,
 ) -> anyhow::Result<()> {
     let mut link = host.links.open_link(target, Priority::Staging).await?;
-    link.send_message(&Request::DropSpare { match_id, epoch }).await?;
+    link.send_message(&Request::DropPages { match_id, epoch }).await?;
     host.links.release_link(link);
     Ok(())
 }
 
-fn read_resident_page_count(process_id: u32) -> Option<u64> {
-    std::fs::read_to_string(format!("/proc/{process_id}/statm"))
-        .ok()?
-        .split(' ')
-        .nth(1)?
-        .parse()
-        .ok()
-}
-
-impl<'a> Transfer<'a> {
-    /// Gives the target the prerequisites, and returns its manifest. It takes one round trip if the
-    /// target holds them already.
-    async fn open_transfer(
-        source: &'a Source,
-        target: &HostIdentity,
-        kind: TransferKind,
-        is_urgent: bool,
-        prerequisites: &Prerequisites,
-    ) -> anyhow::Result<(Self, Vec<u8>)> {
-        let priority =
-            if kind == TransferKind::Seeding { Priority::Seeding } else { Priority::Staging };
-        let mut link = source.host.links.open_link(target, priority).await?;
-        // Queues serve the marks in strict order, so a start or a precopy would starve all staging.
-        if kind == TransferKind::Seeding && !is_urgent {
-            link.mark_packets(Priority::Staging)?;
+impl Transfer<'_> {
+    async fn run_transfer(
+        mut self,
+        request: &TransferRequest,
+        order: oneshot::Receiver<SnapshotOrder>,
+        report_progress: &impl AsyncFn(TransferProgress),
+    ) -> anyhow::Result<u64> {
+        if let Err(refusal) = self.request_admission(request).await? {
+            self.source.host.links.release_link(self.link);
+            return Err(refusal.into());
         }
-        link.send_message(&Request::Transfer {
-            descriptor: source.descriptor.clone(),
-            epoch: source.epoch,
-            kind,
-            is_urgent,
-            memory_limit_bytes: source.memory_limit_bytes,
-            runtime: Box::new(RuntimeSource::new(&source.host, &source.snapshots)),
-        })
-        .await?;
-        let mut transfer = Self {
-            source,
-            kind,
-            is_urgent,
-            link,
-            content_count: 0,
-            artifact_lengths: [0; 2],
-            byte_count: 0,
-        };
-        transfer.query_inventory(prerequisites).await?;
-        transfer.link.send_message(&Item::QueryManifest).await?;
-        transfer.receive_inventory().await?;
-        let manifest = transfer.receive_manifest().await?;
-        transfer.send_artifacts(prerequisites).await?;
-        Ok((transfer, manifest))
+        // This takes one round trip if the target holds the prerequisites already.
+        self.query_inventory(&request.prerequisites).await?;
+        self.link.send_message(&Item::QueryManifest).await?;
+        self.receive_inventory().await?;
+        let mut manifest = self.receive_manifest().await?;
+        self.send_artifacts(&request.prerequisites).await?;
+        if self.kind.is_queued() {
+            self.send_staging_pass(&manifest).await?;
+        }
+        if self.kind == TransferKind::Staging {
+            self.link.send_message(&Item::EndPass).await?;
+            return self.finish_transfer().await;
+        }
+        if self.kind == TransferKind::Background {
+            self.link.send_message(&Item::QueryManifest).await?;
+            manifest = self.receive_manifest().await?;
+        }
+        report_progress(TransferProgress::TargetReady).await;
+
+        // The sender of an order is dropped only together with this task.
+        let Ok(order) = order.await else { return pending().await };
+        let snapshots = self.source.snapshots.clone();
+        let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
+        let step = snapshot.get_step();
+        ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
+        report_progress(TransferProgress::SnapshotListed).await;
+        self.send_snapshot(snapshot, &order.prerequisites, report_progress).await?;
+        self.link.send_message(&Item::EndSnapshot { state_bytes: order.state.len() }).await?;
+        for frame in order.state.chunks(FILE_FRAME_BYTES) {
+            self.link.send_frame(frame).await?;
+            self.count_frame(frame);
+        }
+        self.finish_transfer().await
     }
 
-    async fn receive_reply<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+    async fn request_admission(
+        &mut self,
+        request: &TransferRequest,
+    ) -> anyhow::Result<Result<(), Refusal>> {
+        let Source { host, descriptor, epoch, snapshots, memory_limit_bytes } = self.source;
+        let TransferRequest { replica: id, kind, replaced, .. } = *request;
         self.link
-            .receive_message::<Reply<T>>()
-            .await?
-            .map_err(|reason| anyhow!("the target refused: {reason}"))
+            .send_message(&Request::Transfer {
+                transfer: IncomingTransfer {
+                    match_id: descriptor.id,
+                    epoch: *epoch,
+                    id,
+                    kind,
+                    replaced,
+                },
+                descriptor: descriptor.clone(),
+                memory_limit_bytes: *memory_limit_bytes,
+                runtime: Box::new(RuntimeSource::new(host, snapshots)),
+            })
+            .await?;
+        self.receive_reply().await
+    }
+
+    /// Skips the empty frames by which the target shows that it works on the reply.
+    async fn receive_reply<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+        loop {
+            let frame = self.link.receive_frame().await?;
+            if !frame.is_empty() {
+                let reply: Reply<T> = decode_value(&frame)?;
+                return reply.map_err(|reason| anyhow!("the target failed: {reason}"));
+            }
+        }
     }
 
     async fn receive_manifest(&mut self) -> anyhow::Result<Vec<u8>> {
-        self.receive_reply::<()>().await?;
-        Ok(self.link.receive_frame().await?)
+        let byte_count = self.receive_reply::<usize>().await?;
+        let mut manifest = Vec::new();
+        while manifest.len() < byte_count {
+            manifest.extend(self.link.receive_frame().await?);
+        }
+        Ok(manifest)
     }
 
     async fn query_inventory(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
@@ -234,7 +227,9 @@ impl<'a> Transfer<'a> {
             let path = store.get_artifact_path(self.source.descriptor.id, kind);
             let mut range = self.artifact_lengths[index]..prerequisites.artifact_lengths[index];
             self.artifact_lengths[index] = range.start.max(range.end);
-            if self.is_urgent && range.end.saturating_sub(range.start) > MAX_URGENT_BYTES {
+            if self.kind == TransferKind::Foreground
+                && range.end.saturating_sub(range.start) > MAX_URGENT_BYTES
+            {
                 continue;
             }
             while let Some((offset, frame)) =
@@ -247,25 +242,22 @@ impl<'a> Transfer<'a> {
         Ok(())
     }
 
-    /// Sends the prerequisites of `order` and the chunks of `snapshot`.
+    /// Sends the `prerequisites` that are new, and the chunks of `snapshot`.
     async fn send_snapshot(
         &mut self,
         snapshot: Snapshot,
-        order: &SnapshotOrder,
-        report_progress: &impl AsyncFn(SeedingProgress),
+        prerequisites: &Prerequisites,
+        report_progress: &impl AsyncFn(TransferProgress),
     ) -> anyhow::Result<()> {
-        let mut reader = SnapshotReader::new(snapshot, order.is_match_playing(), report_progress);
-        reader.wait_for_link(self.send_new_prerequisites(&order.prerequisites)).await?;
+        // Unless the match plays, its output is held, so the process may as well wait for the link.
+        let mut reader = SnapshotReader::new(snapshot, self.kind.is_queued(), report_progress);
+        reader.wait_for_link(self.send_new_prerequisites(prerequisites)).await?;
         self.byte_count = 0;
-        let mut reported_at = Instant::now();
         while let Some(chunk) = reader.read_chunk().await? {
             reader.wait_for_link(self.send_chunk(chunk)).await?;
-            if reported_at.elapsed() >= PROGRESS_INTERVAL {
-                reported_at = Instant::now();
-                let byte_count = self.byte_count;
-                report_progress(SeedingProgress::SnapshotAdvanced { byte_count }).await;
+            if reader.is_process_released() || !self.kind.is_queued() {
+                self.source.host.scheduler.yield_after_chunk(self.kind).await;
             }
-            self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
             reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;
         }
         Ok(())
@@ -282,10 +274,9 @@ impl<'a> Transfer<'a> {
         self.send_artifacts(prerequisites).await
     }
 
-    async fn send_staging_pass(&mut self, manifest: Vec<u8>) -> anyhow::Result<()> {
-        let mut pass = self.source.snapshots.begin_staging(&manifest)?;
-        let page_count = read_resident_page_count(self.source.process_id).unwrap_or(0);
-        let mut pacer = StagingPacer::new(page_count / MAX_CHUNK_PAGES);
+    async fn send_staging_pass(&mut self, manifest: &[u8]) -> anyhow::Result<()> {
+        let mut pass = self.source.snapshots.begin_staging(manifest)?;
+        let mut pacer = StagingPacer::from_size(self.source.snapshots.read_private_bytes());
         loop {
             // A handoff between threads costs more than a chunk, so only requests to the process get one.
             let mut chunk = pass.try_read_chunk();
@@ -295,7 +286,7 @@ impl<'a> Transfer<'a> {
             let Some(chunk) = chunk else { return Ok(()) };
             pacer.count_chunk();
             self.send_chunk(chunk).await?;
-            self.source.host.scheduler.yield_after_chunk(self.kind, self.is_urgent).await;
+            self.source.host.scheduler.yield_after_chunk(self.kind).await;
         }
     }
 
@@ -306,28 +297,20 @@ impl<'a> Transfer<'a> {
 
     async fn send_item(&mut self, item: Item, frame: &[u8]) -> anyhow::Result<()> {
         self.link.send_message_with_frame(&item, frame).await?;
+        self.count_frame(frame);
+        Ok(())
+    }
+
+    fn count_frame(&mut self, frame: &[u8]) {
         self.byte_count += frame.len() as u64;
         let traffic =
             Traffic { sent_packets: 1, sent_bytes: frame.len() as u64, ..Traffic::default() };
-        self.source.host.metrics.add_traffic(self.kind.get_traffic_class(), &traffic);
-        Ok(())
+        self.source.host.metrics.add_traffic(get_traffic_class(self.kind), &traffic);
     }
 
     async fn finish_transfer(mut self) -> anyhow::Result<u64> {
         self.receive_reply::<()>().await?;
-        if self.kind == TransferKind::Seeding && !self.is_urgent {
-            self.link.mark_packets(Priority::Seeding)?;
-        }
         self.source.host.links.release_link(self.link);
         Ok(self.byte_count)
-    }
-}
-
-impl TransferKind {
-    pub(super) fn get_traffic_class(self) -> TrafficClass {
-        match self {
-            Self::Seeding => TrafficClass::Seeding,
-            Self::Staging => TrafficClass::Staging,
-        }
     }
 }

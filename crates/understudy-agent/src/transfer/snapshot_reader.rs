@@ -3,24 +3,28 @@
 use std::pin::pin;
 
 use futures_util::FutureExt;
-use understudy_core::replica::SeedingProgress;
+use understudy_core::replica::TransferProgress;
 use understudy_supervisor::{ChunkBuffer, Snapshot, SnapshotError};
 
 use crate::host::run_blocking;
 
-/// The process runs no step until this has reported [`SeedingProgress::SnapshotTaken`].
+/// The process runs no step until this has reported [`TransferProgress::SnapshotRead`].
 pub(super) struct SnapshotReader<'a, F> {
     /// Absent only during a blocking call, and after one has failed.
     snapshot: Option<Snapshot>,
-    may_copy_aside: bool,
+    should_buffer_pages: bool,
     /// Present until the report.
     report_progress: Option<&'a F>,
 }
 
-impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
-    /// Unless `may_copy_aside` is set, the process waits for the link.
-    pub fn new(snapshot: Snapshot, may_copy_aside: bool, report_progress: &'a F) -> Self {
-        Self { snapshot: Some(snapshot), may_copy_aside, report_progress: Some(report_progress) }
+impl<'a, F: AsyncFn(TransferProgress)> SnapshotReader<'a, F> {
+    /// Unless `should_buffer_pages` is set, the process waits for the link.
+    pub fn new(snapshot: Snapshot, should_buffer_pages: bool, report_progress: &'a F) -> Self {
+        Self {
+            snapshot: Some(snapshot),
+            should_buffer_pages,
+            report_progress: Some(report_progress),
+        }
     }
 
     /// Returns the next chunk, or `None` after the last one.
@@ -46,7 +50,7 @@ impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
             return result;
         }
         let copy_pages = async {
-            if self.may_copy_aside && self.get_snapshot().get_uncopied_bytes() > 0 {
+            if self.should_buffer_pages && self.get_snapshot().get_uncopied_bytes() > 0 {
                 self.run_call(Snapshot::copy_pages).await?;
             }
             self.release_process().await;
@@ -55,23 +59,27 @@ impl<'a, F: AsyncFn(SeedingProgress)> SnapshotReader<'a, F> {
         tokio::try_join!(operation, copy_pages).map(drop)
     }
 
+    pub fn is_process_released(&self) -> bool {
+        self.report_progress.is_none()
+    }
+
     async fn release_process(&mut self) {
         if self.get_snapshot().get_uncopied_bytes() == 0
             && let Some(report_progress) = self.report_progress.take()
         {
-            report_progress(SeedingProgress::SnapshotTaken).await;
+            report_progress(TransferProgress::SnapshotRead).await;
         }
     }
 
     fn get_snapshot(&mut self) -> &mut Snapshot {
-        self.snapshot.as_mut().expect("a failed call ends the seeding")
+        self.snapshot.as_mut().expect("a failed call ends the transfer")
     }
 
     async fn run_call<T: Send + 'static>(
         &mut self,
         call: fn(&mut Snapshot) -> Result<T, SnapshotError>,
     ) -> anyhow::Result<T> {
-        let mut snapshot = self.snapshot.take().expect("a failed call ends the seeding");
+        let mut snapshot = self.snapshot.take().expect("a failed call ends the transfer");
         let (value, snapshot) =
             run_blocking(move || call(&mut snapshot).map(|value| (value, snapshot))).await?;
         self.snapshot = Some(snapshot);

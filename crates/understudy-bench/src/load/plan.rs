@@ -9,6 +9,7 @@ use arena::IoStyle;
 use arena::profile::{MAX_PLAYER_COUNT, MEMORY_MIB_RANGE, Profile, Workload};
 use clap::ValueEnum;
 use understudy_operator::api::StartMatchRequest;
+use understudy_protocol::spare::SpareMode;
 
 use crate::bots::{BotPlan, Bots, Target};
 
@@ -54,6 +55,9 @@ pub struct LoadOptions {
     /// The pings per second of each match, which the game answers on receipt [default: 0; 60 for latency]
     #[arg(long, value_name = "N", value_parser = parse_ping_rate)]
     pub ping_rate: Option<f32>,
+    /// How the spare of each match is kept up to date: auto, replay or pages
+    #[arg(long = "spare", value_name = "MODE", default_value = "auto")]
+    pub spare_mode: SpareMode,
     /// How the bots reach a protected match
     #[arg(long = "via", value_enum, default_value_t = Access::Client)]
     pub access: Access,
@@ -81,6 +85,7 @@ impl LoadOptions {
             player_count: None,
             input_rate: None,
             ping_rate: None,
+            spare_mode: SpareMode::Auto,
             access: Access::Client,
             bot_thread_count: None,
             seed: 1,
@@ -117,6 +122,7 @@ impl LoadOptions {
             ping_rate: self.ping_rate.unwrap_or(0.0),
             tick_limit: None,
             has_bad_players: false,
+            spare_mode: self.spare_mode,
             primary_host: None,
             backup_host: None,
         }
@@ -157,6 +163,8 @@ pub struct MatchPlan {
     pub tick_limit: Option<u32>,
     /// Whether every other player has a bad network, and one of three or more stops reading.
     pub has_bad_players: bool,
+    /// How the spare is kept up to date.
+    pub spare_mode: SpareMode,
     /// The host of the first primary.
     pub primary_host: Option<String>,
     /// The host of the first backup.
@@ -184,6 +192,7 @@ impl MatchPlan {
             program: arena.to_string_lossy().into_owned(),
             arguments: self.list_arguments(GAME_PORT),
             udp_ports: vec![GAME_PORT],
+            spare_mode: self.spare_mode,
             primary_host: self.primary_host.clone(),
             backup_host: self.backup_host.clone(),
             ..StartMatchRequest::default()

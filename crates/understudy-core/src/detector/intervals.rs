@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use super::DEFAULT_FAILURE_TIMEOUT;
+/// Shorter timeouts have the intervals of this one, which bounds the rate of packets.
+const MIN_SCALED_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// Longer timeouts have the intervals of this one, because heartbeats also carry load and cordons.
 const MAX_SCALED_TIMEOUT: Duration = Duration::from_millis(500);
@@ -20,7 +21,7 @@ pub(super) struct Intervals {
 
 impl Intervals {
     pub(super) fn from_timeout(failure_timeout: Duration) -> Self {
-        let timeout = failure_timeout.clamp(DEFAULT_FAILURE_TIMEOUT, MAX_SCALED_TIMEOUT);
+        let timeout = failure_timeout.clamp(MIN_SCALED_TIMEOUT, MAX_SCALED_TIMEOUT);
         Self { heartbeat: timeout / 5, overdue_silence: timeout * 3 / 10, probe: timeout / 20 }
     }
 }

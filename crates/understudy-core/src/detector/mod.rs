@@ -23,7 +23,7 @@ use self::local_health::{ActiveClock, LocalHealth};
 use self::peer::Peer;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
-pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(100);
+pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The driver must read its socket this often. It is the shortest interval between probes.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -6,24 +6,19 @@ use understudy_protocol::ids::{Epoch, Revision};
 use understudy_protocol::records::MatchRecord;
 use understudy_protocol::time::HostTime;
 
+use super::Replica;
 use super::environment::{Action, ArbiterReply, Completion, Environment, StartFailure};
+use super::role::RoleState;
+use super::timeouts::{MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY};
 use super::turn::Turn;
-use super::{Replica, Role};
-
-/// A read that was answered this recently shows that the arbiter is reachable.
-const READ_VALIDITY: Duration = Duration::from_millis(500);
-
-/// The bounds of the delay after a failed request. It doubles each time, and a random half is omitted.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 /// The requests of one replica. At most one is in flight, so replies cannot overtake each other.
 #[derive(Debug, Default)]
 pub(super) struct ArbiterAccess {
     /// The record that this replica tries to store. It never changes once it is set.
     pub claim: Option<Box<MatchRecord>>,
-    /// The record of the current epoch, if it has been read.
-    current: Option<(Box<MatchRecord>, Revision)>,
+    /// The record of the current epoch, if it is known.
+    pub current: Option<(Box<MatchRecord>, Revision)>,
     is_read_requested: bool,
     /// The epoch of this replica when it sent the request in flight.
     request_epoch: Option<Epoch>,
@@ -68,6 +63,18 @@ impl ArbiterAccess {
 }
 
 impl Replica {
+    /// Reads the record, which may have changed while this host was away.
+    pub(crate) fn request_record(&mut self) {
+        self.arbiter.request_read();
+    }
+
+    /// Returns whether a claim can be sent and will probably be answered. If not, asks for a read.
+    pub(super) fn is_arbiter_ready<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> bool {
+        let knows_revision = self.arbiter.current.is_some() || self.epoch == Epoch(0);
+        (knows_revision && turn.environment.is_arbiter_answering(&self.descriptor))
+            || self.arbiter.require_recent_read(turn)
+    }
+
     /// Sends the claim, again if need be, or a requested read.
     pub(super) fn send_arbiter_request<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         let arbiter = &mut self.arbiter;
@@ -92,7 +99,8 @@ impl Replica {
         let is_current_request = self.arbiter.request_epoch.take() == Some(self.epoch);
         match reply {
             ArbiterReply::Unavailable => {
-                let delay = (2 * self.arbiter.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                let delay = (2 * self.arbiter.retry_delay)
+                    .clamp(MIN_ARBITER_RETRY_DELAY, MAX_ARBITER_RETRY_DELAY);
                 self.arbiter.retry_delay = delay;
                 self.arbiter.next_request_at =
                     turn.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
@@ -106,12 +114,11 @@ impl Replica {
             // The request may predate the first record of this match.
             _ if !is_current_request => {}
             _ if self.epoch > Epoch(0) => self.completion = Some(Completion::MatchOver),
-            ArbiterReply::Found(record, _) if self.role == Role::Primary => {
+            ArbiterReply::Found(record, _) if matches!(self.role, RoleState::Starting) => {
                 self.arbiter.claim = None;
-                self.dismiss_candidate(turn.environment);
                 self.completion = Some(Completion::StartFailed(StartFailure::NameTaken(record)));
             }
-            // The seeder has lost the name, and nothing is committed before epoch 1.
+            // The primary has lost the name, and nothing is committed before epoch 1.
             ArbiterReply::Found(..) => self.completion = Some(Completion::Retired),
             ArbiterReply::Missing => self.arbiter.confirmed_at = Some(turn.now),
         }
@@ -132,20 +139,27 @@ impl Replica {
         let (is_primary, is_backup) =
             (record.primary.replica == own_id, record.backup.replica == own_id);
         let is_own_claim = self.arbiter.claim.as_ref() == Some(&record);
+        let members = [record.backup.clone(), record.primary.clone()];
+        let is_spare = matches!(self.role, RoleState::Spare(_));
         self.arbiter.current = Some((record, revision));
         self.arbiter.confirmed_at = Some(turn.now);
-        if epoch == self.epoch && (is_primary || is_backup || self.role == Role::Candidate) {
-            return;
+        match &mut self.role {
+            _ if epoch > self.epoch => {}
+            RoleState::Spare(state) if !is_over => return state.set_members(members),
+            _ if is_primary || is_backup => return,
+            _ => {}
         }
         self.arbiter.claim = None;
         if is_over && (is_primary || is_backup) {
             self.finish_match(turn.environment);
         } else if is_own_claim {
             self.become_primary(turn, epoch);
-        } else if is_backup && self.role == Role::Candidate {
-            self.become_backup(turn.now, epoch);
+        } else if is_spare && is_backup {
+            let [_, primary] = members;
+            self.become_backup(turn.now, epoch, primary);
+        } else if is_spare && !is_over {
+            self.enter_epoch(turn.now, epoch, members.into());
         } else {
-            self.dismiss_candidate(turn.environment);
             self.completion = Some(Completion::Retired);
         }
     }

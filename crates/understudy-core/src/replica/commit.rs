@@ -1,36 +1,44 @@
-//! Output commit: releases what the backup has verified, within the lease that it has granted.
+//! Output commit: releases what the backup has verified, within the lease that it has granted. Also
+//! sends the log to all followers, and forgets the part that none can need.
+
+use std::time::Duration;
 
 use understudy_protocol::ids::Step;
-use understudy_protocol::peer::PeerBody;
+use understudy_protocol::peer::{Configuration, FollowerRole, PeerBody};
 use understudy_protocol::time::HostTime;
 
+use super::Replica;
 use super::environment::{Action, Environment};
-use super::follower::LeaderState;
-use super::messages::Channel;
+use super::follower::{LeaderState, Pacing};
+use super::role::RoleState;
+use super::sequencer::MAX_HELD_BYTES;
+use super::spare::{Holding, Spare};
+use super::timeouts::{
+    LOG_RETENTION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, NOTICE_INTERVAL, SPARE_LAG,
+};
+use super::transfer::Transfer;
 use super::turn::Turn;
-use super::{Replica, Role};
 use crate::authority::{CommittedStep, SendLease};
 
 impl Replica {
-    /// Compares the digests of each follower with the local ones.
-    pub(super) fn verify_followers(&mut self, environment: &mut impl Environment) {
-        if let Some(follower) = self.reconfiguration.get_follower_mut() {
-            follower.verify_digests(&self.execution);
-        }
-        let Some(backup) = &mut self.backup else { return };
+    /// Compares the digests of the backup with the local ones.
+    pub(super) fn verify_backup(&mut self, environment: &mut impl Environment) {
+        let Some(backup) = self.role.get_backup_progress_mut() else { return };
         let had_memory_drift = backup.memory_drift_step.is_some();
-        backup.verify_digests(&self.execution);
+        backup.verify_digests(&self.execution, &self.log);
         if let Some(step) = backup.memory_drift_step.filter(|_| !had_memory_drift) {
             tracing::warn!(name = self.descriptor.name, epoch = %self.epoch, %step, "memory digests of the members differ");
             environment.perform_action(Action::PublishStatus);
         }
     }
 
-    /// Advances the committed step, and forgets the steps that no follower still has to verify.
+    /// Advances the committed step.
     pub(super) fn commit_steps<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let committable_step = match (&self.backup, &self.upstream) {
-            (Some(backup), _) if self.sealed_step.is_none() => backup.verified_step,
-            (_, Some(upstream)) => upstream.committed_step.min(self.execution.get_executed_step()),
+        let committable_step = match (&self.role, self.role.get_replay()) {
+            (RoleState::Primary(state), _) if !self.stage.is_sealed() => {
+                state.progress.verified_step
+            }
+            (_, Some(replay)) => replay.committed_step.min(self.execution.get_executed_step()),
             _ => Step(0),
         };
         let facts = &mut self.execution.facts;
@@ -38,20 +46,48 @@ impl Replica {
             facts.committed_step = committable_step;
             facts.artifacts.release_bytes(committable_step, turn.environment);
             self.committed_at = turn.now;
-            if self.role == Role::Primary {
+            if let RoleState::Primary(_) = self.role {
                 self.sessions.commit_step(CommittedStep(committable_step));
             }
         }
-        let unverified_step = self
-            .reconfiguration
-            .get_follower()
-            .map_or(Step(u64::MAX), |follower| follower.verified_step);
-        self.execution.trim_history(unverified_step.min(self.execution.facts.committed_step));
+    }
+
+    /// Forgets the records and digests that no follower needs. Those that a spare could need if it
+    /// returned are kept for `LOG_RETENTION`, within `MAX_HELD_BYTES`.
+    pub(super) fn trim_log(&mut self, now: HostTime) {
+        let spares = &self.spares.spares;
+        let snapshot =
+            self.provisioning.transfer.as_ref().and_then(Transfer::get_snapshot_position);
+        let needed_step = (spares.iter().filter_map(Spare::get_progress))
+            .map(|progress| progress.verified_step)
+            .chain(snapshot.map(|position| position.step))
+            .fold(self.execution.facts.committed_step, Step::min);
+        let useful_step = match self.role.get_replay() {
+            Some(replay) if self.stage.is_stable() => replay.retained_step,
+            None if matches!(&spares[..], [spare] if spare.is_available()) => needed_step,
+            _ => Step(0),
+        };
+        while let step = self.log.get_start().step
+            && step < needed_step
+            && (step < useful_step
+                || self.log.get_byte_count() as u64 > MAX_HELD_BYTES
+                || (self.execution.find_step(step.get_next()))
+                    .is_none_or(|oldest| now - oldest.finished_at > LOG_RETENTION))
+        {
+            self.log.discard_record();
+        }
+        self.execution.trim_history(self.log.get_start().step);
     }
 
     /// Returns whether this primary has given up sending in its epoch.
     pub(super) fn is_fenced(&self) -> bool {
-        self.peer.as_ref().is_some_and(|peer| peer.sealed_at.is_some())
+        self.role.get_peer().is_some_and(|peer| peer.sealed_at.is_some())
+    }
+
+    /// Returns whether this primary was paused, and has not heard from its backup since. A step now
+    /// might fork its log from that of a successor, and it could then not follow again without a copy.
+    pub(super) fn is_unsure_of_role(&self) -> bool {
+        matches!(&self.role, RoleState::Primary(state) if !state.progress.has_answered_since(state.resumed_at.max(self.clock_resumed_at)))
     }
 
     /// Voids the leases that were requested before `resumed_at`, when the clock of the host had just
@@ -65,43 +101,116 @@ impl Replica {
         if self.sessions.get_next_deadline().is_some_and(|deadline| deadline <= turn.now) {
             self.sessions.handle_timeout(turn.now);
         }
-        let Some(backup) = &self.backup else { return false };
-        if self.sealed_step.is_some() || self.is_fenced() || !turn.is_due(self.granted_lease_expiry)
-        {
+        let Some(backup) = self.role.get_backup_progress() else { return false };
+        if self.stage.is_sealed() || self.is_fenced() || !turn.is_due(self.granted_lease_expiry) {
             return false;
         }
         let expires_at = backup.get_usable_lease_expiry(self.clock_resumed_at);
         let lease = SendLease { epoch: self.epoch, expires_at };
         if lease.authorize_send(turn.now).is_none() {
-            return self.sessions.needs_lease() || self.reconfiguration.has_unfinished_report();
+            return self.sessions.needs_lease() || self.unfinished_report.is_some();
         }
         self.sessions.transmit_packets(turn.now, &lease, turn.environment);
         self.finish_report(turn);
         false
     }
 
-    /// Sends the log and lease requests to the backup and to the candidate.
-    pub(super) fn send_log<E: Environment>(&mut self, turn: &mut Turn<'_, E>, needs_lease: bool) {
-        let mut leader = LeaderState {
-            submitted_step: self.execution.submitted_step,
-            committed_step: self.execution.facts.committed_step,
-            needs_lease,
-            inherited_lease_expiry: self.granted_lease_expiry,
-        };
-        let (sender, epoch) = (self.identity.replica, self.epoch);
-        if let (Some(backup), Some(peer), None) = (&mut self.backup, &self.peer, self.sealed_step) {
-            let channel = Channel { sender, epoch, receiver: &peer.member };
-            backup.send_appends(turn, channel, &leader);
-            if backup.get_known_spare() != self.spare.get_summary()
-                && self.spare.is_announcement_due(turn)
-            {
-                channel.send_body(turn.environment, PeerBody::Spare(self.spare.location.clone()));
-            }
+    /// Sends the log, lease requests and the configuration to the backup.
+    pub(super) fn send_to_backup<E: Environment>(
+        &mut self,
+        turn: &mut Turn<'_, E>,
+        needs_lease: bool,
+    ) {
+        let (sender, needs_answer) = (self.get_sender(), needs_lease || self.is_unsure_of_role());
+        let min_lease_duration = self.get_min_lease_duration(turn.now);
+        let RoleState::Primary(state) = &mut self.role else { return };
+        if self.stage.is_sealed() {
+            return;
         }
-        if let Some((receiver, follower)) = self.reconfiguration.get_running_candidate() {
-            leader.needs_lease =
-                self.sealed_step.is_some() && follower.lease_expiry < self.granted_lease_expiry;
-            follower.send_appends(turn, Channel { sender, epoch, receiver }, &leader);
+        let channel = sender.open_channel(state.backup.member.replica, &state.backup.member.host);
+        let leader = LeaderState {
+            log: &self.log,
+            last_step: self.execution.submitted_step,
+            committed_step: self.execution.facts.committed_step,
+            role: FollowerRole::Backup,
+            pacing: Pacing::OnOutput,
+            needs_answer,
+            min_lease_duration,
+        };
+        state.progress.send_appends(turn, channel, &leader);
+        if !state.is_configuration_acknowledged()
+            && turn.is_due(state.next_configuration_at)
+            && let Some((record, revision)) = &self.arbiter.current
+        {
+            state.next_configuration_at = turn.now + NOTICE_INTERVAL;
+            turn.wake_at(state.next_configuration_at);
+            let configuration = Configuration {
+                version: state.configuration_version,
+                revision: *revision,
+                cause: record.cause,
+                drift_count: record.drift_count,
+                preemption_count: record.preemption_count,
+                spare: self.provisioning.published_spare.clone(),
+            };
+            channel.send_body(turn.environment, PeerBody::Configuration(Box::new(configuration)));
+        }
+    }
+
+    /// Returns a lease that also covers the leases which this replica must wait out. A follower that
+    /// succeeds it then waits them out too.
+    fn get_min_lease_duration(&self, now: HostTime) -> Duration {
+        self.base_lease_duration.max(self.granted_lease_expiry - now)
+    }
+
+    /// Sends each spare the records that both members hold. Either member can then continue its log.
+    pub(super) fn send_to_spares<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if self.spares.spares.is_empty() {
+            return;
+        }
+        let (sender, sealed_step) = (self.get_sender(), self.stage.get_sealed_step());
+        let committed_step = self.execution.facts.committed_step;
+        let is_stable = self.stage.is_stable();
+        let mut leader = LeaderState {
+            log: &self.log,
+            last_step: sealed_step.unwrap_or(match self.role {
+                RoleState::Backup(_) => self.execution.submitted_step,
+                _ => committed_step,
+            }),
+            committed_step,
+            role: if sealed_step.is_some() { FollowerRole::Candidate } else { FollowerRole::Spare },
+            pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
+            needs_answer: false,
+            min_lease_duration: self.get_min_lease_duration(turn.now),
+        };
+        for spare in &mut self.spares.spares {
+            let is_responsive = spare.is_responsive();
+            match &mut spare.holding {
+                Holding::Attaching { replica, started_at, next_request_at } => {
+                    if turn.is_due(*next_request_at) {
+                        let max_delay = if is_responsive { MAX_PROBE_TIMEOUT } else { SPARE_LAG };
+                        let delay = (turn.now - *started_at).clamp(MIN_PROBE_TIMEOUT, max_delay);
+                        *next_request_at = turn.now + delay;
+                        turn.wake_at(*next_request_at);
+                        let body = PeerBody::Follow(Box::new(self.identity.host.clone()));
+                        sender
+                            .open_channel(*replica, &spare.host)
+                            .send_body(turn.environment, body);
+                    }
+                }
+                Holding::Following { replica, progress, .. } => {
+                    let is_candidate =
+                        progress.get_acknowledgement().is_some_and(|it| it.is_candidate);
+                    leader.needs_answer = sealed_step.is_some()
+                        && (!is_candidate
+                            || turn.now.max(progress.lease_expiry) < self.granted_lease_expiry);
+                    progress.send_appends(
+                        turn,
+                        sender.open_channel(*replica, &spare.host),
+                        &leader,
+                    );
+                }
+                Holding::Pages { .. } => {}
+            }
         }
     }
 }

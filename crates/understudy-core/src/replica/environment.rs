@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
-use understudy_protocol::ids::{AgentId, ReplicaId, Revision, Step};
+use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId, Revision, Step};
 use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
-use understudy_protocol::records::{HostIdentity, MatchRecord, ReconfigurationReport};
+use understudy_protocol::records::{
+    HostIdentity, MatchDescriptor, MatchRecord, ReconfigurationReport,
+};
 use understudy_protocol::time::WallTime;
 
 use super::signals::SignalCommand;
 use crate::detector::PeerHealth;
 use crate::placement::PlacementRequest;
+use crate::transfer::Refusal;
 use understudy_protocol::sink::PacketSink;
 
 /// What a replica can ask of its host. No method blocks.
@@ -23,8 +27,10 @@ pub trait Environment: PacketSink {
     fn get_wall_time(&self) -> WallTime;
     /// Returns the verdict of the failure detector on a host in `Replica::list_watched_hosts`.
     fn get_health(&self, agent: AgentId) -> PeerHealth;
-    /// Returns whether the host refuses new replicas and spares.
-    fn is_cordoned(&self, agent: AgentId) -> bool;
+    /// Returns whether the host is being emptied, so that its spares must move.
+    fn is_draining(&self, agent: AgentId) -> bool;
+    /// Returns whether the arbiter of the match has just answered this host with a quorum.
+    fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool;
     /// Returns a host for a new backup or spare.
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity>;
     /// Returns the host with this name.
@@ -88,46 +94,23 @@ pub enum Action {
         /// The content.
         content: ContentReference,
     },
-    /// Prepares a process on `target` for a snapshot. Answer: `SeedingProgress::TargetReady` or `Failed`.
-    StartSeeding {
-        /// The identifier of the new replica, and so of this attempt.
-        candidate: ReplicaId,
-        /// The host of the new replica.
-        target: HostIdentity,
-        /// What to copy first.
-        prerequisites: Prerequisites,
-        /// Whether to copy pages while the match runs, so that the snapshot is small.
-        should_precopy: bool,
-    },
-    /// Snapshots the idle process and sends it with `state`, for `Replica::from_seed`. Answers:
-    /// `SeedingProgress::SnapshotTaken`, then `Delivered`; or `Failed`.
+    /// Starts a transfer; no other is in progress. Answers: `ReplicaEvent::Transfer`.
+    StartTransfer(Box<TransferRequest>),
+    /// Answers `TransferProgress::TargetReady`: snapshots the idle process and sends it with `state`.
     SendSnapshot {
-        /// The attempt.
-        candidate: ReplicaId,
+        /// The `replica` of the request.
+        replica: ReplicaId,
         /// The step that the process has run.
         step: Step,
-        /// The encoded state of the replica.
+        /// The encoded state of the replica, for `Replica::from_snapshot`.
         state: Vec<u8>,
         /// What the target must hold before the new replica starts.
         prerequisites: Prerequisites,
     },
-    /// Stops the transfer of the current attempt.
-    CancelSeeding,
-    /// Copies changed pages to the spare on `target`. Answer: `ReplicaEvent::SpareStaged`.
-    StageSpare {
-        /// The host of the spare.
-        target: HostIdentity,
-        /// What to copy besides pages.
-        prerequisites: Prerequisites,
-        /// Whether the match has no staged spare, which gives this pass priority over refreshes.
-        is_first_pass: bool,
-        /// Whether `target` holds most pages, which gives a first pass priority over whole ones.
-        is_incremental: bool,
-    },
-    /// Stops the staging pass in progress.
-    CancelStaging,
-    /// Tells the host that its spare is no longer needed.
-    DropSpare(HostIdentity),
+    /// Stops the transfer in progress.
+    CancelTransfer,
+    /// Tells the host that the pages which it holds are no longer needed.
+    DropPages(HostIdentity),
     /// The program has ended: saves the files that it wrote.
     ExportFiles,
     /// This replica has resumed output as the primary of a new epoch.
@@ -136,23 +119,62 @@ pub enum Action {
     PublishStatus,
 }
 
-/// A stage of a seeding transfer.
+/// The purpose of a transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferKind {
+    /// Creates the first backup of a match, from a snapshot that the process waits for.
+    Start,
+    /// The same for a repair, which players wait for.
+    Foreground,
+    /// Creates a spare that replays the log. Most pages are copied while the match plays.
+    Background,
+    /// Copies changed pages to a spare that runs nothing.
+    Staging,
+}
+
+impl TransferKind {
+    /// Returns whether the match plays during the transfer, which can therefore wait for its turn.
+    pub fn is_queued(self) -> bool {
+        matches!(self, Self::Background | Self::Staging)
+    }
+}
+
+/// The content of [`Action::StartTransfer`].
+#[derive(Debug, Clone)]
+pub struct TransferRequest {
+    /// The identifier of this attempt, and of the replica that it creates.
+    pub replica: ReplicaId,
+    /// The receiving host.
+    pub target: HostIdentity,
+    /// The purpose.
+    pub kind: TransferKind,
+    /// A spare on `target` whose process the transfer should take; see `Replica::yield_process`.
+    pub replaced: Option<ReplicaId>,
+    /// Whether `target` probably holds most pages.
+    pub is_incremental: bool,
+    /// What to copy besides pages.
+    pub prerequisites: Prerequisites,
+}
+
+/// An event of a transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SeedingProgress {
+pub enum TransferProgress {
+    /// The transfer has left its queue, or data has moved on its path since the previous report. It is
+    /// repeated every `TRANSFER_PROGRESS_INTERVAL`.
+    Advanced,
     /// The target waits for the snapshot.
     TargetReady,
-    /// The snapshot advances as fast as the link takes it.
-    SnapshotAdvanced {
-        /// The snapshot bytes that were sent so far.
-        byte_count: u64,
-    },
+    /// The local process has listed the pages of the snapshot.
+    SnapshotListed,
     /// The local process may run steps again.
-    SnapshotTaken,
-    /// The new replica runs.
+    SnapshotRead,
+    /// The new replica runs, or the staging pass is complete.
     Delivered {
-        /// The snapshot bytes that were sent.
+        /// The bytes of the snapshot, or of the pass.
         byte_count: u64,
     },
+    /// The target has not accepted the transfer.
+    Refused(Refusal),
     /// The transfer has stopped. The new replica may or may not exist.
     Failed,
 }
@@ -177,18 +199,13 @@ pub enum ReplicaEvent {
     FileResolved(Result<FileResult, String>),
     /// Answers `Action::FetchContent`.
     ContentFetched {
+        /// The hash of the content.
+        hash: ContentHash,
         /// Whether the cache now holds the content.
         is_present: bool,
     },
-    /// Reports on the seeding attempt with this candidate.
-    Seeding(ReplicaId, SeedingProgress),
-    /// Answers `Action::StageSpare`.
-    SpareStaged {
-        /// The host of the spare.
-        agent: AgentId,
-        /// The bytes that were sent, or `None` if the pass failed.
-        byte_count: Option<u64>,
-    },
+    /// Reports on the transfer with this `replica` in its request.
+    Transfer(ReplicaId, TransferProgress),
     /// The match process has died or has violated its protocol, for this reason.
     ProcessFailed(String),
     /// Calls `Replica::request_signal`.
@@ -204,7 +221,7 @@ pub enum ReplicaEvent {
 /// Why a replica no longer exists. The driver removes it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Completion {
-    /// The match continues without this replica. Its process can serve as a spare.
+    /// The match continues without this replica. A member can go on as a spare; see `Replica::into_spare`.
     Retired,
     /// The match is over.
     MatchOver,

@@ -16,6 +16,7 @@ use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::recording;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 use super::artifacts::HeldArtifacts;
@@ -53,10 +54,11 @@ pub(super) enum ExecutionError {
     UnsolicitedOutput,
 }
 
-/// The facts after the latest executed step that a seed carries.
+/// The facts after the latest executed step that a snapshot carries.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct MatchFacts {
     pub program: Arc<ProgramSpec>,
+    pub spare_mode: SpareMode,
     pub header: RecordHeader,
     pub status: StepStatus,
     pub digest: OutputDigest,
@@ -74,7 +76,7 @@ pub(super) struct MatchFacts {
 }
 
 impl MatchFacts {
-    pub fn new(program: ProgramSpec, is_recorded: bool) -> Self {
+    pub fn new(program: ProgramSpec, spare_mode: SpareMode, is_recorded: bool) -> Self {
         let mut artifacts = HeldArtifacts::default();
         if is_recorded {
             artifacts.hold_bytes(ArtifactKind::Recording, Step(0), recording::encode_header);
@@ -82,6 +84,7 @@ impl MatchFacts {
         Self {
             unopened_ports: program.ports.clone(),
             program: Arc::new(program),
+            spare_mode,
             header: RecordHeader::default(),
             status: StepStatus::default(),
             digest: OutputDigest::default(),
@@ -160,8 +163,7 @@ pub(super) struct Execution {
     pub submitted_step: Step,
     /// When the process could start the oldest running record.
     pub started_at: HostTime,
-    /// Consecutive steps up to the latest executed one; never empty. The bounds on held output and on
-    /// the log buffer of a candidate limit its length.
+    /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
     pub memory_digests: VecDeque<(Step, u64)>,
 }

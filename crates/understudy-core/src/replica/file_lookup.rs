@@ -95,7 +95,7 @@ impl Replica {
     /// Returns whether the next step of this replica needs a file that its host has failed to provide.
     pub(super) fn has_file_fault(&self) -> bool {
         let files = &self.sequencer.files;
-        match self.role {
+        match self.get_role() {
             Role::Primary => files.fault.is_some() && files.step == self.execution.submitted_step,
             _ => files.failed_fetch_epoch == Some(self.epoch),
         }

@@ -3,34 +3,22 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{AgentId, Step};
-use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, RECENT_CHECK_COUNT};
+use understudy_protocol::ids::Step;
+use understudy_protocol::peer::{
+    Acknowledgement, Append, FollowerRole, LeaseTerm, LogPosition, PeerBody, RECENT_CHECK_COUNT,
+};
 use understudy_protocol::time::HostTime;
 
+use super::channel::Channel;
 use super::environment::Environment;
 use super::execution::Execution;
 use super::log_stream::LogSender;
-use super::messages::Channel;
+use super::retained_log::RetainedLog;
+use super::timeouts::{
+    CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION,
+    MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
+};
 use super::turn::Turn;
-use understudy_protocol::peer::PeerBody;
-
-/// The shortest lease. It is below the failure timeout, so that a successor rarely waits for it.
-const MIN_LEASE_DURATION: Duration = Duration::from_millis(80);
-
-/// The longest lease that a slow link leads to.
-const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
-
-/// The longest grant. Leases that are inherited through a chain of takeovers grow each time.
-pub(super) const MAX_GRANT_DURATION: Duration = MAX_LEASE_DURATION.saturating_mul(2);
-
-/// The longest time for which records wait for a reason to wake the follower: a little over a tick.
-const MAX_FLUSH_DELAY: Duration = Duration::from_millis(40);
-
-/// The longest silence towards a follower.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
-
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(2);
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_millis(32);
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
@@ -48,87 +36,130 @@ impl DurationEstimate {
     }
 }
 
+/// When records go to a follower.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pacing {
+    /// When a step has output. Commit waits for this follower.
+    OnOutput,
+    /// In batches. Nothing waits for this follower.
+    Batched,
+    /// At once. A reconfiguration waits for this follower.
+    Immediate,
+}
+
 /// What a leader asks of a follower in one turn.
-pub(super) struct LeaderState {
-    pub submitted_step: Step,
+pub(super) struct LeaderState<'a> {
+    pub log: &'a RetainedLog,
+    /// The last step that the follower may be given.
+    pub last_step: Step,
     pub committed_step: Step,
-    /// Whether packets for players wait for a lease.
-    pub needs_lease: bool,
-    /// The expiry of the leases that the leader itself must wait out. Its own lease covers them, so a
-    /// follower that succeeds it waits them out too.
-    pub inherited_lease_expiry: HostTime,
+    pub role: FollowerRole,
+    pub pacing: Pacing,
+    /// Whether the leader waits for an answer even if the follower has all records.
+    pub needs_answer: bool,
+    /// The shortest lease to ask for.
+    pub min_lease_duration: Duration,
 }
 
 #[derive(Debug)]
-pub(super) struct Follower {
-    pub log: LogSender,
-    /// When the oldest record that is not flushed was pushed.
+pub(super) struct FollowerProgress {
+    sender: LogSender,
+    /// Since when a record has been eligible for the follower without being flushed.
     unflushed_since: Option<HostTime>,
     /// The last step that the follower has been asked to run.
     flushed_step: Step,
+    /// The time for which records accumulate under [`Pacing::Batched`].
+    batch_interval: Duration,
     should_flush: bool,
+    should_probe: bool,
     acknowledgement: Option<Acknowledgement>,
-    /// The step of the snapshot, then the latest step with equal digests.
+    /// The step at which the follower started, then the latest step with equal digests.
     pub verified_step: Step,
     /// Whether the digests have been equal at least once.
-    pub is_confirmed: bool,
+    is_confirmed: bool,
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
     pub lease_expiry: HostTime,
-    /// When the follower last ran a step, fetched content or received part of a backlog.
-    pub progressed_at: HostTime,
+    /// When the follower last had nothing to do, ran a step, fetched content or received part of a backlog.
+    progressed_at: HostTime,
+    /// When the follower last reported a further step.
+    pub stepped_at: HostTime,
     /// The first and the latest answer that showed the follower running the latest records that it got.
     seen_running: (HostTime, HostTime),
-    latest_request_at: HostTime,
+    /// The time of the latest request that was answered. Answers to earlier ones are ignored.
+    answered_request_at: HostTime,
+    latest_request_at: Option<HostTime>,
     /// Since when an answer is overdue if none arrives within the probe timeout.
     probe_timer_started_at: HostTime,
     unanswered_probe_count: u32,
     /// The time until a request is answered, with and without the steps that it causes.
     response_time: DurationEstimate,
     round_trip_time: DurationEstimate,
+    /// The log bytes that were sent, with retransmissions.
+    pub sent_byte_count: u64,
 }
 
-impl Follower {
-    /// Creates the view of a follower that starts from a snapshot at `step`.
-    pub fn new(now: HostTime, step: Step) -> Self {
+impl FollowerProgress {
+    /// Creates the view of a follower that has the records up to `position`.
+    pub fn new(now: HostTime, position: LogPosition) -> Self {
         Self {
-            log: LogSender::default(),
+            sender: LogSender::new(position.offset),
             unflushed_since: None,
-            flushed_step: step,
-            should_flush: false,
+            flushed_step: position.step,
+            batch_interval: SPARE_LAG,
+            should_flush: true,
+            should_probe: true,
             acknowledgement: None,
-            verified_step: step,
+            verified_step: position.step,
             is_confirmed: false,
             drift_step: None,
             memory_drift_step: None,
             lease_expiry: HostTime(0),
             progressed_at: now,
+            stepped_at: now,
             seen_running: (now, now),
-            latest_request_at: HostTime(0),
-            probe_timer_started_at: HostTime(0),
+            answered_request_at: now,
+            latest_request_at: None,
+            probe_timer_started_at: now,
             unanswered_probe_count: 0,
             response_time: DurationEstimate::default(),
             round_trip_time: DurationEstimate::default(),
+            sent_byte_count: 0,
         }
     }
 
-    pub fn push_record(&mut self, now: HostTime, record: &[u8]) {
-        self.log.push_record(record);
-        self.unflushed_since.get_or_insert(now);
-    }
-
-    /// Sends the pushed records in this turn.
+    /// Sends the eligible records in this turn.
     pub fn request_flush(&mut self) {
         self.should_flush = true;
     }
 
-    pub fn get_buffered_byte_count(&self) -> usize {
-        self.log.get_buffered_byte_count()
+    /// Sends the eligible records in this turn, and asks for an answer at once.
+    pub fn request_answer(&mut self) {
+        (self.should_flush, self.should_probe) = (true, true);
+    }
+
+    /// Returns the bytes of `log` that the follower has not acknowledged.
+    pub fn count_missing_bytes(&self, log: &RetainedLog) -> u64 {
+        log.get_end().offset - self.sender.get_acknowledged_offset()
+    }
+
+    pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
+        self.acknowledgement.as_ref()
     }
 
     pub fn get_executed_step(&self) -> Option<Step> {
         self.acknowledgement.as_ref().map(|acknowledgement| acknowledgement.executed_step)
+    }
+
+    /// Returns whether the follower has reproduced the local digest at `step` or later.
+    pub fn has_confirmed(&self, step: Step) -> bool {
+        self.is_confirmed && self.drift_step.is_none() && self.verified_step >= step
+    }
+
+    /// Returns whether the follower has answered a request that was sent at `time` or later.
+    pub fn has_answered_since(&self, time: HostTime) -> bool {
+        self.acknowledgement.is_some() && self.answered_request_at >= time
     }
 
     /// Returns a lower bound on the time that the latest records have taken on the follower. Time in
@@ -137,7 +168,7 @@ impl Follower {
         self.seen_running.1 - self.seen_running.0
     }
 
-    pub fn is_fetching_content(&self) -> bool {
+    fn is_fetching_content(&self) -> bool {
         self.acknowledgement
             .as_ref()
             .is_some_and(|acknowledgement| acknowledgement.is_fetching_content)
@@ -147,16 +178,6 @@ impl Follower {
         self.acknowledgement.as_ref().is_some_and(|acknowledgement| acknowledgement.was_preempted)
     }
 
-    pub fn get_known_spare(&self) -> Option<(AgentId, bool)> {
-        self.acknowledgement.as_ref()?.known_spare
-    }
-
-    fn get_answered_request_time(&self) -> HostTime {
-        self.acknowledgement
-            .as_ref()
-            .map_or(HostTime(0), |acknowledgement| acknowledgement.lease.requested_at)
-    }
-
     /// Returns the end of the latest lease, unless it was requested before `clock_resumed_at`.
     pub fn get_usable_lease_expiry(&self, clock_resumed_at: HostTime) -> HostTime {
         (self.acknowledgement.as_ref().map(|acknowledgement| acknowledgement.lease))
@@ -164,60 +185,110 @@ impl Follower {
             .map_or(HostTime(0), |lease| self.lease_expiry.min(lease.requested_at + lease.duration))
     }
 
-    pub fn handle_acknowledgement(&mut self, now: HostTime, acknowledgement: Acknowledgement) {
+    /// Returns the time at which the follower has stalled, unless it makes progress. Time before
+    /// `observing_since` does not count.
+    pub fn get_stall_deadline(
+        &self,
+        execution: &Execution,
+        observing_since: HostTime,
+    ) -> Option<HostTime> {
+        if !self.is_answer_outstanding() {
+            return None;
+        }
+        let timeout = if self.is_fetching_content() { CONTENT_TIMEOUT } else { STALL_TIMEOUT };
+        let since = self.progressed_at.max(observing_since);
+        let next_step = self.get_executed_step().unwrap_or(self.verified_step).get_next();
+        match execution.find_step(next_step) {
+            _ if next_step > self.flushed_step => Some(since + timeout),
+            Some(local) => Some(since.max(local.finished_at) + timeout + local.duration),
+            // The limit for a step is known only once that step has finished here.
+            None => (next_step <= execution.get_executed_step()).then(|| since + timeout),
+        }
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: HostTime,
+        acknowledgement: Acknowledgement,
+        log: &RetainedLog,
+    ) {
         let LeaseTerm { requested_at, duration } = acknowledgement.lease;
-        let previous_request_time = self.get_answered_request_time();
         let previous_step = self.get_executed_step();
-        if requested_at < previous_request_time
-            || requested_at > self.latest_request_at
+        if requested_at < self.answered_request_at
+            || Some(requested_at) > self.latest_request_at
             || Some(acknowledgement.executed_step) < previous_step
-            || acknowledgement.executed_step > self.flushed_step
+            || acknowledgement.executed_step > log.get_end().step
         {
             return;
         }
         let has_run_steps = Some(acknowledgement.executed_step) > previous_step;
-        if duration > Duration::ZERO && (has_run_steps || requested_at > previous_request_time) {
+        if duration > Duration::ZERO && (has_run_steps || requested_at > self.answered_request_at) {
             self.lease_expiry =
                 self.lease_expiry.max(requested_at + duration.min(MAX_GRANT_DURATION));
             self.response_time.add_sample(now - requested_at);
             self.round_trip_time
                 .add_sample((now - requested_at).saturating_sub(acknowledgement.response_delay));
         }
-        let was_window_limited = self.log.is_window_limited();
-        let has_received_bytes = self.log.acknowledge_bytes(acknowledgement.received_offset);
+        self.answered_request_at = requested_at;
+        let was_window_limited = self.sender.is_window_limited();
+        let has_received_bytes =
+            self.sender.acknowledge_bytes(acknowledgement.received_offset, log);
         let has_fetched_content =
             self.is_fetching_content() && !acknowledgement.is_fetching_content;
+        let has_run_all = acknowledgement.executed_step >= self.flushed_step;
         // A host also receives the log for a process that has stopped, so only a backlog counts.
-        if has_run_steps || has_fetched_content || (has_received_bytes && was_window_limited) {
+        if has_run_steps
+            || has_run_all
+            || has_fetched_content
+            || (has_received_bytes && was_window_limited)
+        {
             self.progressed_at = now;
+        }
+        if has_run_steps {
+            self.stepped_at = now;
+            self.adapt_batch_interval(acknowledgement.response_delay);
         }
         if has_received_bytes || has_run_steps {
             self.probe_timer_started_at = now;
-            self.unanswered_probe_count = 0;
-        } else if acknowledgement.executed_step >= self.flushed_step {
+        }
+        if has_received_bytes || has_run_steps || has_run_all {
             self.unanswered_probe_count = 0;
         }
-        if has_received_bytes || self.is_fetching_content() || self.log.has_unacknowledged_bytes() {
+        if has_received_bytes
+            || self.is_fetching_content()
+            || self.sender.has_unacknowledged_bytes()
+        {
             self.seen_running = (now, now);
-        } else if acknowledgement.executed_step < self.flushed_step {
+        } else if !has_run_all {
             self.seen_running.1 = now;
         }
         if acknowledgement.has_gap {
-            self.log.rewind_stream(now, self.round_trip_time.mean + self.round_trip_time.deviation);
+            let round_trip_time = self.round_trip_time.mean + self.round_trip_time.deviation;
+            self.sender.rewind_stream(now, round_trip_time);
         }
         self.acknowledgement = Some(acknowledgement);
     }
 
+    /// Shortens the batches of a match that computes a lot, since a failover first waits for one.
+    fn adapt_batch_interval(&mut self, batch_duration: Duration) {
+        self.batch_interval = match batch_duration > MAX_BATCH_DURATION {
+            true => self.batch_interval / 2,
+            false => (self.batch_interval + SPARE_LAG / 16).min(SPARE_LAG),
+        };
+    }
+
     /// Compares the latest digests of the follower with the local ones, once the same step has run here.
-    pub fn verify_digests(&mut self, execution: &Execution) {
-        let Some(acknowledgement) =
-            self.acknowledgement.as_ref().filter(|_| self.drift_step.is_none())
-        else {
+    pub fn verify_digests(&mut self, execution: &Execution, log: &RetainedLog) {
+        let Some(acknowledgement) = self.acknowledgement.as_ref().filter(|acknowledgement| {
+            self.drift_step.is_none() && acknowledgement.executed_step >= self.verified_step
+        }) else {
             return;
         };
         let Some(local) = execution.find_step(acknowledgement.executed_step) else { return };
-        if local.digest == acknowledgement.digest {
-            self.verified_step = self.verified_step.max(local.step);
+        let log_digest = log.find_position(local.step).map(|position| position.digest);
+        if local.digest == acknowledgement.digest && log_digest == Some(acknowledgement.log_digest)
+        {
+            self.verified_step = local.step;
             self.is_confirmed = true;
         } else {
             let first_checked = (local.step.0 + 1).saturating_sub(RECENT_CHECK_COUNT as u64);
@@ -239,7 +310,10 @@ impl Follower {
         }
     }
 
-    fn get_probe_deadline(&self) -> HostTime {
+    fn get_probe_deadline(&self, pacing: Pacing) -> HostTime {
+        if pacing == Pacing::Batched {
+            return self.probe_timer_started_at + SPARE_LAG;
+        }
         let timeout =
             (self.response_time.mean + 4 * self.response_time.deviation).max(MIN_PROBE_TIMEOUT);
         let backed_off = (timeout * (1 << self.unanswered_probe_count.min(8)))
@@ -248,9 +322,35 @@ impl Follower {
     }
 
     fn is_answer_outstanding(&self) -> bool {
-        self.log.has_unacknowledged_bytes()
-            || self.get_executed_step() < Some(self.flushed_step)
-            || self.get_answered_request_time() < self.latest_request_at
+        self.latest_request_at.is_some_and(|requested_at| {
+            self.sender.has_unacknowledged_bytes()
+                || self.get_executed_step() < Some(self.flushed_step)
+                || self.answered_request_at < requested_at
+        })
+    }
+
+    /// Makes the records up to `leader.last_step` eligible for sending, if that is due.
+    fn flush_records<E>(&mut self, turn: &mut Turn<'_, E>, leader: &LeaderState<'_>) {
+        let should_flush = std::mem::take(&mut self.should_flush) || leader.needs_answer;
+        if leader.last_step <= self.flushed_step {
+            return;
+        }
+        let since = *self.unflushed_since.get_or_insert(turn.now);
+        let is_due = should_flush
+            || match leader.pacing {
+                Pacing::OnOutput => turn.is_due(since + MAX_FLUSH_DELAY),
+                // A batch leaves in a turn that the leader takes anyway, if there is one near its time.
+                Pacing::Batched => {
+                    turn.now - since >= self.batch_interval * 3 / 5
+                        || turn.is_due(since + self.batch_interval)
+                }
+                Pacing::Immediate => true,
+            };
+        if let Some(position) = leader.log.find_position(leader.last_step).filter(|_| is_due) {
+            self.sender.flush_bytes(position.offset);
+            self.flushed_step = position.step;
+            self.unflushed_since = None;
+        }
     }
 
     /// Sends the log bytes, probes and lease requests that are due.
@@ -258,67 +358,64 @@ impl Follower {
         &mut self,
         turn: &mut Turn<'_, E>,
         channel: Channel<'_>,
-        leader: &LeaderState,
+        leader: &LeaderState<'_>,
     ) {
         let now = turn.now;
         let was_outstanding = self.is_answer_outstanding();
-        let should_flush = std::mem::take(&mut self.should_flush) || leader.needs_lease;
-        if self
-            .unflushed_since
-            .is_some_and(|since| should_flush || turn.is_due(since + MAX_FLUSH_DELAY))
-        {
-            self.log.flush_records();
-            self.flushed_step = leader.submitted_step;
-            self.unflushed_since = None;
-        }
-        let is_probe = if was_outstanding {
-            self.get_probe_deadline() <= now
+        self.flush_records(turn, leader);
+        let is_probe_due = if was_outstanding {
+            self.get_probe_deadline(leader.pacing) <= now
         } else {
-            leader.needs_lease || self.latest_request_at + KEEPALIVE_INTERVAL <= now
+            self.progressed_at = now;
+            leader.needs_answer
+                || self.latest_request_at.is_none_or(|time| time + KEEPALIVE_INTERVAL <= now)
         };
-        if is_probe && was_outstanding {
+        let is_probe = std::mem::take(&mut self.should_probe) || is_probe_due;
+        if is_probe_due && was_outstanding {
             self.unanswered_probe_count += 1;
             // A silent follower gets only empty probes. Its answer then reports the gap.
             if self.unanswered_probe_count <= 2 {
-                self.log.rewind_stream(now, Duration::ZERO);
+                self.sender.rewind_stream(now, Duration::ZERO);
             }
         }
 
-        let duration =
-            (3 * self.round_trip_time.mean).clamp(MIN_LEASE_DURATION, MAX_LEASE_DURATION);
+        let duration = (3 * self.round_trip_time.mean).min(MAX_LEASE_DURATION);
         let mut append = Append {
-            offset: self.log.get_sent_offset(),
+            offset: self.sender.get_sent_offset(),
             fragment: &[],
-            is_probe: is_probe || self.log.is_window_limited(),
-            // A candidate that has drifted must not write its own artifacts as the committed ones.
-            committed_step: leader.committed_step.min(self.verified_step),
+            is_probe: is_probe || self.sender.is_window_limited(),
+            // A follower that has drifted must not write its own artifacts as the committed ones.
+            committed_step: match self.is_confirmed {
+                true => leader.committed_step.min(self.verified_step),
+                false => Step(0),
+            },
+            retained_step: leader.log.get_start().step,
+            role: leader.role,
             lease: LeaseTerm {
                 requested_at: now,
-                duration: duration.max(leader.inherited_lease_expiry - now),
+                duration: duration.max(leader.min_lease_duration),
             },
         };
         let mut has_sent = false;
-        while let Some((offset, fragment)) = self.log.take_fragment() {
-            channel.send_body(
-                turn.environment,
-                PeerBody::Append(Append { offset, fragment, ..append }),
-            );
+        while let Some((offset, fragment)) = self.sender.take_fragment(leader.log) {
+            let body = PeerBody::Append(Append { offset, fragment, ..append });
+            channel.send_body(turn.environment, body);
+            self.sent_byte_count += fragment.len() as u64;
             has_sent = true;
         }
         if is_probe && !has_sent {
-            append.offset = self.log.get_sent_offset();
+            append.offset = self.sender.get_sent_offset();
             channel.send_body(turn.environment, PeerBody::Append(append));
         }
         if is_probe || has_sent {
-            self.latest_request_at = now;
+            self.latest_request_at = Some(now);
             if is_probe || !was_outstanding {
                 self.probe_timer_started_at = now;
             }
         }
-        turn.wake_at(if self.is_answer_outstanding() {
-            self.get_probe_deadline()
-        } else {
-            self.latest_request_at + KEEPALIVE_INTERVAL
+        turn.wake_at(match self.is_answer_outstanding() {
+            true => self.get_probe_deadline(leader.pacing),
+            false => self.latest_request_at.unwrap_or(now) + KEEPALIVE_INTERVAL,
         });
     }
 }

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{Epoch, Step};
+use understudy_protocol::ids::Step;
 use understudy_protocol::peer::PeerBody;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 
 use super::environment::{Action, Completion, Environment, StartFailure};
+use super::role::RoleState;
 use super::sequencer::MAX_HELD_BYTES;
+use super::timeouts::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL};
 use super::turn::Turn;
 use super::{Replica, Role};
-use crate::detector::PeerHealth;
 
 /// The time in which a program must listen on all its ports.
 pub const LISTEN_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,16 +22,6 @@ const PROTECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The time for which the last updates of an ended program are repeated.
 const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The silence of its seeder after which a candidate reads the record.
-const SEEDER_TIMEOUT: Duration = Duration::from_millis(400);
-
-/// The bounds of the interval at which a replica without a peer reads the record. It grows with the silence.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The silence after which the first backup of a match assumes that its seeder will never claim.
-const ABANDONED_START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The number of characters of the failure of a process that enter the record.
 const MAX_FAILURE_LENGTH: usize = 500;
@@ -46,7 +37,7 @@ impl Replica {
 
     /// Fails a start that cannot succeed. Once the claim is sent, only its outcome decides.
     pub(super) fn check_start<E>(&mut self, turn: &mut Turn<'_, E>) {
-        if self.role != Role::Primary || self.epoch > Epoch(0) || self.arbiter.claim.is_some() {
+        if !matches!(self.role, RoleState::Starting) || self.arbiter.claim.is_some() {
             return;
         }
         let facts = &self.execution.facts;
@@ -59,14 +50,16 @@ impl Replica {
                 status: status.clone(),
                 console_tail: facts.outbound.annotate_console(facts.artifacts.get_console_tail()),
             }
-        } else if let Some(listening_at) = self.reconfiguration.get_decision_time() {
+        } else if let Some(listening_at) = self.stage.get_decision_time() {
             if !turn.is_due(listening_at + PROTECTION_TIMEOUT) {
                 return;
             }
-            match (self.arbiter.confirmed_at, &self.reconfiguration.candidate) {
+            let has_target = self.provisioning.transfer.is_some()
+                || self.spares.spares.iter().any(|spare| spare.is_replaying());
+            match (self.arbiter.confirmed_at, has_target) {
                 (None, _) => StartFailure::ArbiterUnavailable,
-                (_, None) => StartFailure::NoBackupHost,
-                (_, Some(_)) => return,
+                (_, false) => StartFailure::NoBackupHost,
+                (_, true) => return,
             }
         } else if !facts.unopened_ports.is_empty()
             && ((self.sequencer.files.get_program_start(self.epoch_started_at))
@@ -85,13 +78,13 @@ impl Replica {
 
     /// Saves the written files after an exit. After its commit, delivers the last updates and records the end.
     pub(super) fn advance_ending<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if self.epoch == Epoch(0) {
+        if self.role.get_peer().is_none() {
             return;
         }
         self.advance_abort(turn);
         let Some(status) = self.execution.facts.status.exit_status.clone() else { return };
         self.export_files_once(turn.environment);
-        if self.role != Role::Primary
+        if self.get_role() != Role::Primary
             || self.execution.facts.committed_step < self.execution.get_executed_step()
         {
             return;
@@ -103,7 +96,7 @@ impl Replica {
         let is_delivered = self.sessions.is_flushed()
             || turn.is_due(ending_since.max(self.epoch_started_at) + FINAL_DELIVERY_TIMEOUT);
         // Without a backup the last updates could not be sent. If they have been, none is needed.
-        if is_delivered && (self.sessions.is_flushed() || !self.reconfiguration.is_repairing()) {
+        if is_delivered && (self.sessions.is_flushed() || !self.stage.is_repairing()) {
             self.claim_end(turn, MatchOutcome::Ended(status));
         }
     }
@@ -116,7 +109,7 @@ impl Replica {
 
     /// Records the end that `request_abort` has asked for. It needs no other member and no step.
     fn advance_abort<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if !self.is_abort_requested || self.role == Role::Candidate {
+        if !self.is_abort_requested || self.get_role() == Role::Spare {
             return;
         }
         let exit_status = self.execution.facts.status.exit_status.clone();
@@ -127,7 +120,7 @@ impl Replica {
 
     /// Returns whether both members have the records of all steps that this one has run.
     fn are_executed_steps_final(&self) -> bool {
-        self.role != Role::Primary
+        self.get_role() != Role::Primary
             || self.execution.facts.committed_step >= self.execution.get_executed_step()
     }
 
@@ -139,8 +132,8 @@ impl Replica {
         let facts = &self.execution.facts;
         let is_final = self.are_executed_steps_final();
         let describe_loss = |failure| {
-            let (host, peer) = (&self.identity.host.name, self.peer.as_ref()?);
-            let peer_host = &peer.member.host.name;
+            let (host, peer) = (&self.identity.host.name, self.get_peer()?);
+            let peer_host = &peer.host.name;
             Some(format!(
                 "the replica on host {peer_host} is gone, and the process on host {host} failed: {failure:.MAX_FAILURE_LENGTH$}"
             ))
@@ -161,7 +154,7 @@ impl Replica {
             end: Some(end),
             ..current.clone()
         }));
-        self.dismiss_candidate(turn.environment);
+        self.cancel_transfer(turn.environment);
     }
 
     /// Completes a member of a match whose end is recorded.
@@ -173,60 +166,38 @@ impl Replica {
             }
             self.export_files_once(environment);
         }
-        self.dismiss_candidate(environment);
-        self.spare.drop_all_spares(environment);
         self.send_to_peer(environment, PeerBody::Dismissed);
         self.completion = Some(Completion::MatchOver);
     }
 
-    fn poll_record<E>(&mut self, turn: &mut Turn<'_, E>, silence: Duration) {
+    pub(super) fn poll_record<E>(&mut self, turn: &mut Turn<'_, E>, silence: Duration) {
         self.arbiter
             .require_read_within(turn, (silence / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
 
-    /// Lets a candidate whose seeder is silent find out whether it has been named. It never discards
-    /// itself on a timeout, since a claim that names it may still take effect.
-    pub(super) fn watch_seeder<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let Some(seeder) = self.peer.as_mut().filter(|_| self.role == Role::Candidate) else {
-            return;
-        };
-        if !seeder.is_gone
-            && turn.environment.get_health(seeder.member.host.agent) == PeerHealth::Alive
-            && !turn.is_due(seeder.heard_at + SEEDER_TIMEOUT)
-        {
-            return;
+    /// Frees the spares of a replica that has completed. Those of a member that has only retired serve its successor.
+    pub(super) fn release_spares(&mut self, environment: &mut impl Environment) {
+        let transfer = self.cancel_transfer(environment);
+        if self.completion != Some(Completion::Retired) && self.arbiter.claim.is_none() {
+            let sender = self.get_sender();
+            self.spares.dismiss_spares(environment, sender, |_| true);
+            transfer.inspect(|it| sender.send_body(environment, &it.target, PeerBody::Dismissed));
         }
-        let silence = turn.now - seeder.heard_at;
-        // The seeder answers with `Dismissed` if it has abandoned this attempt.
-        if let Some(upstream) = self.upstream.as_mut().filter(|_| seeder.is_notice_due(turn)) {
-            upstream.request_acknowledgement();
-        }
-        // Nothing is committed before epoch 1, so a start that is abandoned loses nothing.
-        let is_unrecorded =
-            self.arbiter.confirmed_at > Some(seeder.heard_at + ABANDONED_START_TIMEOUT);
-        if self.epoch == Epoch(0) && is_unrecorded {
-            self.completion = Some(Completion::Retired);
-        }
-        self.poll_record(turn, silence);
     }
 
     /// Runs a replica that has lost its process. It stays until a record omits it, so that it can
     /// record the loss of the match if the other member is gone too.
     pub(super) fn advance_without_process<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        self.spare.cancel_staging(turn.environment);
+        self.cancel_transfer(turn.environment);
         if self.arbiter.claim.is_some() {
             return;
         }
-        self.dismiss_candidate(turn.environment);
-        let Some(peer) = &mut self.peer else { return };
+        let Some(peer) = self.role.get_peer_mut() else { return self.watch_leaders(turn) };
         let (is_peer_gone, silence) = (peer.is_gone, turn.now - peer.heard_at);
         if peer.is_notice_due(turn) {
             self.send_to_peer(turn.environment, PeerBody::Gone);
             // Unlike `Gone`, this draws a refusal from a host that no longer has the other member.
             self.send_to_peer(turn.environment, PeerBody::Sealed);
-        }
-        if self.role == Role::Candidate {
-            return self.watch_seeder(turn);
         }
         self.poll_record(turn, silence);
         if is_peer_gone {

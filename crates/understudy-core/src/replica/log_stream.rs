@@ -10,8 +10,10 @@ use understudy_protocol::prefetch::prefetch_line;
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::time::HostTime;
 
-/// The bound on either buffer: several minutes of a match with 2,000 inputs/s, and more than the
-/// largest record. A leader abandons a candidate that passes it, and pauses for a backup long before;
+use super::retained_log::RetainedLog;
+
+/// The bound on the log that a follower lacks or has not run: several minutes of a match with 2,000 inputs/s, and more than the
+/// largest record. A leader abandons a spare that lacks more, and pauses for a backup long before;
 /// a follower drops further fragments.
 pub(super) const MAX_BUFFERED_BYTES: usize = 4 * MAX_RECORD_BYTES;
 
@@ -84,11 +86,10 @@ impl ByteQueue {
     }
 }
 
-/// The sending end. Offsets satisfy `acknowledged <= sent <= flushed <= end`.
-#[derive(Debug, Default)]
+/// The sending end, whose bytes are in the [`RetainedLog`]. Offsets satisfy
+/// `acknowledged <= sent <= flushed`.
+#[derive(Debug)]
 pub(super) struct LogSender {
-    /// The bytes from `acknowledged_offset` on.
-    pub queue: ByteQueue,
     acknowledged_offset: u64,
     sent_offset: u64,
     flushed_offset: u64,
@@ -96,17 +97,23 @@ pub(super) struct LogSender {
 }
 
 impl LogSender {
-    pub fn push_record(&mut self, record: &[u8]) {
-        self.queue.push_record(record);
+    /// Creates the sender for a follower that has the bytes before `offset`.
+    pub fn new(offset: u64) -> Self {
+        Self {
+            acknowledged_offset: offset,
+            sent_offset: offset,
+            flushed_offset: offset,
+            rewound_at: None,
+        }
     }
 
-    pub fn get_buffered_byte_count(&self) -> usize {
-        self.queue.get_bytes().len()
+    /// Makes the bytes before `offset` eligible for sending.
+    pub fn flush_bytes(&mut self, offset: u64) {
+        self.flushed_offset = self.flushed_offset.max(offset);
     }
 
-    /// Makes all pushed records eligible for sending.
-    pub fn flush_records(&mut self) {
-        self.flushed_offset = self.acknowledged_offset + self.get_buffered_byte_count() as u64;
+    pub fn get_acknowledged_offset(&self) -> u64 {
+        self.acknowledged_offset
     }
 
     pub fn get_sent_offset(&self) -> u64 {
@@ -123,23 +130,24 @@ impl LogSender {
     }
 
     /// Returns the next fragment to send, with its offset.
-    pub fn take_fragment(&mut self) -> Option<(u64, &[u8])> {
-        let limit = self.flushed_offset.min(self.acknowledged_offset + WINDOW_BYTES);
+    pub fn take_fragment<'a>(&mut self, log: &'a RetainedLog) -> Option<(u64, &'a [u8])> {
         let offset = self.sent_offset;
-        let length = (limit.saturating_sub(offset) as usize).min(MAX_LOG_FRAGMENT_BYTES);
-        self.sent_offset += length as u64;
-        let start = (offset - self.acknowledged_offset) as usize;
-        (length > 0).then(|| (offset, &self.queue.get_bytes()[start..start + length]))
+        let end = (self.flushed_offset.min(self.acknowledged_offset + WINDOW_BYTES))
+            .min(offset + MAX_LOG_FRAGMENT_BYTES as u64);
+        let fragment = log.get_bytes(offset..end.max(offset)).filter(|bytes| !bytes.is_empty())?;
+        self.sent_offset = end;
+        Some((offset, fragment))
     }
 
-    /// Frees the bytes before `received_offset`. Returns whether that is progress.
-    pub fn acknowledge_bytes(&mut self, received_offset: u64) -> bool {
+    /// Notes that the follower has the bytes before `received_offset`, which the other member may have
+    /// sent. Returns whether that is progress.
+    pub fn acknowledge_bytes(&mut self, received_offset: u64, log: &RetainedLog) -> bool {
         let is_progress =
-            self.acknowledged_offset < received_offset && received_offset <= self.flushed_offset;
+            self.acknowledged_offset < received_offset && received_offset <= log.get_end().offset;
         if is_progress {
-            self.queue.discard_bytes((received_offset - self.acknowledged_offset) as usize);
             self.acknowledged_offset = received_offset;
             self.sent_offset = self.sent_offset.max(received_offset);
+            self.flush_bytes(received_offset);
         }
         is_progress
     }
@@ -167,6 +175,11 @@ pub(super) struct LogReceiver {
 }
 
 impl LogReceiver {
+    /// Creates the receiver of a follower that has the bytes before `offset`.
+    pub fn new(offset: u64) -> Self {
+        Self { received_offset: offset, ..Self::default() }
+    }
+
     pub fn receive_fragment(&mut self, offset: u64, fragment: &[u8]) {
         self.announced_offset =
             self.announced_offset.max(offset.saturating_add(fragment.len() as u64));
@@ -203,6 +216,8 @@ impl LogReceiver {
 
 #[cfg(test)]
 mod tests {
+    use understudy_protocol::peer::LogPosition;
+
     use super::*;
 
     #[test]
@@ -212,13 +227,16 @@ mod tests {
             let records: Vec<Vec<u8>> = (0..40)
                 .map(|_| (0..random.usize(..9_000)).map(|_| random.u8(..)).collect())
                 .collect();
-            let (mut sender, mut receiver) = (LogSender::default(), LogReceiver::default());
-            records.iter().for_each(|record| sender.push_record(record));
-            sender.flush_records();
+            let start = LogPosition { offset: seed << 20, ..LogPosition::default() };
+            let (mut sender, mut receiver) =
+                (LogSender::new(start.offset), LogReceiver::new(start.offset));
+            let mut log = RetainedLog::new(start);
+            records.iter().for_each(|record| log.push_record(record));
+            sender.flush_bytes(log.get_end().offset);
             let (mut network, mut delivered) = (Vec::new(), Vec::new());
             for round in 0.. {
                 assert!(round < 10_000, "no progress with seed {seed}");
-                while let Some((offset, fragment)) = sender.take_fragment() {
+                while let Some((offset, fragment)) = sender.take_fragment(&log) {
                     network.extend(std::iter::repeat_n(
                         (offset, fragment.to_vec()),
                         random.usize(..3),
@@ -232,7 +250,7 @@ mod tests {
                     delivered.push(record.to_vec());
                     receiver.queue.discard_record();
                 }
-                sender.acknowledge_bytes(receiver.received_offset);
+                sender.acknowledge_bytes(receiver.received_offset, &log);
                 sender.rewind_stream(HostTime(round), Duration::ZERO);
                 if !sender.has_unacknowledged_bytes() {
                     break;
@@ -243,10 +261,10 @@ mod tests {
     }
 
     #[test]
-    fn ignores_an_acknowledgement_of_bytes_that_were_not_sent() {
-        let mut sender = LogSender::default();
-        sender.push_record(b"record");
-        assert!(!sender.acknowledge_bytes(3));
-        assert_eq!(sender.take_fragment(), None);
+    fn ignores_an_acknowledgement_of_bytes_beyond_the_log() {
+        let (mut sender, mut log) = (LogSender::new(0), RetainedLog::new(LogPosition::default()));
+        log.push_record(b"record");
+        assert!(!sender.acknowledge_bytes(log.get_end().offset + 1, &log));
+        assert_eq!(sender.take_fragment(&log), None);
     }
 }

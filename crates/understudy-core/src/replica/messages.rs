@@ -1,40 +1,21 @@
 //! Filters and dispatches peer messages.
 
-use understudy_protocol::ids::{Epoch, ReplicaId};
-use understudy_protocol::peer::{PeerBody, PeerMessage};
-use understudy_protocol::records::Member;
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::peer::{Configuration, PeerBody, PeerMessage};
+use understudy_protocol::records::MatchRecord;
 use understudy_protocol::time::HostTime;
 
-use super::environment::{Completion, Environment};
-use super::failure::ReplacementRequest;
-use super::{Replica, Role};
-
-/// The addressing of messages from this replica to another.
-#[derive(Clone, Copy)]
-pub(super) struct Channel<'a> {
-    pub sender: ReplicaId,
-    pub epoch: Epoch,
-    pub receiver: &'a Member,
-}
-
-impl Channel<'_> {
-    pub fn send_body(self, environment: &mut impl Environment, body: PeerBody<'_>) {
-        let message = PeerMessage {
-            sender: self.sender,
-            receiver: self.receiver.replica,
-            epoch: self.epoch,
-            body,
-        };
-        environment.send_message(&self.receiver.host, &message);
-    }
-}
+use super::Replica;
+use super::channel::Sender;
+use super::environment::Environment;
+use super::role::{ReplacementRequest, RoleState};
 
 /// Returns whether the sender of `body` waits for an answer. Refusals get none, so they cannot loop.
-fn expects_answer(body: &PeerBody<'_>) -> bool {
+pub(super) fn expects_answer(body: &PeerBody<'_>) -> bool {
     !matches!(body, PeerBody::Gone | PeerBody::Dismissed | PeerBody::LeaseReturned)
 }
 
-fn create_reply(
+pub(super) fn create_reply(
     message: &PeerMessage<'_>,
     epoch: Epoch,
     body: PeerBody<'static>,
@@ -54,61 +35,104 @@ impl Replica {
         now: HostTime,
         message: PeerMessage<'_>,
     ) -> Option<PeerMessage<'static>> {
-        let is_from_peer =
-            self.peer.as_ref().is_some_and(|peer| peer.member.replica == message.sender);
         if self.completion.is_some()
             || (self.process_failure.is_some() && expects_answer(&message.body))
         {
-            return answer_for_missing_replica(&message);
+            answer_for_missing_replica(&message)
+        } else if let RoleState::Spare(_) = self.role {
+            self.handle_leader_message(now, message)
+        } else if self.get_peer().is_some_and(|peer| peer.replica == message.sender) {
+            self.handle_peer_message(now, message)
+        } else {
+            self.handle_other_message(now, message)
         }
-        if is_from_peer {
-            return self.handle_peer_message(now, message);
-        }
-        if self.reconfiguration.get_candidate_id() == Some(message.sender) {
-            self.handle_candidate_message(now, message.body);
-            return None;
-        }
-        if message.body == PeerBody::LeaseReturned && self.predecessor == Some(message.sender) {
-            self.granted_lease_expiry = self.granted_lease_expiry.min(now);
-        }
-        // The sender was never claimed, or a record that this replica has won omits it.
-        expects_answer(&message.body)
-            .then(|| create_reply(&message, self.epoch, PeerBody::Dismissed))
     }
 
+    /// Handles a message to this member from a spare, or from a replica of another epoch.
+    fn handle_other_message(
+        &mut self,
+        now: HostTime,
+        message: PeerMessage<'_>,
+    ) -> Option<PeerMessage<'static>> {
+        let (sender, is_claiming) = (message.sender, self.arbiter.claim.is_some());
+        // A claimed candidate may have read the record first, and the claim will show its outcome.
+        if message.epoch > self.epoch && !is_claiming {
+            self.arbiter.request_read();
+        }
+        let is_transfer_target =
+            self.provisioning.transfer.as_ref().is_some_and(|it| it.target.replica == sender);
+        let is_stale = message.epoch < self.epoch;
+        let committed_step = self.execution.facts.committed_step;
+        let dismissal = create_reply(&message, self.epoch, PeerBody::Dismissed);
+        match (message.body, self.spares.find_by_replica(sender)) {
+            (PeerBody::Acknowledgement(acknowledgement), Some(spare)) => {
+                let progress = spare.get_progress_mut().filter(|_| !is_stale)?;
+                progress.handle_acknowledgement(now, acknowledgement, &self.log);
+            }
+            (PeerBody::Gone | PeerBody::Dismissed, Some(_)) if !is_claiming => {
+                self.spares.handle_gone(sender)
+            }
+            (PeerBody::Offer(mut offer), spare) if message.epoch <= self.epoch && !is_claiming => {
+                offer.is_attached &= !is_stale;
+                if spare.is_some() {
+                    self.spares.accept_offer(now, sender, &offer, &self.log, committed_step);
+                } else if is_transfer_target {
+                    // The reply of the transfer is on its way.
+                } else if self.epoch > Epoch(0) {
+                    self.provisioning.offer = Some((sender, offer));
+                } else {
+                    return Some(dismissal);
+                }
+            }
+            (PeerBody::LeaseReturned, _) => {
+                if matches!(&self.role, RoleState::Primary(state) if state.predecessor == Some(sender))
+                {
+                    self.granted_lease_expiry = self.granted_lease_expiry.min(now);
+                }
+            }
+            // A record that this replica knows omits the sender.
+            (body, None)
+                if is_stale && expects_answer(&body) && !matches!(body, PeerBody::Offer(_)) =>
+            {
+                return Some(dismissal);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Handles a message from the other member. Two replicas are members together in only one epoch.
     fn handle_peer_message(
         &mut self,
         now: HostTime,
         message: PeerMessage<'_>,
     ) -> Option<PeerMessage<'static>> {
-        // A seeder addresses its candidate in the next epoch only if its claim has won.
-        if self.role == Role::Candidate
-            && message.epoch == self.epoch.get_next()
-            && expects_answer(&message.body)
-        {
-            self.become_backup(now, message.epoch);
-        }
-        let peer = self.peer.as_mut()?;
+        let peer = self.role.get_peer_mut()?;
         if expects_answer(&message.body) {
             peer.heard_at = now;
         }
         match message.body {
-            PeerBody::Append(append) => self.handle_append(now, &append),
+            PeerBody::Append(append) => {
+                if let (RoleState::Backup(state), false) = (&mut self.role, self.stage.is_sealed())
+                {
+                    let expiry = state.replay.handle_append(now, &mut state.upstream, &append);
+                    self.granted_lease_expiry = self.granted_lease_expiry.max(expiry);
+                }
+            }
             PeerBody::Acknowledgement(acknowledgement) => {
-                self.backup.as_mut()?.handle_acknowledgement(now, acknowledgement);
+                let progress = self.role.get_backup_progress_mut()?;
+                progress.handle_acknowledgement(now, acknowledgement, &self.log);
             }
-            PeerBody::Spare(location) if self.role == Role::Backup => {
-                self.spare.location = location
+            PeerBody::Configuration(configuration) => {
+                self.handle_configuration(now, *configuration)
             }
-            PeerBody::Spare(_) => {}
             PeerBody::ReplaceMe { target_host, is_stalled } => {
                 let target_host = target_host.map(str::to_owned);
                 peer.replacement_request =
                     Some(ReplacementRequest { received_at: now, target_host, is_stalled });
             }
-            PeerBody::Dismissed if self.role == Role::Candidate => {
-                self.completion = Some(Completion::Retired)
-            }
+            // It refused this replica as a spare of an earlier epoch, before it needed it again.
+            PeerBody::Dismissed if message.epoch < self.epoch => {}
             PeerBody::Sealed | PeerBody::Dismissed => {
                 peer.sealed_at.get_or_insert(now);
                 if message.body == PeerBody::Dismissed {
@@ -116,34 +140,62 @@ impl Replica {
                 }
                 // A lease also stands for the leases of earlier primaries, until those have expired.
                 let can_return_lease =
-                    self.role == Role::Primary && self.granted_lease_expiry <= now;
+                    matches!(self.role, RoleState::Primary(_)) && self.granted_lease_expiry <= now;
                 return can_return_lease
                     .then(|| create_reply(&message, self.epoch, PeerBody::LeaseReturned));
             }
             PeerBody::LeaseReturned => {
-                if self.sealed_step.is_some() {
+                if self.stage.is_sealed() {
                     self.granted_lease_expiry = self.granted_lease_expiry.min(now);
                 }
             }
             PeerBody::Gone => peer.is_gone = true,
             PeerBody::Report(report) => self.inherited_report = Some(*report),
+            // These were sent while the backup was a spare.
+            PeerBody::Follow(_) | PeerBody::Offer(_) => {}
         }
         None
     }
 
-    pub(super) fn send_to_peer(&self, environment: &mut impl Environment, body: PeerBody<'_>) {
-        if let Some(peer) = &self.peer {
-            self.send_to_member(environment, &peer.member, body);
+    fn handle_configuration(&mut self, now: HostTime, configuration: Configuration) {
+        let RoleState::Backup(state) = &mut self.role else { return };
+        state.upstream.is_answer_due = true;
+        if configuration.version <= state.configuration_version || self.arbiter.claim.is_some() {
+            return;
         }
+        state.configuration_version = configuration.version;
+        state.spare = configuration.spare;
+        if !self.stage.is_stable() {
+            if !self.stage.is_sealed() && self.provisioning.transfer.is_none() {
+                let replica = state.spare.as_ref().and_then(|spare| spare.replica);
+                self.spares
+                    .spares
+                    .retain(|spare| replica.is_none() || spare.get_replica() == replica);
+            }
+            state.spare.iter().for_each(|location| self.spares.add_location(now, location));
+        }
+        self.arbiter.current.get_or_insert_with(|| {
+            let record = MatchRecord {
+                descriptor: self.descriptor.clone(),
+                epoch: self.epoch,
+                primary: state.primary.member.clone(),
+                backup: self.identity.clone(),
+                cause: configuration.cause,
+                drift_count: configuration.drift_count,
+                preemption_count: configuration.preemption_count,
+                end: None,
+            };
+            (Box::new(record), configuration.revision)
+        });
     }
 
-    pub(super) fn send_to_member(
-        &self,
-        environment: &mut impl Environment,
-        receiver: &Member,
-        body: PeerBody<'_>,
-    ) {
-        Channel { sender: self.identity.replica, epoch: self.epoch, receiver }
-            .send_body(environment, body);
+    pub(super) fn get_sender(&self) -> Sender {
+        Sender { replica: self.identity.replica, epoch: self.epoch }
+    }
+
+    pub(super) fn send_to_peer(&self, environment: &mut impl Environment, body: PeerBody<'_>) {
+        if let Some(peer) = self.get_peer() {
+            self.get_sender().send_body(environment, peer, body);
+        }
     }
 }

@@ -8,6 +8,7 @@
 
 mod arbitration;
 mod artifacts;
+mod channel;
 mod commit;
 mod console_quota;
 mod environment;
@@ -18,14 +19,20 @@ mod follower;
 mod lifecycle;
 mod log_stream;
 mod messages;
+mod migration;
 mod outbound;
+mod provisioning;
 mod reconfiguration;
 mod replay;
-mod seeding;
+mod retained_log;
+mod role;
 mod sequencer;
 mod signals;
 mod spare;
+mod standby;
 mod tick_phase;
+mod timeouts;
+mod transfer;
 mod trimming;
 mod turn;
 
@@ -33,55 +40,52 @@ use std::time::Duration;
 
 use understudy_protocol::codec::{DecodeError, decode_value};
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+use understudy_protocol::peer::{LogPosition, SpareLocation};
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{
     HostIdentity, MatchDescriptor, MatchRecord, MatchStatus, Member, ReconfigurationReport,
 };
 use understudy_protocol::sink::UdpPath;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::ClusterKey;
 
 use self::arbitration::ArbiterAccess;
 pub use self::environment::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Prerequisites, ReplicaEvent,
-    SeedingProgress, StartFailure,
+    StartFailure, TransferKind, TransferProgress, TransferRequest,
 };
 use self::execution::{Execution, MatchFacts};
-use self::failure::Peer;
-pub use self::failure::Verdict;
-use self::follower::Follower;
+use self::follower::FollowerProgress;
 pub use self::lifecycle::LISTEN_TIMEOUT;
 pub use self::messages::answer_for_missing_replica;
-use self::reconfiguration::Reconfiguration;
-use self::replay::Upstream;
-use self::seeding::Seed;
-pub use self::seeding::{COMPETING_SEEDING_TIMEOUT, SEEDING_IDLE_TIMEOUT};
+use self::migration::{MigrationPlan, MigrationRequest};
+use self::provisioning::Provisioning;
+use self::reconfiguration::{Stage, UnfinishedReport};
+use self::retained_log::RetainedLog;
+pub use self::role::Role;
+use self::role::{RoleState, SpareState, Upstream};
 use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
 pub use self::signals::{MAX_SIGNAL_COUNT, SIGNAL_RETENTION, SignalCommand, SignalState};
-use self::spare::SpareState;
-pub use self::spare::{FORMER_HOST_LIFETIME, MAX_REFRESH_INTERVAL};
+use self::spare::{MAX_SPARE_COUNT, SpareSet};
 pub use self::tick_phase::TickPhase;
+pub(crate) use self::timeouts::MAX_REFRESH_INTERVAL;
+pub use self::timeouts::TRANSFER_PROGRESS_INTERVAL;
+use self::timeouts::compute_base_lease_duration;
+use self::transfer::ReplicaSnapshot;
 use self::turn::Turn;
 use crate::clock::MatchClock;
 use crate::session::{PlayerSessions, SessionError};
 
-/// A call of `advance_state` that is this late means that the local host was paused.
-const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
+/// The length of the result of [`Replica::list_watched_hosts`].
+pub const WATCHED_HOST_COUNT: usize = MAX_SPARE_COUNT + 2;
 
-/// The bound on the epoch of a seed: half of what the 40 bits in a player packet can count.
-const MAX_SEED_EPOCH: Epoch = Epoch(1 << 39);
+/// The bound on the epoch of a snapshot: half of what the 40 bits in a player packet can count.
+const MAX_SNAPSHOT_EPOCH: Epoch = Epoch(1 << 39);
 
-/// The part that a replica plays in its epoch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    /// Appends to the log and sends to the players.
-    Primary,
-    /// Runs the log of the primary and verifies its outputs.
-    Backup,
-    /// Runs the log of its seeder, and is not known to be a member.
-    Candidate,
-}
+/// No real log reaches this length, and sums of smaller offsets cannot overflow.
+const MAX_SNAPSHOT_LOG_OFFSET: u64 = 1 << 62;
 
 /// The facts about the local host that a new replica needs.
 pub struct ReplicaContext<'a> {
@@ -89,6 +93,8 @@ pub struct ReplicaContext<'a> {
     pub host: &'a HostIdentity,
     /// The key from which the keys of the players derive.
     pub cluster_key: &'a ClusterKey,
+    /// The failure timeout of a quiet pair of hosts, which the leases follow.
+    pub failure_timeout: Duration,
     /// A unique seed for identifiers and jitter.
     pub random_seed: u64,
 }
@@ -103,11 +109,13 @@ pub struct StartRequest {
     pub seed: [u8; 32],
     /// The name of the host of the first backup, unless placement chooses it.
     pub backup_host: Option<String>,
+    /// What the spare holds.
+    pub spare_mode: SpareMode,
 }
 
-/// The reason why a seed is unusable.
+/// The reason why the state in a snapshot is unusable.
 #[derive(Debug, thiserror::Error)]
-pub enum SeedError {
+pub enum SnapshotStateError {
     /// The state is malformed.
     #[error(transparent)]
     Decode(#[from] DecodeError),
@@ -115,51 +123,43 @@ pub enum SeedError {
     #[error(transparent)]
     Session(#[from] SessionError),
     /// The values contradict each other or are out of range.
-    #[error("the epoch, the steps or the held output of the seed are out of range")]
+    #[error("the epoch, the steps or the held output of the snapshot are out of range")]
     Inconsistent,
-}
-
-/// A request that the other member replace this one.
-#[derive(Debug)]
-struct Migration {
-    target_host: Option<String>,
 }
 
 /// One copy of a match.
 pub struct Replica {
     descriptor: MatchDescriptor,
     identity: Member,
-    role: Role,
+    role: RoleState,
     epoch: Epoch,
     epoch_started_at: HostTime,
     random: fastrand::Rng,
 
     execution: Execution,
+    log: RetainedLog,
     sessions: PlayerSessions,
     clock: MatchClock,
     sequencer: Sequencer,
     committed_at: HostTime,
 
-    /// Absent only on the primary of epoch 0.
-    peer: Option<Peer>,
-    /// Present on a primary that has a peer.
-    backup: Option<Follower>,
-    /// Present unless this replica is the primary.
-    upstream: Option<Upstream>,
+    base_lease_duration: Duration,
     /// This replica sends nothing to players before this time, unless the lease is returned.
     granted_lease_expiry: HostTime,
     /// The end of the latest known pause of the host's clock. No earlier lease is used.
     clock_resumed_at: HostTime,
-    /// The primary that this replica has replaced, which can return its lease.
-    predecessor: Option<ReplicaId>,
 
-    reconfiguration: Reconfiguration,
-    /// Once the epoch is sealed, the step that the candidate must confirm.
-    sealed_step: Option<Step>,
+    stage: Stage,
+    unfinished_report: Option<Box<UnfinishedReport>>,
     arbiter: ArbiterAccess,
-    spare: SpareState,
+    /// Empty on a backup whose stage is stable, and on a spare.
+    spares: SpareSet,
+    provisioning: Provisioning,
+    /// Whether replay costs more than page staging would, for `SpareMode::Auto`.
+    prefers_pages: bool,
     initial_backup_host: Option<String>,
-    migration: Option<Migration>,
+    migration_request: Option<MigrationRequest>,
+    migration_plan: Option<MigrationPlan>,
     /// The latest preempted step that the backup did not receive in its snapshot.
     preempted_step: Option<Step>,
     drift_backoff: Duration,
@@ -186,32 +186,61 @@ impl Replica {
         context: &ReplicaContext<'_>,
         request: StartRequest,
     ) -> Self {
-        let facts = MatchFacts::new(request.program, request.descriptor.is_recorded);
+        let facts =
+            MatchFacts::new(request.program, request.spare_mode, request.descriptor.is_recorded);
+        let id = ReplicaId(context.random_seed);
         let mut replica =
-            Self::new(now, context, request.descriptor, ReplicaId(context.random_seed), facts);
+            Self::from_facts(now, context, request.descriptor, id, facts, LogPosition::default());
         replica.clock = MatchClock::new(now, wall_time);
         replica.sequencer.start_seed = Some(request.seed);
         replica.initial_backup_host = request.backup_host;
         replica
     }
 
-    /// Creates a candidate from the `state` of [`Action::SendSnapshot`]. Its process holds the snapshot.
-    pub fn from_seed(
+    /// Creates a spare from the `state` of [`Action::SendSnapshot`]. Its process holds the snapshot.
+    pub fn from_snapshot(
         now: HostTime,
         context: &ReplicaContext<'_>,
         state: &[u8],
-    ) -> Result<Self, SeedError> {
-        let seed: Seed<'_, MatchFacts> = decode_value(state)?;
-        if seed.epoch > MAX_SEED_EPOCH || !seed.facts.is_consistent() {
-            return Err(SeedError::Inconsistent);
+    ) -> Result<Self, SnapshotStateError> {
+        let ReplicaSnapshot {
+            descriptor,
+            epoch,
+            sender,
+            other_member,
+            replica,
+            position,
+            facts,
+            sessions,
+        } = decode_value::<ReplicaSnapshot<'_, MatchFacts>>(state)?;
+        if epoch > MAX_SNAPSHOT_EPOCH
+            || !facts.is_consistent()
+            || position.step != facts.status.step
+            || position.offset > MAX_SNAPSHOT_LOG_OFFSET
+        {
+            return Err(SnapshotStateError::Inconsistent);
         }
-        let mut replica = Self::new(now, context, seed.descriptor, seed.candidate, seed.facts);
-        replica.sessions.restore_state(seed.sessions, replica.execution.get_executed_step())?;
-        replica.role = Role::Candidate;
-        replica.epoch = seed.epoch;
-        replica.peer = Some(Peer::new(now, seed.seeder));
-        replica.upstream = Some(Upstream::default());
+        let mut replica = Self::from_facts(now, context, descriptor, replica, facts, position);
+        replica.sessions.restore_state(sessions, position.step)?;
+        let mut state = SpareState::new(now, position, [sender].into_iter().chain(other_member));
+        state.leaders[0].upstream = Some(Upstream::new(now));
+        replica.role = RoleState::Spare(state);
+        replica.epoch = epoch;
         Ok(replica)
+    }
+
+    fn from_facts(
+        now: HostTime,
+        context: &ReplicaContext<'_>,
+        descriptor: MatchDescriptor,
+        id: ReplicaId,
+        facts: MatchFacts,
+        position: LogPosition,
+    ) -> Self {
+        let keys = context.cluster_key.derive_match_keys(descriptor.id);
+        let sessions = PlayerSessions::new(&keys, &descriptor);
+        let execution = Execution::new(now, facts, descriptor.is_recorded);
+        Self::new(now, context, descriptor, id, execution, sessions, RetainedLog::new(position))
     }
 
     fn new(
@@ -219,35 +248,35 @@ impl Replica {
         context: &ReplicaContext<'_>,
         descriptor: MatchDescriptor,
         id: ReplicaId,
-        facts: MatchFacts,
+        execution: Execution,
+        sessions: PlayerSessions,
+        log: RetainedLog,
     ) -> Self {
         Self {
             identity: Member { replica: id, host: context.host.clone() },
-            role: Role::Primary,
+            role: RoleState::Starting,
             epoch: Epoch(0),
             epoch_started_at: now,
             random: fastrand::Rng::with_seed(context.random_seed),
-            clock: MatchClock::resume_from_header(now, facts.header),
-            sequencer: Sequencer::new(now, &facts.program.ports),
-            execution: Execution::new(now, facts, descriptor.is_recorded),
-            sessions: PlayerSessions::new(
-                &context.cluster_key.derive_match_keys(descriptor.id),
-                &descriptor,
-            ),
+            clock: MatchClock::resume_from_header(now, execution.facts.header),
+            sequencer: Sequencer::new(now, &execution.facts.program.ports),
+            execution,
+            log,
+            sessions,
             descriptor,
             committed_at: now,
-            peer: None,
-            backup: None,
-            upstream: None,
+            base_lease_duration: compute_base_lease_duration(context.failure_timeout),
             granted_lease_expiry: HostTime(0),
             clock_resumed_at: HostTime(0),
-            predecessor: None,
-            reconfiguration: Reconfiguration::default(),
-            sealed_step: None,
+            stage: Stage::Stable,
+            unfinished_report: None,
             arbiter: ArbiterAccess::default(),
-            spare: SpareState::default(),
+            spares: SpareSet::default(),
+            provisioning: Provisioning::default(),
+            prefers_pages: false,
             initial_backup_host: None,
-            migration: None,
+            migration_request: None,
+            migration_plan: None,
             preempted_step: None,
             drift_backoff: Duration::ZERO,
             inherited_report: None,
@@ -268,11 +297,9 @@ impl Replica {
     pub fn prefetch_buffers(&self) {
         self.execution.prefetch_buffers();
         self.sessions.prefetch_tables();
-        if let Some(backup) = &self.backup {
-            backup.log.queue.prefetch_tail();
-        }
-        if let Some(upstream) = &self.upstream {
-            upstream.log.queue.prefetch_tail();
+        self.log.prefetch_tail();
+        if let Some(replay) = self.role.get_replay() {
+            replay.receiver.queue.prefetch_tail();
         }
     }
 
@@ -302,9 +329,8 @@ impl Replica {
             Err(error) => return self.fail_process(format!("invalid step output: {error}")),
         };
         let status = &self.execution.facts.status;
-        let is_replayed = self.sealed_step.is_none_or(|sealed_step| status.step <= sealed_step);
-        if let Some(upstream) = self.upstream.as_mut().filter(|_| is_replayed) {
-            upstream.was_preempted |= status.was_preempted;
+        if let Some(replay) = self.role.get_replay_mut() {
+            replay.was_preempted |= status.was_preempted;
             return;
         }
         if status.was_preempted {
@@ -314,10 +340,10 @@ impl Replica {
         self.sequencer.record_step_result(&summary, status);
         self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
-            self.backup
-                .iter_mut()
-                .chain(self.reconfiguration.get_follower_mut())
-                .for_each(Follower::request_flush);
+            self.role
+                .get_backup_progress_mut()
+                .into_iter()
+                .for_each(FollowerProgress::request_flush);
         }
     }
 
@@ -326,29 +352,25 @@ impl Replica {
         match event {
             ReplicaEvent::ArbiterReply(reply) => self.arbiter.reply = Some(reply),
             ReplicaEvent::FileResolved(result) => self.sequencer.files.handle_result(now, result),
-            ReplicaEvent::ContentFetched { is_present } => {
-                self.record_content_fetch(is_present);
-                self.handle_content_fetched(now, is_present)
+            ReplicaEvent::ContentFetched { hash, is_present } => {
+                self.handle_content_fetched(now, hash, is_present)
             }
-            ReplicaEvent::Seeding(candidate, progress) => {
-                self.handle_seeding_progress(now, candidate, progress)
-            }
-            ReplicaEvent::SpareStaged { agent, byte_count } => {
-                self.handle_spare_staged(now, agent, byte_count)
+            ReplicaEvent::Transfer(replica, progress) => {
+                self.handle_transfer_progress(now, replica, progress)
             }
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
             ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
             ReplicaEvent::RequestMigration(target_host) => {
-                self.migration = Some(Migration { target_host })
+                self.migration_request = Some(MigrationRequest { target_host })
             }
-            ReplicaEvent::VerifyRecord => self.arbiter.request_read(),
-            ReplicaEvent::CancelMigration => self.migration = None,
+            ReplicaEvent::VerifyRecord => self.request_record(),
+            ReplicaEvent::CancelMigration => self.migration_request = None,
         }
     }
 
     fn fail_process(&mut self, reason: String) {
         if self.process_failure.is_none() {
-            tracing::error!(name = self.descriptor.name, epoch = %self.epoch, role = ?self.role, reason, "match process failed");
+            tracing::error!(name = self.descriptor.name, epoch = %self.epoch, role = ?self.get_role(), reason, "match process failed");
             self.process_failure = Some(reason);
         }
     }
@@ -359,25 +381,28 @@ impl Replica {
         now: HostTime,
         environment: &mut impl Environment,
     ) -> Option<HostTime> {
-        if self.next_deadline.is_some_and(|deadline| now - deadline > LOCAL_PAUSE_THRESHOLD) {
+        // A call that is later than a lease lasts means that the local host was paused.
+        if self.next_deadline.is_some_and(|deadline| now - deadline > self.base_lease_duration) {
             self.observing_since = now;
+            if let RoleState::Primary(state) = &mut self.role {
+                state.resumed_at = now;
+                state.progress.request_answer();
+            }
         }
         let turn = &mut Turn { now, environment, next_deadline: None };
         if self.completion.is_none() {
             self.process_arbiter_reply(turn);
             self.check_start(turn);
         }
-        if self.completion.is_some() {
-            if self.arbiter.claim.is_none() {
-                self.dismiss_candidate(turn.environment);
-            }
-            return None;
-        }
-        if self.process_failure.is_none() {
+        if self.completion.is_none() && self.process_failure.is_none() {
             self.advance_with_process(turn);
         }
-        if self.process_failure.is_some() {
+        if self.completion.is_none() && self.process_failure.is_some() {
             self.advance_without_process(turn);
+        }
+        if self.completion.is_some() {
+            self.release_spares(turn.environment);
+            return None;
         }
         self.send_arbiter_request(turn);
         self.trim_queues(now);
@@ -387,9 +412,9 @@ impl Replica {
 
     /// Each stage may enable the later ones, so one pass suffices.
     fn advance_with_process<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        self.verify_followers(turn.environment);
+        self.verify_backup(turn.environment);
         self.commit_steps(turn);
-        self.watch_seeder(turn);
+        self.watch_leaders(turn);
         self.advance_reconfiguration(turn);
         self.advance_ending(turn);
         self.enforce_listen_timeout(turn);
@@ -398,14 +423,12 @@ impl Replica {
         if let Err(error) = self.replay_records(turn) {
             return self.fail_process(format!("invalid log record: {error}"));
         }
-        self.send_acknowledgement(turn);
+        self.send_acknowledgements(turn);
         self.notify_peer(turn);
-        self.maintain_spare(turn);
-        self.send_log(turn, needs_lease);
-        if self.role == Role::Primary
-            && self.epoch > Epoch(0)
-            && std::mem::take(&mut self.is_status_stale)
-        {
+        self.send_to_backup(turn, needs_lease);
+        self.send_to_spares(turn);
+        self.trim_log(turn.now);
+        if matches!(self.role, RoleState::Primary(_)) && std::mem::take(&mut self.is_status_stale) {
             turn.environment.perform_action(Action::PublishStatus);
         }
         if let Some(deadline) = self.sessions.get_next_deadline() {
@@ -433,14 +456,14 @@ impl Replica {
         &self.execution.facts.program
     }
 
-    /// Returns the other member, or the seeder of a candidate.
+    /// Returns the other member.
     pub fn get_peer(&self) -> Option<&Member> {
-        self.peer.as_ref().map(|peer| &peer.member)
+        self.role.get_peer().map(|peer| &peer.member)
     }
 
     /// Returns the current role.
     pub fn get_role(&self) -> Role {
-        self.role
+        self.role.get_role()
     }
 
     /// Returns the latest epoch that this replica takes part in.
@@ -468,7 +491,7 @@ impl Replica {
         self.sessions.get_player_count()
     }
 
-    /// Returns the latest record of this match that the replica has read or written.
+    /// Returns the latest record of this match that the replica knows.
     pub fn get_record(&self) -> Option<&MatchRecord> {
         self.arbiter.get_current_record()
     }
@@ -485,29 +508,55 @@ impl Replica {
 
     /// Returns whether this replica is a member, and has not decided to replace the other.
     pub fn is_protected(&self) -> bool {
-        self.role != Role::Candidate
-            && self.epoch > Epoch(0)
+        self.role.get_peer().is_some()
             && self.process_failure.is_none()
-            && self.reconfiguration.get_decision_time().is_none()
+            && self.stage.get_decision_time().is_none()
             && !self.is_fenced()
     }
 
-    /// Returns whether this primary has a staged spare that its backup knows of, or no host for one.
-    pub fn is_staging_settled(&self) -> bool {
-        let known_spare = self.backup.as_ref().and_then(Follower::get_known_spare);
-        self.spare.is_unplaceable || known_spare.is_some_and(|(_, is_staged)| is_staged)
+    /// Returns whether this primary has a ready spare that its backup knows of, or no host for one.
+    pub fn is_spare_settled(&self) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        let is_ready = self.provisioning.published_spare.as_ref().is_some_and(|it| it.is_ready);
+        (is_ready || self.provisioning.is_unplaceable)
+            && state.is_configuration_acknowledged()
+            && !self.can_separate_racks()
+    }
+
+    /// Returns whether this member acknowledges and commits nothing more in its epoch.
+    pub fn has_sealed_epoch(&self) -> bool {
+        self.stage.is_sealed()
+    }
+
+    /// Returns the spare that this member would use in a failover.
+    pub fn get_spare(&self) -> Option<&SpareLocation> {
+        match &self.role {
+            RoleState::Backup(state) => state.spare.as_ref(),
+            _ => self.provisioning.published_spare.as_ref(),
+        }
+    }
+
+    /// Returns the hosts whose health this replica asks for.
+    pub fn list_watched_hosts(&self) -> [Option<&HostIdentity>; WATCHED_HOST_COUNT] {
+        let mut spare_hosts = self.spares.spares.iter().map(|spare| &spare.host);
+        let transfer = self.provisioning.transfer.as_ref();
+        std::array::from_fn(|index| match index {
+            0 => self.get_peer().or_else(|| self.role.find_leader()).map(|member| &member.host),
+            1 => transfer.map(|transfer| &transfer.target.host),
+            2 => spare_hosts.next().or_else(|| self.get_spare().map(|spare| &spare.host)),
+            _ => spare_hosts.next(),
+        })
     }
 
     /// Returns the advisory status of the match. Its history has only the report of the predecessor.
     pub fn get_status(&self) -> MatchStatus {
-        let staged_spare = self.spare.get_ready_spare();
         MatchStatus {
             id: self.descriptor.id,
             epoch: self.epoch,
-            spare_host: staged_spare.map(|spare| spare.host.name.clone()),
+            spare_host: self.get_spare().filter(|it| it.is_ready).map(|it| it.host.name.clone()),
             memory_drift_step: self
-                .backup
-                .as_ref()
+                .role
+                .get_backup_progress()
                 .and_then(|backup| backup.memory_drift_step)
                 .map(|step| step.0),
             unsupported_features: self

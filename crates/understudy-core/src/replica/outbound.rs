@@ -57,7 +57,7 @@ impl Replica {
         self.has_listened()
             || !self.descriptor.destinations.is_empty()
                 && (self.execution.facts.outbound.has_needed_gateway
-                    || self.reconfiguration.is_in_progress()
+                    || !self.stage.is_stable()
                     || self.execution.is_idle()
                         && turn.is_due(self.epoch_started_at + EARLY_PROTECTION_DELAY))
     }
@@ -77,7 +77,7 @@ impl Replica {
         if self.descriptor.destinations.is_empty() || self.sessions.has_gateway() {
             return None;
         }
-        let can_admit = self.role == Role::Primary
+        let can_admit = self.get_role() == Role::Primary
             && self.is_protected()
             && self.execution.facts.status.exit_status.is_none();
         self.sessions.get_route().filter(|route| can_admit && route.epoch == self.epoch)

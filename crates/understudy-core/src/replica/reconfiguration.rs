@@ -1,105 +1,99 @@
-//! The one procedure that changes the members of a match: seed, seal, claim, resume.
+//! The one procedure that changes the members of a match: a spare catches up, and then the member
+//! seals its epoch, claims the next one and resumes.
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{AgentId, Epoch, ReplicaId, Step};
-use understudy_protocol::peer::PeerBody;
+use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+use understudy_protocol::peer::{PeerBody, TransferCost};
 use understudy_protocol::records::{
     MatchRecord, Member, ReconfigurationCause, ReconfigurationReport,
 };
 use understudy_protocol::time::HostTime;
 
+use super::Replica;
 use super::environment::{Action, Environment};
-use super::failure::{Peer, Verdict};
-use super::follower::Follower;
-use super::seeding::{Candidate, Phase};
+use super::failure::ReplacementReason;
+use super::provisioning::Provisioning;
+use super::role::{Peer, PrimaryState, RoleState};
+use super::spare::{Holding, Spare};
+use super::timeouts::{MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, SPARE_REPLACEMENT_DELAY};
 use super::turn::Turn;
-use super::{Replica, Role};
 use crate::authority::CommittedStep;
 
-/// The times of one reconfiguration.
+/// The cause and the times of one reconfiguration.
 #[derive(Debug, Clone, Copy)]
-struct Timeline {
+pub(super) struct Timeline {
     cause: ReconfigurationCause,
+    /// The last message of a lost member, or else `noticed_at`.
     started_at: HostTime,
+    noticed_at: HostTime,
     decided_at: Option<HostTime>,
-    confirmed_at: HostTime,
+    /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
+    min_snapshot_step: Option<Step>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Stage {
+    Stable,
+    /// The other member is suspected, or is to be replaced, and a spare gets what it lacks.
+    CatchingUp(Timeline),
+    /// This replica acknowledges and commits nothing more in its epoch. A spare must confirm `step`.
+    Sealed {
+        timeline: Timeline,
+        step: Step,
+    },
+    /// The claim that names `backup` has been sent. Only its outcome ends this stage.
+    Claiming {
+        timeline: Timeline,
+        step: Step,
+        backup: ReplicaId,
+        confirmed_at: HostTime,
+    },
+}
+
+impl Stage {
+    fn get_timeline(&self) -> Option<&Timeline> {
+        match self {
+            Self::Stable => None,
+            Self::CatchingUp(timeline)
+            | Self::Sealed { timeline, .. }
+            | Self::Claiming { timeline, .. } => Some(timeline),
+        }
+    }
+
+    pub fn is_stable(&self) -> bool {
+        matches!(self, Self::Stable)
+    }
+
+    /// Returns whether the other member must be replaced. A migration keeps it, and may never get its spare.
+    pub fn is_repairing(&self) -> bool {
+        self.get_timeline()
+            .is_some_and(|timeline| timeline.cause != ReconfigurationCause::Migration)
+    }
+
+    pub fn get_decision_time(&self) -> Option<HostTime> {
+        self.get_timeline()?.decided_at
+    }
+
+    pub fn get_sealed_step(&self) -> Option<Step> {
+        match self {
+            Self::Sealed { step, .. } | Self::Claiming { step, .. } => Some(*step),
+            Self::Stable | Self::CatchingUp(_) => None,
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.get_sealed_step().is_some()
+    }
 }
 
 /// The report of a won claim, until output resumes.
 #[derive(Debug)]
-struct UnfinishedReport {
+pub(super) struct UnfinishedReport {
     report: ReconfigurationReport,
+    sealed_step: Step,
     started_at: HostTime,
     frozen_at: HostTime,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Reconfiguration {
-    timeline: Option<Timeline>,
-    pub candidate: Option<Candidate>,
-    pub snapshot_step: Step,
-    pub next_attempt_at: HostTime,
-    /// The hosts on which an attempt has failed.
-    pub excluded_agents: Vec<AgentId>,
-    /// Whether a failed transfer to the spare has been repeated. The next failure excludes its host.
-    pub has_retried_spare: bool,
-    /// The candidate that was dismissed because the host of the spare counted as failed.
-    pub unreachable_candidate: Option<Member>,
-    /// Whether a whole snapshot has been cancelled for the spare. A host that keeps failing cancels no second one.
-    pub has_returned_to_spare: bool,
-    /// Whether the latest attempt did not start because its named host is unknown, local or failed.
-    pub is_target_unavailable: bool,
-    /// Whether no step may follow the snapshot until the claim, because the candidate would drift.
-    pub should_hold_steps: bool,
-    unfinished_report: Option<UnfinishedReport>,
-}
-
-impl Reconfiguration {
-    pub fn is_in_progress(&self) -> bool {
-        self.timeline.is_some()
-    }
-
-    /// Returns whether the other member must be replaced. A migration keeps it, and may never find a target.
-    pub fn is_repairing(&self) -> bool {
-        self.timeline.is_some_and(|timeline| timeline.cause != ReconfigurationCause::Migration)
-    }
-
-    /// Returns whether staging must pause. A migration may wait for its target longer than a spare lasts.
-    pub fn is_blocking_staging(&self) -> bool {
-        self.is_in_progress() && !self.is_target_unavailable
-    }
-
-    pub fn get_decision_time(&self) -> Option<HostTime> {
-        self.timeline?.decided_at
-    }
-
-    pub fn is_holding_steps(&self) -> bool {
-        self.should_hold_steps && self.get_follower().is_some()
-    }
-
-    pub fn has_unfinished_report(&self) -> bool {
-        self.unfinished_report.is_some()
-    }
-
-    pub fn get_candidate_id(&self) -> Option<ReplicaId> {
-        self.candidate.as_ref().map(|candidate| candidate.member.replica)
-    }
-
-    pub fn get_follower(&self) -> Option<&Follower> {
-        self.candidate.as_ref()?.follower.as_ref()
-    }
-
-    pub fn get_follower_mut(&mut self) -> Option<&mut Follower> {
-        self.candidate.as_mut()?.follower.as_mut()
-    }
-
-    /// Returns the candidate once it exists on its host.
-    pub fn get_running_candidate(&mut self) -> Option<(&Member, &mut Follower)> {
-        let candidate =
-            self.candidate.as_mut().filter(|candidate| candidate.phase == Phase::Following)?;
-        Some((&candidate.member, candidate.follower.as_mut()?))
-    }
 }
 
 fn count_microseconds(duration: Duration) -> u64 {
@@ -107,137 +101,190 @@ fn count_microseconds(duration: Duration) -> u64 {
 }
 
 impl Replica {
-    /// Returns the reason for the reconfiguration in progress.
-    pub fn get_verdict(&self) -> Option<Verdict> {
-        let timeline = self.reconfiguration.timeline?;
-        Some(Verdict { cause: timeline.cause, is_decided: timeline.decided_at.is_some() })
-    }
-
-    /// Takes the reconfiguration as far as the current state allows.
+    /// Keeps the spare of a member, and takes a reconfiguration as far as the current state allows.
     pub(super) fn advance_reconfiguration<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         // A sent claim never changes. Only its outcome ends the reconfiguration.
-        if self.arbiter.claim.is_some() {
+        if self.arbiter.claim.is_some() || matches!(self.role, RoleState::Spare(_)) {
             return;
         }
+        self.spares.update_spares(turn, &self.execution, &self.log, self.observing_since);
+        // If the members agree, a spare with other memory is damaged, and would drift after a failover.
+        if self.stage.is_stable()
+            && self.role.get_backup_progress().is_some_and(|it| it.memory_drift_step.is_none())
+        {
+            self.spares.reject_memory_drift();
+        }
+        self.answer_offer(turn);
+        self.advance_transfer(turn);
+        self.plan_migration(turn);
         // A seal is never withdrawn, even if the other member answers again.
-        let sealed_verdict = self
-            .sealed_step
-            .and(self.reconfiguration.timeline)
-            .map(|timeline| Verdict { cause: timeline.cause, is_decided: true });
-        let Some(verdict) = self
-            .judge_peer(turn)
-            .filter(|verdict| verdict.is_decided || sealed_verdict.is_none())
-            .or(sealed_verdict)
-        else {
-            if self.reconfiguration.is_in_progress() {
-                self.dismiss_candidate(turn.environment);
-                let unfinished_report = self.reconfiguration.unfinished_report.take();
-                self.reconfiguration =
-                    Reconfiguration { unfinished_report, ..Reconfiguration::default() };
+        if !self.stage.is_sealed() {
+            match self.evaluate_peer(turn) {
+                Some(reason) => self.record_reason(turn, reason),
+                None => self.continue_epoch(turn),
             }
-            return;
+        }
+        if let Some(Timeline { cause, decided_at: Some(decided_at), min_snapshot_step, .. }) =
+            self.stage.get_timeline().copied()
+        {
+            self.require_snapshots(min_snapshot_step);
+            if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
+                self.provide_candidate(turn, cause);
+            } else {
+                self.retry_attachment(turn);
+            }
+            self.try_seal_epoch(turn);
+            self.try_claim_epoch(turn);
+            if self.arbiter.claim.is_none() && turn.is_due(decided_at + MEMBERSHIP_CHECK_DELAY) {
+                self.arbiter.require_recent_read(turn);
+            }
+        }
+        self.publish_spare(turn.now);
+    }
+
+    /// Withdraws a suspicion, if there was one, and lets a primary maintain its spare.
+    fn continue_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let was_stable = std::mem::replace(&mut self.stage, Stage::Stable).is_stable();
+        if matches!(self.role, RoleState::Primary(_)) {
+            self.delay_replacement();
+            self.maintain_spare(turn);
+            // The plan may have become ready in this turn.
+            if self.get_prepared_migration().is_some()
+                && let Some(reason) = self.evaluate_peer(turn)
+            {
+                self.record_reason(turn, reason);
+            }
+        } else if !was_stable {
+            // A replica that this backup has created offers itself to the primary.
+            self.cancel_transfer(turn.environment);
+            self.spares.spares.clear();
+        }
+    }
+
+    fn record_reason<E: Environment>(&mut self, turn: &mut Turn<'_, E>, reason: ReplacementReason) {
+        let (now, cause) = (turn.now, reason.cause);
+        let mut timeline = match self.stage {
+            Stage::CatchingUp(timeline)
+                if timeline.cause == cause || timeline.decided_at.is_some() =>
+            {
+                timeline
+            }
+            _ => self.begin_catch_up(now, cause),
         };
-        if verdict.cause != ReconfigurationCause::Migration {
-            self.cancel_precopy(turn.environment);
-            self.cancel_whole_snapshot(turn);
-        }
-        self.record_verdict(turn, verdict);
-        self.advance_seeding(turn, verdict);
-
-        let has_caught_up =
-            self.reconfiguration.candidate.as_ref().is_some_and(Candidate::has_caught_up);
-        // Sealing stops the match until a claim is decided, so it waits for evidence of the arbiter.
-        // The reads also show whether this replica is still a member, so they continue after the seal.
-        let is_arbiter_reachable = self.arbiter.require_recent_read(turn);
-        if self.sealed_step.is_none() && verdict.is_decided && has_caught_up && is_arbiter_reachable
-        {
-            self.seal_epoch();
-        }
-        self.claim_next_epoch(turn.now);
-    }
-
-    /// Ends the paced pass of a migration, if an urgent seeding of the spare needs no more pages. The
-    /// caller has another reason to reconfigure, so players wait.
-    fn cancel_precopy(&mut self, environment: &mut impl Environment) {
-        if let Some(candidate) = &self.reconfiguration.candidate
-            && candidate.is_precopying()
-            && let Some(spare) = self.find_seedable_spare(environment)
-            && (self.spare.has_most_pages() || spare.host.agent == candidate.member.host.agent)
-        {
-            self.dismiss_candidate(environment);
-            self.reconfiguration.timeline = None;
-        }
-    }
-
-    fn record_verdict<E: Environment>(&mut self, turn: &mut Turn<'_, E>, verdict: Verdict) {
-        let now = turn.now;
-        let is_loss = matches!(
-            verdict.cause,
-            ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
-        );
-        let started_at = self.peer.as_ref().filter(|_| is_loss).map_or(now, |peer| peer.heard_at);
-        let timeline = self.reconfiguration.timeline.get_or_insert(Timeline {
-            cause: verdict.cause,
-            started_at,
-            decided_at: None,
-            confirmed_at: now,
-        });
-        if timeline.decided_at.is_none() && verdict.is_decided {
-            timeline.cause = verdict.cause;
-            timeline.decided_at = Some(now);
-            let peer_host = self.peer.as_ref().map(|peer| peer.member.host.name.as_str());
+        if reason.is_decided && (timeline.decided_at.is_none() || timeline.cause != cause) {
+            (timeline.cause, timeline.decided_at) = (cause, Some(now));
+            self.provisioning.next_attempt_at = now;
+            let peer_host = self.get_peer().map(|peer| peer.host.name.as_str());
             let evidence = self.find_loss_evidence(turn);
-            tracing::info!(name = self.descriptor.name, epoch = %self.epoch, cause = ?verdict.cause, peer_host, evidence, "reconfiguring");
+            tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
+        } else if !reason.is_decided {
+            (timeline.cause, timeline.decided_at) = (cause, None);
         }
-        if matches!(verdict.cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption) {
-            self.reconfiguration.should_hold_steps = true;
+        let was_preempted = self.preempted_step.is_some()
+            || self.role.get_replay().is_some_and(|replay| replay.was_preempted);
+        if reason.is_decided
+            && (was_preempted
+                || matches!(cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption))
+        {
+            timeline.min_snapshot_step.get_or_insert(self.execution.get_executed_step());
+        }
+        self.stage = Stage::CatchingUp(timeline);
+    }
+
+    /// Asks each spare for its state, and sends it the records that it lacks.
+    fn begin_catch_up(&mut self, now: HostTime, cause: ReconfigurationCause) -> Timeline {
+        if let RoleState::Backup(state) = &self.role {
+            state.spare.iter().for_each(|location| self.spares.add_location(now, location));
+        }
+        for spare in &mut self.spares.spares {
+            if cause != ReconfigurationCause::Migration {
+                spare.cost = TransferCost::default();
+            }
+            if let Holding::Following { progress, catch_up_step, .. } = &mut spare.holding {
+                *catch_up_step = self.execution.facts.committed_step;
+                progress.sent_byte_count = 0;
+                progress.request_answer();
+            }
+        }
+        let is_loss =
+            matches!(cause, ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost);
+        let started_at = self.role.get_peer().filter(|_| is_loss).map_or(now, |peer| peer.heard_at);
+        Timeline { cause, started_at, noticed_at: now, decided_at: None, min_snapshot_step: None }
+    }
+
+    /// Lets a backup ask the spare of a migration again. It makes no copy, since the primary keeps that spare.
+    fn retry_attachment<E>(&mut self, turn: &mut Turn<'_, E>) {
+        if let RoleState::Backup(state) = &self.role
+            && !self.spares.spares.iter().any(Spare::is_replaying)
+            && turn.is_due(self.provisioning.next_attempt_at)
+        {
+            self.provisioning.next_attempt_at = turn.now + NOTICE_INTERVAL;
+            self.spares.spares.clear();
+            state.spare.iter().for_each(|location| self.spares.add_location(turn.now, location));
         }
     }
 
-    /// Stops acknowledging and committing in this epoch, and fixes the state that the candidate must
-    /// confirm: all that is committed, or on a backup all that it may have acknowledged.
-    pub(super) fn seal_epoch(&mut self) {
-        self.sealed_step = Some(match self.role {
-            Role::Primary => self.execution.facts.committed_step,
-            Role::Backup | Role::Candidate => self.execution.submitted_step,
-        });
-        if let Some(peer) = &mut self.peer {
-            peer.reset_notice_timer();
-        }
-        if let Some(follower) = self.reconfiguration.get_follower_mut() {
-            follower.request_flush();
+    fn require_snapshots(&mut self, min_step: Option<Step>) {
+        for spare in self.spares.spares.iter_mut().filter(|_| min_step.is_some()) {
+            if !matches!(spare.holding, Holding::Following { snapshot_step, .. } if snapshot_step >= min_step)
+            {
+                spare.keep_only_pages();
+            }
         }
     }
 
-    fn claim_next_epoch(&mut self, now: HostTime) {
-        let reconfiguration = &mut self.reconfiguration;
-        let (Some(sealed_step), Some(candidate), Some(timeline)) =
-            (self.sealed_step, &reconfiguration.candidate, &mut reconfiguration.timeline)
-        else {
-            return;
+    /// Seals once a spare has caught up. That stops the match until a claim is decided, so it also
+    /// waits for evidence that the arbiter answers.
+    fn try_seal_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let Stage::CatchingUp(timeline) = self.stage else { return };
+        let is_prepared = |spare: &Spare| {
+            spare.is_responsive()
+                && spare.has_caught_up()
+                && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
         };
-        // The candidate may succeed this replica at once, so it must wait out the same leases.
-        let knows_leases = self.granted_lease_expiry <= now
-            || candidate
-                .follower
-                .as_ref()
-                .is_some_and(|follower| follower.lease_expiry >= self.granted_lease_expiry);
-        if !candidate.has_confirmed(sealed_step) || !knows_leases {
+        if !self.is_arbiter_ready(turn) || !self.spares.spares.iter().any(is_prepared) {
             return;
         }
-        timeline.confirmed_at = now;
+        // A spare must confirm all that is committed, or on a backup all that it may have acknowledged.
+        let step = match self.role {
+            RoleState::Backup(_) => self.execution.submitted_step,
+            _ => self.execution.facts.committed_step,
+        };
+        self.stage = Stage::Sealed { timeline, step };
+        self.role.get_peer_mut().into_iter().for_each(Peer::reset_notice_timer);
+        for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
+            progress.request_answer();
+        }
+    }
+
+    fn try_claim_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let now = turn.now;
+        let Stage::Sealed { timeline, step } = self.stage else { return };
+        let find_backup = |spare: &Spare| {
+            let progress = spare.get_progress()?;
+            // The new backup may succeed this replica at once, so it must wait out the same leases.
+            let knows_leases = self.granted_lease_expiry <= now.max(progress.lease_expiry);
+            (progress.has_confirmed(step)
+                && progress.get_acknowledgement()?.is_candidate
+                && knows_leases)
+                .then_some(())?;
+            Some(Member { replica: spare.get_replica()?, host: spare.host.clone() })
+        };
+        let Some(backup) = self.spares.spares.iter().find_map(find_backup) else { return };
+        self.cancel_transfer(turn.environment);
+        self.stage = Stage::Claiming { timeline, step, backup: backup.replica, confirmed_at: now };
         let previous = self.arbiter.get_current_record();
         let count_cause = |cause| u32::from(timeline.cause == cause);
         self.arbiter.claim = Some(Box::new(MatchRecord {
             descriptor: self.descriptor.clone(),
             epoch: self.epoch.get_next(),
             primary: self.identity.clone(),
-            backup: candidate.member.clone(),
+            backup,
             cause: timeline.cause,
-            drift_count: previous.map_or(0, |record| record.drift_count)
-                + count_cause(ReconfigurationCause::Drift),
-            preemption_count: previous.map_or(0, |record| record.preemption_count)
-                + count_cause(ReconfigurationCause::Preemption),
+            drift_count: (previous.map_or(0, |record| record.drift_count))
+                .saturating_add(count_cause(ReconfigurationCause::Drift)),
+            preemption_count: (previous.map_or(0, |record| record.preemption_count))
+                .saturating_add(count_cause(ReconfigurationCause::Preemption)),
             end: None,
         }));
     }
@@ -245,78 +292,104 @@ impl Replica {
     /// Starts `epoch`, which the claim of this replica has won.
     pub(super) fn become_primary<E: Environment>(&mut self, turn: &mut Turn<'_, E>, epoch: Epoch) {
         let now = turn.now;
-        let Reconfiguration {
-            timeline: Some(timeline),
-            candidate: Some(candidate),
-            snapshot_step,
-            ..
-        } = std::mem::take(&mut self.reconfiguration)
+        let Stage::Claiming { timeline, step, backup, confirmed_at } =
+            std::mem::replace(&mut self.stage, Stage::Stable)
         else {
-            unreachable!("a claim keeps its timeline and its candidate");
+            unreachable!("only a reconfiguration claims an epoch without ending the match");
         };
-        let previous_peer = self.peer.replace(Peer::new(now, candidate.member.clone()));
-        let previous_backup = std::mem::replace(&mut self.backup, candidate.follower);
+        // Any other spare offers itself in the new epoch.
+        let mut spares = std::mem::take(&mut self.spares).spares.into_iter();
+        let Some(Spare {
+            host,
+            cost,
+            holding: Holding::Following { mut progress, snapshot_step, .. },
+            ..
+        }) = spares.find(|spare| spare.get_replica() == Some(backup))
+        else {
+            unreachable!("the spares do not change during a claim");
+        };
+        let drift_step = self.role.get_backup_progress().and_then(|backup| backup.drift_step);
         let report = ReconfigurationReport {
             epoch,
             cause: timeline.cause,
             primary_host: self.identity.host.name.clone(),
-            backup_host: candidate.member.host.name.clone(),
+            backup_host: host.name.clone(),
             completed_at: turn.environment.get_wall_time(),
             detected_microseconds: count_microseconds(
                 timeline.decided_at.unwrap_or(now) - timeline.started_at,
             ),
-            seeded_microseconds: count_microseconds(timeline.confirmed_at - timeline.started_at),
+            seeded_microseconds: count_microseconds(confirmed_at - timeline.started_at),
             claimed_microseconds: count_microseconds(now - timeline.started_at),
             resumed_microseconds: 0,
-            freeze_microseconds: 0,
-            seeded_bytes: candidate.seeded_bytes,
-            drift_step: previous_backup.and_then(|backup| backup.drift_step).map(|step| step.0),
-            replaced_host: previous_peer.as_ref().map(|peer| peer.member.host.name.clone()),
+            freeze_microseconds: count_microseconds(cost.freeze),
+            seeded_bytes: cost.byte_count.saturating_add(progress.sent_byte_count),
+            drift_step: drift_step.map(|step| step.0),
+            replaced_host: self.get_peer().map(|peer| peer.host.name.clone()),
         };
-        self.reconfiguration.unfinished_report = Some(UnfinishedReport {
+        self.unfinished_report = Some(Box::new(UnfinishedReport {
             report,
+            sealed_step: step,
             started_at: timeline.started_at,
             frozen_at: self.committed_at,
-        });
+        }));
 
         self.drift_backoff = self.get_next_drift_backoff(now, timeline.cause);
-        self.preempted_step = self.preempted_step.filter(|step| *step > snapshot_step);
-        if self.role != Role::Primary {
-            self.predecessor = previous_peer.as_ref().map(|peer| peer.member.replica);
-        }
-        self.role = Role::Primary;
+        self.preempted_step = self.preempted_step.filter(|step| Some(*step) > snapshot_step);
+        self.provisioning = Provisioning {
+            next_attempt_at: if self.epoch > Epoch(0) {
+                now + SPARE_REPLACEMENT_DELAY
+            } else {
+                now
+            },
+            largest_pass_bytes: self.provisioning.largest_pass_bytes,
+            ..Provisioning::default()
+        };
+        self.migration_plan = None;
+        self.sequencer.postpone_memory_digest(now);
         self.epoch = epoch;
         self.epoch_started_at = now;
         self.observing_since = now;
-        self.sealed_step = None;
-        self.upstream = None;
+        self.send_to_peer(turn.environment, PeerBody::Dismissed);
+        // The replaced member offers itself once it has retired, but its pages outlast that replica.
+        if let Some(peer) = self.role.get_peer().filter(|peer| !peer.is_gone)
+            && ![&self.identity.host.rack, &host.rack].contains(&&peer.member.host.rack)
+        {
+            self.spares.set_holding(&peer.member.host, Holding::create_pages(true));
+        }
+        progress.request_answer();
+        progress.memory_drift_step = None;
+        self.role = RoleState::Primary(PrimaryState {
+            backup: Peer::new(now, Member { replica: backup, host }),
+            progress: *progress,
+            predecessor: match &self.role {
+                RoleState::Backup(state) => Some(state.primary.member.replica),
+                RoleState::Primary(state) => state.predecessor,
+                _ => None,
+            },
+            resumed_at: HostTime(0),
+            configuration_version: 1,
+            next_configuration_at: now,
+        });
         self.sessions.activate_epoch(now, epoch);
         self.sessions.commit_step(CommittedStep(self.execution.facts.committed_step));
-        if let Some(previous_peer) = &previous_peer {
-            self.send_to_member(turn.environment, &previous_peer.member, PeerBody::Dismissed);
-        }
-        let retired_host = previous_peer.filter(|peer| !peer.is_gone).map(|peer| peer.member.host);
-        self.reset_spare(turn, retired_host);
+        self.update_route();
     }
 
-    /// Makes this candidate the backup of `epoch`.
-    pub(super) fn become_backup(&mut self, now: HostTime, epoch: Epoch) {
-        self.role = Role::Backup;
-        self.epoch = epoch;
-        self.epoch_started_at = now;
-        self.arbiter.forget_other_epochs(epoch);
-    }
-
-    /// Reports the won claim, now that output flows again.
+    /// Reports the won claim, once output that the reconfiguration has held up has left.
     pub(super) fn finish_report<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if let Some(UnfinishedReport { mut report, started_at, frozen_at }) =
-            self.reconfiguration.unfinished_report.take()
-        {
-            report.completed_at = turn.environment.get_wall_time();
-            report.resumed_microseconds = count_microseconds(turn.now - started_at);
-            report.freeze_microseconds = count_microseconds(turn.now - frozen_at);
-            self.send_to_peer(turn.environment, PeerBody::Report(Box::new(report.clone())));
-            turn.environment.perform_action(Action::ReportReconfiguration(report));
-        }
+        let committed_step = self.execution.facts.committed_step;
+        let Some(unfinished) = self.unfinished_report.take_if(|unfinished| {
+            committed_step > unfinished.sealed_step
+                || committed_step == self.execution.submitted_step
+        }) else {
+            return;
+        };
+        let UnfinishedReport { mut report, started_at, frozen_at, .. } = *unfinished;
+        report.completed_at = turn.environment.get_wall_time();
+        report.resumed_microseconds = count_microseconds(turn.now - started_at);
+        report.freeze_microseconds =
+            report.freeze_microseconds.max(count_microseconds(turn.now - frozen_at));
+        self.send_to_peer(turn.environment, PeerBody::Report(Box::new(report.clone())));
+        turn.environment.perform_action(Action::ReportReconfiguration(report));
     }
 }

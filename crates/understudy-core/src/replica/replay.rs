@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{AgentId, ContentHash, Step};
 use understudy_protocol::log::Record;
-use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, PeerBody};
+use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, LogPosition, PeerBody};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::environment::{Action, Environment};
 use super::execution::ExecutionError;
-use super::follower::MAX_GRANT_DURATION;
 use super::log_stream::LogReceiver;
+use super::role::{RoleState, Upstream};
+use super::timeouts::MAX_GRANT_DURATION;
 use super::turn::Turn;
 use crate::clock::MatchClock;
 
@@ -29,58 +30,74 @@ const CONTENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 enum ContentFetch {
     #[default]
     Idle,
-    Running(ContentReference),
+    /// From the host with this agent.
+    Running(ContentReference, AgentId),
     RetryAt(HostTime),
 }
 
-/// A follower's view of its leader.
+/// The progress of a follower through the log, whichever leader sends it.
 #[derive(Debug, Default)]
-pub(super) struct Upstream {
-    pub log: LogReceiver,
-    lease: LeaseTerm,
-    lease_received_at: HostTime,
-    /// The latest step that the leader has reported as committed.
+pub(super) struct Replay {
+    pub receiver: LogReceiver,
+    /// The latest step that a leader has reported as committed.
     pub committed_step: Step,
-    /// The step in the latest acknowledgement, or `None` if another one is due at once.
-    acknowledged_step: Option<Step>,
+    /// The step after which a leader keeps records for spares.
+    pub retained_step: Step,
     content_fetch: ContentFetch,
     /// Whether a step was preempted here. A slower host may preempt a step that the leader did not.
     pub was_preempted: bool,
 }
 
-impl Upstream {
-    pub fn request_acknowledgement(&mut self) {
-        self.acknowledged_step = None;
+impl Replay {
+    pub fn new(position: LogPosition) -> Self {
+        Self { receiver: LogReceiver::new(position.offset), ..Self::default() }
+    }
+
+    /// Drops the received bytes after `position`.
+    pub fn restart_from(self, position: LogPosition) -> Self {
+        Self { receiver: LogReceiver::new(position.offset), ..self }
+    }
+
+    /// Handles an `append` of the leader behind `upstream`, and returns the end of the grant to it.
+    pub fn handle_append(
+        &mut self,
+        now: HostTime,
+        upstream: &mut Upstream,
+        append: &Append<'_>,
+    ) -> HostTime {
+        let duration = append.lease.duration.min(MAX_GRANT_DURATION);
+        if append.lease.requested_at > upstream.lease.0.requested_at {
+            upstream.lease = (LeaseTerm { duration, ..append.lease }, now);
+        }
+        self.committed_step = self.committed_step.max(append.committed_step);
+        self.retained_step = self.retained_step.max(append.retained_step);
+        self.receiver.receive_fragment(append.offset, append.fragment);
+        upstream.heard_at = now;
+        upstream.is_awaiting_steps = true;
+        upstream.is_answer_due |= append.is_probe || self.receiver.has_gap();
+        now + duration + duration / CLOCK_RATE_MARGIN_DIVISOR
     }
 }
 
 impl Replica {
-    pub(super) fn handle_append(&mut self, now: HostTime, append: &Append<'_>) {
-        let Some(upstream) = self.upstream.as_mut().filter(|_| self.sealed_step.is_none()) else {
+    pub(super) fn handle_content_fetched(
+        &mut self,
+        now: HostTime,
+        hash: ContentHash,
+        is_present: bool,
+    ) {
+        let Some(replay) = self.role.get_replay_mut() else { return };
+        let ContentFetch::Running(content, _) = &replay.content_fetch else { return };
+        if content.hash != hash {
             return;
+        }
+        replay.content_fetch = if is_present {
+            self.execution.facts.insert_content(content.clone());
+            ContentFetch::Idle
+        } else {
+            ContentFetch::RetryAt(now + CONTENT_RETRY_DELAY)
         };
-        let duration = append.lease.duration.min(MAX_GRANT_DURATION);
-        self.granted_lease_expiry =
-            self.granted_lease_expiry.max(now + duration + duration / CLOCK_RATE_MARGIN_DIVISOR);
-        if append.lease.requested_at > upstream.lease.requested_at {
-            upstream.lease = LeaseTerm { duration, ..append.lease };
-            upstream.lease_received_at = now;
-        }
-        upstream.committed_step = upstream.committed_step.max(append.committed_step);
-        upstream.log.receive_fragment(append.offset, append.fragment);
-        if append.is_probe || upstream.log.has_gap() {
-            upstream.request_acknowledgement();
-        }
-    }
-
-    pub(super) fn handle_content_fetched(&mut self, now: HostTime, is_present: bool) {
-        let Some(upstream) = &mut self.upstream else { return };
-        match std::mem::take(&mut upstream.content_fetch) {
-            ContentFetch::Running(content) if is_present => {
-                self.execution.facts.insert_content(content)
-            }
-            _ => upstream.content_fetch = ContentFetch::RetryAt(now + CONTENT_RETRY_DELAY),
-        }
+        self.record_content_fetch(is_present);
     }
 
     /// Gives the process every complete record whose file content this host holds.
@@ -88,77 +105,97 @@ impl Replica {
         &mut self,
         turn: &mut Turn<'_, E>,
     ) -> Result<(), ExecutionError> {
-        if self.sealed_step.is_some() || self.is_suspended_for_snapshot() {
+        if self.stage.is_sealed() || self.is_suspended_for_snapshot() {
             return Ok(());
         }
-        let (Some(upstream), Some(leader)) = (&mut self.upstream, &self.peer) else {
-            return Ok(());
-        };
         while self.execution.get_running_byte_count() < MAX_RUNNING_BYTES
-            && let Some(encoded_record) = upstream.log.queue.peek_record()
+            && let Some(replay) = self.role.get_replay_mut()
+            && let Some(encoded_record) = replay.receiver.queue.peek_record()
         {
             let record = Record::decode_bytes(encoded_record)?;
-            let expected = self.execution.submitted_step.get_next();
-            if record.header.step != expected {
-                return Err(ExecutionError::UnexpectedStep {
-                    expected,
-                    actual: record.header.step,
-                });
+            let (expected, actual) = (self.execution.submitted_step.get_next(), record.header.step);
+            if actual != expected {
+                return Err(ExecutionError::UnexpectedStep { expected, actual });
             }
             if let Some(content) =
                 record.find_content().filter(|content| !self.execution.facts.has_content(content))
             {
-                let should_fetch = match upstream.content_fetch {
-                    ContentFetch::Idle => true,
-                    ContentFetch::Running(_) => false,
-                    ContentFetch::RetryAt(retry_at) => turn.is_due(retry_at),
-                };
-                if should_fetch {
-                    upstream.content_fetch = ContentFetch::Running(content.clone());
-                    turn.environment.perform_action(Action::FetchContent {
-                        source: leader.member.host.clone(),
-                        content,
-                    });
-                }
+                self.fetch_content(turn, content);
                 break;
             }
             self.clock = MatchClock::resume_from_header(turn.now, record.header);
             self.execution.submit_record(turn.now, encoded_record, turn.environment);
-            if let Some(follower) = self.reconfiguration.get_follower_mut() {
-                follower.push_record(turn.now, encoded_record);
-                follower.request_flush();
-            }
-            upstream.log.queue.discard_record();
+            self.log.push_record(encoded_record);
+            replay.receiver.queue.discard_record();
         }
         Ok(())
     }
 
-    /// Acknowledges a finished batch of steps, a probe or a gap.
-    pub(super) fn send_acknowledgement<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let has_file_fault = self.has_file_fault();
-        let Some(upstream) = self.upstream.as_mut().filter(|_| self.sealed_step.is_none()) else {
-            return;
+    fn fetch_content<E: Environment>(&mut self, turn: &mut Turn<'_, E>, content: ContentReference) {
+        let source = self.role.find_leader().map(|leader| leader.host.clone());
+        let (Some(source), Some(replay)) = (source, self.role.get_replay_mut()) else { return };
+        let should_fetch = match replay.content_fetch {
+            ContentFetch::Idle => true,
+            // The earlier leader may be dead.
+            ContentFetch::Running(_, agent) => agent != source.agent,
+            ContentFetch::RetryAt(retry_at) => turn.is_due(retry_at),
         };
-        let executed_step = self.execution.get_executed_step();
-        if upstream.acknowledged_step.is_some_and(|step| step == executed_step) {
-            return;
+        if should_fetch {
+            replay.content_fetch = ContentFetch::Running(content.clone(), source.agent);
+            turn.environment.perform_action(Action::FetchContent { source, content });
         }
-        upstream.acknowledged_step = Some(executed_step);
-        let acknowledgement = Acknowledgement {
-            received_offset: upstream.log.received_offset,
-            has_gap: upstream.log.has_gap(),
-            executed_step,
-            digest: self.execution.facts.digest,
-            recent_checks: self.execution.facts.recent_checks,
-            memory_digest: self.execution.memory_digests.back().copied(),
-            lease: upstream.lease,
-            response_delay: turn.now - upstream.lease_received_at,
-            // Repeated attempts are no progress.
-            is_fetching_content: !has_file_fault
-                && matches!(upstream.content_fetch, ContentFetch::Running(_)),
-            was_preempted: upstream.was_preempted,
-            known_spare: self.spare.get_summary(),
+    }
+
+    /// Answers probes and gaps. A backup also acknowledges each step, and a spare each finished batch.
+    pub(super) fn send_acknowledgements<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let (sender, has_file_fault) = (self.get_sender(), self.has_file_fault());
+        let (execution, log) = (&self.execution, &self.log);
+        let executed_step = execution.get_executed_step();
+        let mut acknowledge = |replay: &Replay,
+                               upstream: &mut Upstream,
+                               member,
+                               is_candidate,
+                               version| {
+            (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
+            let acknowledgement = Acknowledgement {
+                received_offset: replay.receiver.received_offset,
+                has_gap: replay.receiver.has_gap(),
+                executed_step,
+                digest: execution.facts.digest,
+                log_digest: log.find_position(executed_step).map_or(0, |position| position.digest),
+                recent_checks: execution.facts.recent_checks,
+                memory_digest: execution.memory_digests.back().copied(),
+                lease: upstream.lease.0,
+                response_delay: turn.now - upstream.lease.1,
+                // Repeated attempts are no progress.
+                is_fetching_content: !has_file_fault
+                    && matches!(replay.content_fetch, ContentFetch::Running(..)),
+                was_preempted: replay.was_preempted,
+                is_candidate,
+                configuration_version: version,
+            };
+            sender.send_body(turn.environment, member, PeerBody::Acknowledgement(acknowledgement));
         };
-        self.send_to_peer(turn.environment, PeerBody::Acknowledgement(acknowledgement));
+        match &mut self.role {
+            RoleState::Backup(state) if !self.stage.is_sealed() => {
+                let (upstream, version) = (&mut state.upstream, state.configuration_version);
+                if upstream.is_answer_due || upstream.acknowledged_step != executed_step {
+                    acknowledge(&state.replay, upstream, &state.primary.member, true, version);
+                }
+            }
+            RoleState::Spare(state) => {
+                let has_run_all =
+                    execution.is_idle() && state.replay.receiver.queue.get_bytes().is_empty();
+                let is_candidate = state.is_candidate();
+                for leader in &mut state.leaders {
+                    let Some(upstream) = &mut leader.upstream else { continue };
+                    if upstream.is_answer_due || (upstream.is_awaiting_steps && has_run_all) {
+                        upstream.is_awaiting_steps &= !has_run_all;
+                        acknowledge(&state.replay, upstream, &leader.member, is_candidate, 0);
+                    }
+                }
+            }
+            _ => {}
+        }
     }
 }

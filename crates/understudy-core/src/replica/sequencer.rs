@@ -145,6 +145,11 @@ impl Sequencer {
         }
     }
 
+    /// Keeps the memory digest out of the next steps. Players wait for the first one after a takeover.
+    pub fn postpone_memory_digest(&mut self, now: HostTime) {
+        self.memory_digested_at = now;
+    }
+
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
     }
@@ -215,16 +220,10 @@ impl Replica {
         if !self.execution.is_idle() || self.execution.facts.status.exit_status.is_some() {
             return;
         }
-        let trigger = match self.role {
-            Role::Primary if !self.is_paused(turn.now) => self.find_trigger(turn),
-            Role::Backup if self.is_takeover_step_due(turn.now) => {
-                // Players wait for this step, so it gets no memory digest.
-                self.sequencer.memory_digested_at = turn.now;
-                Some(Trigger::Timer)
-            }
-            _ => None,
-        };
-        let Some(trigger) = trigger else { return };
+        if self.get_role() != Role::Primary || self.is_paused(turn.now) {
+            return;
+        }
+        let Some(trigger) = self.find_trigger(turn) else { return };
 
         let (sequencer, facts) = (&mut self.sequencer, &mut self.execution.facts);
         let urgency = self.sessions.get_pending_urgency();
@@ -268,14 +267,13 @@ impl Replica {
             sequencer.input_step_at = turn.now;
         }
 
-        // Log ahead: if the step is likely to have output, the followers run it at the same time.
-        let should_flush = sequencer.is_output_likely(trigger);
-        for follower in self.backup.iter_mut().chain(self.reconfiguration.get_follower_mut()) {
-            follower.push_record(turn.now, &sequencer.buffer);
-            if should_flush {
-                follower.request_flush();
-            }
+        // Log ahead: if the step is likely to have output, the backup runs it at the same time.
+        if let Some(backup) = self.role.get_backup_progress_mut()
+            && sequencer.is_output_likely(trigger)
+        {
+            backup.request_flush();
         }
+        self.log.push_record(&sequencer.buffer);
         self.execution.submit_record(turn.now, &sequencer.buffer, turn.environment);
         sequencer.buffer.clear();
         sequencer.buffer.shrink_to(16 << 10);
@@ -290,7 +288,7 @@ impl Replica {
 
     fn plan_output_deferral(&self) -> Option<OutputDeferral> {
         let sequencer = &self.sequencer;
-        if self.backup.is_none() || self.reconfiguration.get_candidate_id().is_some() {
+        if self.role.get_backup_progress().is_none() || !self.stage.is_stable() {
             return None;
         }
         let includes_effects = sequencer.is_output_likely(sequencer.running_trigger);
@@ -311,7 +309,7 @@ impl Replica {
 
     /// Returns the interval between the ticks of a primary, if it is constant.
     pub fn get_tick_interval(&self) -> Option<Duration> {
-        self.sequencer.aligner.get_interval().filter(|_| self.role == Role::Primary)
+        self.sequencer.aligner.get_interval().filter(|_| self.get_role() == Role::Primary)
     }
 
     /// Makes the ticks of a primary converge on `phase` within 50 ticks, or leaves them as they are.
@@ -323,7 +321,7 @@ impl Replica {
     /// that reads player packets before each deadline, and at each multiple of an interval below
     /// [`MAX_INPUT_POLL_INTERVAL`], adds no latency of its own to an answer.
     pub fn get_input_poll_interval(&self) -> Duration {
-        if self.role != Role::Primary || !self.execution.facts.status.wakes_on_input {
+        if self.get_role() != Role::Primary || !self.execution.facts.status.wakes_on_input {
             MAX_INPUT_POLL_INTERVAL
         } else {
             self.sequencer.get_batch_window().unwrap_or(MAX_INPUT_POLL_INTERVAL)
@@ -340,32 +338,18 @@ impl Replica {
             && (!status.wakes_on_input || self.sequencer.can_inputs_wait(deadline))
     }
 
-    /// Returns whether a backup that has sent its claim runs its overdue timer now, so that the first
-    /// update is verified when the claim is decided. It holds the output as a sealed primary does, and
-    /// it either wins or retires. See journal/takeover-step.md.
-    fn is_takeover_step_due(&self, now: HostTime) -> bool {
-        let status = &self.execution.facts.status;
-        self.arbiter.claim.is_some()
-            && self.sealed_step == Some(self.execution.submitted_step)
-            && !self.reconfiguration.is_holding_steps()
-            && status.file_request.is_none()
-            && status.next_timer.is_some_and(|timer| self.clock.get_due_time(timer) <= now)
-    }
-
     fn is_paused(&self, now: HostTime) -> bool {
         if self.execution.get_held_byte_count() >= MAX_HELD_BYTES {
             return true;
         }
-        if self.backup.is_none() && !self.has_listened() && !self.reconfiguration.is_in_progress() {
+        if self.role.get_peer().is_none() && !self.has_listened() && self.stage.is_stable() {
             return false;
         }
         self.is_suspended_for_snapshot()
-            || self.reconfiguration.is_holding_steps()
+            || self.is_unsure_of_role()
             || self.is_fenced()
-            || self
-                .backup
-                .as_ref()
-                .is_some_and(|backup| backup.get_buffered_byte_count() as u64 >= MAX_HELD_BYTES)
+            || (self.role.get_backup_progress())
+                .is_some_and(|backup| backup.count_missing_bytes(&self.log) >= MAX_HELD_BYTES)
             || self
                 .execution
                 .find_oldest_held_step()

@@ -110,7 +110,7 @@ impl SignalQueue {
 impl Replica {
     /// Queues `command`, unless it is a retry. Returns `None` if this replica is not the primary.
     pub fn request_signal(&mut self, now: HostTime, command: SignalCommand) -> Option<SignalState> {
-        if self.role != Role::Primary {
+        if self.get_role() != Role::Primary {
             return None;
         }
         let (facts, queue) = (&self.execution.facts, &mut self.sequencer.signals.0);

@@ -19,11 +19,9 @@ impl Replica {
         self.execution.trim_queues();
         self.sessions.trim_queues();
         self.sequencer.free_buffer();
-        if let Some(backup) = &mut self.backup {
-            backup.log.queue.trim_capacity();
-        }
-        if let Some(upstream) = &mut self.upstream {
-            upstream.log.queue.trim_capacity();
+        self.log.trim_capacity();
+        if let Some(replay) = self.role.get_replay_mut() {
+            replay.receiver.queue.trim_capacity();
         }
     }
 }

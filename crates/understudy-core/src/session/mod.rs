@@ -184,6 +184,12 @@ impl PlayerSessions {
     pub fn restore_state(&mut self, state: &[u8], step: Step) -> Result<(), SessionError> {
         self.replicated = ReplicatedState::decode_bytes(state)?;
         self.applied_step = step;
+        self.enter_standby();
+        Ok(())
+    }
+
+    /// Stops serving the players. What is known about their addresses and positions is kept.
+    pub fn enter_standby(&mut self) {
         self.primary = None;
         self.admission.clear_replies();
         self.events = PendingEvents::default();
@@ -197,7 +203,6 @@ impl PlayerSessions {
             }
         }
         self.add_missing_links(PlayerIndex(0));
-        Ok(())
     }
 
     /// Makes this replica the primary of `epoch`. In standby, every logged record must have been

@@ -9,7 +9,7 @@ use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector};
 use understudy_core::placement::Placement;
 use understudy_protocol::ids::AgentId;
 
-use crate::network::{Network, PathConditions, Verdict};
+use crate::network::{FAILURE_TIMEOUT, Network, PathConditions, Verdict};
 
 const SEED_COUNT: u64 = 20;
 
@@ -127,12 +127,12 @@ fn noise_raises_the_timeout_until_it_decays() {
     network.pause_host(0, 110);
     network.run_for(1000);
     assert!(network.find_verdict(1, 0, Failed).is_some());
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), DEFAULT_FAILURE_TIMEOUT * 2);
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(2)), DEFAULT_FAILURE_TIMEOUT);
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), FAILURE_TIMEOUT * 2);
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(2)), FAILURE_TIMEOUT);
     network.pause_host(0, 110);
     network.run_for(90_000);
     assert_no_failure(&network);
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), DEFAULT_FAILURE_TIMEOUT);
+    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), FAILURE_TIMEOUT);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn both_ends_see_a_one_way_partition() {
         network.paths[0][1] = PathConditions::default();
         network.run_for(150);
         assert!(network.find_verdict(0, 1, Alive).and(network.find_verdict(1, 0, Alive)).is_some());
-        assert_eq!(network.detectors[0].get_failure_timeout(AgentId(1)), DEFAULT_FAILURE_TIMEOUT);
+        assert_eq!(network.detectors[0].get_failure_timeout(AgentId(1)), FAILURE_TIMEOUT);
     }
 }
 
@@ -281,7 +281,7 @@ fn restart_fails_the_previous_agent_at_once() {
     let mut network = Network::create_cell(4, 4, 1);
     let mut record = network.records[0].clone();
     record.identity.agent = AgentId(99);
-    network.detectors[0] = Detector::new(network.get_time(), record, DEFAULT_FAILURE_TIMEOUT);
+    network.detectors[0] = Detector::new(network.get_time(), record, FAILURE_TIMEOUT);
     let now = network.get_time();
     network.detectors[0].watch_host(now, &network.records[0].identity);
     network.run_for(1000);
@@ -372,4 +372,24 @@ fn hosts_with_different_timeouts_do_not_suspect_each_other() {
     network.run_for(200);
     let failed_at = network.find_verdict(0, 3, Failed).unwrap();
     assert!(failed_at <= 110, "failed after {failed_at} ms");
+}
+
+fn create_default_cell(seed: u64) -> Network {
+    Network::create_cell_with_timeouts(&[DEFAULT_FAILURE_TIMEOUT; 25], 20, seed)
+}
+
+#[test]
+fn default_timeout_suspects_and_fails_a_dead_host_in_the_same_proportions() {
+    let timeout = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
+    for seed in 0..SEED_COUNT {
+        let mut network = create_default_cell(seed);
+        network.kill_host(0);
+        network.run_for(300);
+        for observer in 1..25 {
+            let suspected_after = network.find_verdict(observer, 0, Suspected).unwrap();
+            assert!((timeout * 2 / 5..=timeout * 3 / 5 + 10).contains(&suspected_after));
+            assert_failed(&network, observer, 0, timeout * 4 / 5..=timeout + 10);
+        }
+        assert_eq!(network.verdicts.len(), 2 * 24, "seed {seed}");
+    }
 }

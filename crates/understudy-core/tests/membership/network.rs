@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, Detector, POLL_INTERVAL, PeerHealth};
+use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
 use understudy_protocol::heartbeat::Heartbeat;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostRecord;
@@ -26,6 +26,9 @@ pub struct Verdict {
     pub health: PeerHealth,
 }
 
+/// The timeout for which the tests state their delays, unless they choose another.
+pub const FAILURE_TIMEOUT: Duration = Duration::from_millis(100);
+
 pub struct Network {
     pub records: Vec<HostRecord>,
     pub detectors: Vec<Detector>,
@@ -42,11 +45,7 @@ pub struct Network {
 impl Network {
     /// Creates hosts that watch nobody.
     pub fn create_idle(host_count: usize, rack_count: usize, seed: u64) -> Self {
-        Self::create_idle_with_timeouts(
-            &vec![DEFAULT_FAILURE_TIMEOUT; host_count],
-            rack_count,
-            seed,
-        )
+        Self::create_idle_with_timeouts(&vec![FAILURE_TIMEOUT; host_count], rack_count, seed)
     }
 
     fn create_idle_with_timeouts(
@@ -76,11 +75,7 @@ impl Network {
 
     /// Creates one cell, and runs it for about a second.
     pub fn create_cell(host_count: usize, rack_count: usize, seed: u64) -> Self {
-        Self::create_cell_with_timeouts(
-            &vec![DEFAULT_FAILURE_TIMEOUT; host_count],
-            rack_count,
-            seed,
-        )
+        Self::create_cell_with_timeouts(&vec![FAILURE_TIMEOUT; host_count], rack_count, seed)
     }
 
     /// Creates one cell with a host for each of `failure_timeouts`, and runs it for about a second.

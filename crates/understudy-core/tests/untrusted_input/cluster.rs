@@ -9,7 +9,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
-    ReplicaEvent, Role, SeedingProgress, StartRequest, answer_for_missing_replica,
+    ReplicaEvent, Role, StartRequest, TransferProgress, answer_for_missing_replica,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
@@ -20,12 +20,14 @@ use understudy_protocol::player::MAX_PACKET_BYTES;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, MatchRecord};
 use understudy_protocol::sink::PacketSink;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::{ClusterKey, TokenClaims, issue_token};
 
 use crate::mutator::{Mutator, Target};
 
 pub const PORT: Port = Port { transport: Transport::Tcp, number: 4000 };
+const FAILURE_TIMEOUT: Duration = Duration::from_millis(100);
 const HOST_COUNT: u64 = 4;
 const ROUND_DURATION: Duration = Duration::from_millis(2);
 
@@ -46,6 +48,14 @@ pub fn create_host(index: u64) -> HostIdentity {
         peer_address: address,
         player_address: address,
     }
+}
+
+fn create_context<'a>(
+    host: &'a HostIdentity,
+    cluster_key: &'a ClusterKey,
+    random_seed: u64,
+) -> ReplicaContext<'a> {
+    ReplicaContext { host, cluster_key, failure_timeout: FAILURE_TIMEOUT, random_seed }
 }
 
 /// What one replica has asked for in a round.
@@ -72,8 +82,12 @@ impl Environment for Effects {
         PeerHealth::Alive
     }
 
-    fn is_cordoned(&self, _: AgentId) -> bool {
+    fn is_draining(&self, _: AgentId) -> bool {
         false
+    }
+
+    fn is_arbiter_answering(&self, _: &MatchDescriptor) -> bool {
+        true
     }
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
@@ -102,9 +116,9 @@ impl Environment for Effects {
 }
 
 struct Slot {
-    replica: Replica,
+    replica: Box<Replica>,
     host: HostIdentity,
-    seeding_target: Option<HostIdentity>,
+    transfer_target: Option<HostIdentity>,
 }
 
 pub struct Cluster {
@@ -143,8 +157,9 @@ impl Cluster {
             program: ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/server", Vec::new()) },
             seed: [0; 32],
             backup_host: None,
+            spare_mode: SpareMode::Replay,
         };
-        let context = ReplicaContext { host: &host, cluster_key: &cluster_key, random_seed: 1 };
+        let context = create_context(&host, &cluster_key, 1);
         let replica = Replica::start_match(now, WallTime(1 << 60), &context, request);
         Self {
             mutator,
@@ -154,7 +169,7 @@ impl Cluster {
             program,
             now,
             cluster_key,
-            slots: vec![Slot { replica, host, seeding_target: None }],
+            slots: vec![Slot { replica: Box::new(replica), host, transfer_target: None }],
             messages: VecDeque::new(),
         }
     }
@@ -200,10 +215,19 @@ impl Cluster {
         }
         for mut slot in std::mem::take(&mut self.slots) {
             self.advance_slot(&mut slot);
-            match slot.replica.get_completion() {
-                Some(completion) => self.completions.push(completion.clone()),
-                None => self.slots.push(slot),
-            }
+            let Some(completion) = slot.replica.get_completion() else {
+                self.slots.push(slot);
+                continue;
+            };
+            self.completions.push(completion.clone());
+            let context =
+                create_context(&slot.host, &self.cluster_key, 1 + self.completions.len() as u64);
+            let spare = slot.replica.into_spare(self.now, &context);
+            self.slots.extend(spare.map(|replica| Slot {
+                replica,
+                host: slot.host,
+                transfer_target: None,
+            }));
         }
     }
 
@@ -252,27 +276,22 @@ impl Cluster {
                 self.read_record()
             }
             Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
-            Action::FetchContent { .. } => ReplicaEvent::ContentFetched { is_present: false },
-            Action::StartSeeding { candidate, target, .. } => {
-                slot.seeding_target = Some(target);
-                ReplicaEvent::Seeding(candidate, SeedingProgress::TargetReady)
+            Action::FetchContent { content, .. } => {
+                ReplicaEvent::ContentFetched { hash: content.hash, is_present: false }
             }
-            Action::SendSnapshot { candidate, state, .. } => {
-                let host = slot.seeding_target.take()?;
-                let context = ReplicaContext {
-                    host: &host,
-                    cluster_key: &self.cluster_key,
-                    random_seed: candidate.0,
-                };
+            Action::StartTransfer(request) => {
+                slot.transfer_target = Some(request.target);
+                ReplicaEvent::Transfer(request.replica, TransferProgress::TargetReady)
+            }
+            Action::SendSnapshot { replica: id, state, .. } => {
+                let host = slot.transfer_target.take()?;
+                let context = create_context(&host, &self.cluster_key, id.0);
                 let state = self.mutator.mutate_bytes(Target::Seed, state);
-                let Ok(replica) = Replica::from_seed(self.now, &context, &state) else {
-                    return Some(ReplicaEvent::Seeding(candidate, SeedingProgress::Failed));
+                let Ok(replica) = Replica::from_snapshot(self.now, &context, &state) else {
+                    return Some(ReplicaEvent::Transfer(id, TransferProgress::Failed));
                 };
-                self.slots.push(Slot { replica, host, seeding_target: None });
-                ReplicaEvent::Seeding(candidate, SeedingProgress::Delivered { byte_count: 0 })
-            }
-            Action::StageSpare { target, .. } => {
-                ReplicaEvent::SpareStaged { agent: target.agent, byte_count: Some(0) }
+                self.slots.push(Slot { replica: Box::new(replica), host, transfer_target: None });
+                ReplicaEvent::Transfer(id, TransferProgress::Delivered { byte_count: 0 })
             }
             _ => return None,
         })

@@ -1,6 +1,7 @@
 //! Length-prefixed frames on a TLS stream.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -8,7 +9,6 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use socket2::SockRef;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -16,9 +16,9 @@ use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::ids::AgentId;
 
 use super::buffered_socket::BufferedSocket;
-use super::{LinkError, Priority, run_with_timeout};
+use super::{LinkError, LinkMonitor, Priority, run_with_timeout};
 
-/// The largest frame. The page manifest of a match of several GiB fits.
+/// The largest frame. A larger value is sent as several.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 /// The longest wait for the start of a frame. A stopped process keeps its TCP connections alive, so
@@ -154,10 +154,9 @@ impl Link {
         self.priority
     }
 
-    /// Marks the packets that this end sends from now on as those of `priority`. The caller restores
-    /// the mark of [`Self::get_priority`] before it releases the link.
-    pub fn mark_packets(&self, priority: Priority) -> Result<(), LinkError> {
-        Ok(priority.get_traffic_class().mark_socket(SockRef::from(self.frames.get_socket()))?)
+    /// Returns an observer of the progress of this link.
+    pub fn create_monitor(&self) -> io::Result<LinkMonitor> {
+        LinkMonitor::new(self.frames.get_socket().as_fd().try_clone_to_owned()?)
     }
 
     /// Waits until the kernel is ready for more, so that the caller need not hold a frame meanwhile.

@@ -4,6 +4,7 @@ mod buffered_socket;
 mod framing;
 mod handshake;
 mod listener;
+mod monitor;
 mod pool;
 mod tls;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub use framing::{IDLE_TIMEOUT, Link, MAX_FRAME_BYTES};
 pub use listener::LinkListener;
+pub use monitor::LinkMonitor;
 pub use pool::LinkPool;
 use serde::{Deserialize, Serialize};
 pub use tls::{HOST_DNS_NAME, TlsError, TlsIdentity};

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::program::{Port, ProgramSpec};
+use understudy_protocol::spare::SpareMode;
 use utoipa::ToSchema;
 
 use super::validate_name;
@@ -62,6 +63,10 @@ pub struct StartMatchRequest {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub destinations: Vec<Destination>,
+    /// What the spare holds: `auto`, `replay` or `pages`. The default is `auto`.
+    #[serde(default, skip_serializing_if = "SpareMode::is_auto")]
+    #[schema(value_type = String)]
+    pub spare_mode: SpareMode,
 }
 
 impl StartMatchRequest {

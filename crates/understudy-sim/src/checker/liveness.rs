@@ -3,6 +3,8 @@
 use understudy_core::replica::Role;
 
 use super::{Violation, check};
+use crate::network::get_address_index;
+use crate::scenario::SpareMode;
 use crate::time::{SECOND, Time};
 use crate::world::World;
 
@@ -13,7 +15,17 @@ impl World {
     /// Notes the progress of the replica in `slot`, which has just advanced.
     pub fn observe_replica(&mut self, slot: usize) {
         let slot = &self.slots[slot];
-        let (replica, history) = (slot.get_replica(), &mut self.matches[slot.match_index].history);
+        let (replica, state) = (slot.get_replica(), &mut self.matches[slot.match_index]);
+        if let Some(spare) =
+            replica.get_spare().filter(|it| it.is_ready && replica.get_role() == Role::Primary)
+        {
+            let host = Some(get_address_index(spare.host.peer_address));
+            state.latest_spare_host = host;
+            if spare.replica.is_some() && !replica.is_protected() {
+                state.latest_candidate_host = host;
+            }
+        }
+        let history = &mut state.history;
         if replica.get_role() == Role::Primary
             && replica.get_committed_step() > history.committed_step
         {
@@ -39,7 +51,12 @@ impl World {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
         let members = self.find_members(record).map(|slot| &self.slots[slot]);
         let has_other_host = |own_host| {
-            (0..self.hosts.len()).any(|host| host != own_host && self.is_host_usable(host))
+            let accepts_transfers =
+                |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
+            accepts_transfers(own_host)
+                && (0..self.hosts.len()).any(|host| {
+                    host != own_host && self.is_host_usable(host) && accepts_transfers(host)
+                })
         };
         // The primary comes first: while it runs, it is the one that replaces the other member.
         let survivor = members.iter().find(|slot| {
@@ -122,7 +139,7 @@ impl World {
             let is_protected = self.slots[slot].replica.as_ref().is_some_and(|replica| {
                 (replica.get_role(), replica.get_epoch()) == (role, record.epoch)
                     && replica.is_protected()
-                    && (role == Role::Backup || replica.is_staging_settled())
+                    && (role == Role::Backup || replica.is_spare_settled())
                     && self.slots[slot].process.program.exit_status.is_none()
             });
             check!(
@@ -131,7 +148,21 @@ impl World {
                 "the {role:?} in slot {slot} is not protected and staged"
             );
         }
-        check!(state.slots.len() == 2, NoLeak, "slots {:?} are not all members", state.slots);
+        let spare = self.slots[members[0]].get_replica().get_spare().filter(|spare| spare.is_ready);
+        let spare_slot = spare.and_then(|spare| spare.replica).map(|id| self.slots_by_replica[&id]);
+        let expected_slots = || members.into_iter().chain(spare_slot);
+        check!(
+            state.slots.iter().all(|slot| expected_slots().any(|expected| expected == *slot)),
+            NoLeak,
+            "slots {:?} are not all members or the spare",
+            state.slots
+        );
+        let is_replaying = spare_slot.is_some_and(|slot| state.slots.contains(&slot));
+        check!(
+            spare.is_none() || is_replaying == (state.plan.spare_mode != SpareMode::Pages),
+            Recovery,
+            "the spare {spare:?} does not have the mode of the match"
+        );
         check!(
             !state.plan.is_ticking || state.history.committed_at > calm_since,
             Recovery,

@@ -282,6 +282,13 @@ impl World {
         }
         let [primary_noise, backup_noise] =
             previous_members.map(|slot| self.slots[slot].process.program.noise_hash);
+        let is_in_one_rack = |it: &MatchRecord| it.primary.host.rack == it.backup.host.rack;
+        let separates_racks = !matches!(
+            previous.cause,
+            ReconfigurationCause::Start | ReconfigurationCause::Migration
+        ) && is_in_one_rack(previous)
+            && !is_in_one_rack(record)
+            && record.cause == ReconfigurationCause::Migration;
         let state = &mut self.matches[match_index];
         state.history.reconfiguration_count += 1;
         // A drift may reach the output long after its fault.
@@ -292,7 +299,7 @@ impl World {
         let is_preempted = state.plan.preemption_tick.is_some()
             && matches!(record.cause, ReconfigurationCause::Preemption);
         check!(
-            is_disturbed || is_preempted,
+            is_disturbed || is_preempted || separates_racks,
             NoFalseReconfiguration,
             "epoch {} of match {match_index} has the cause {:?}",
             record.epoch,

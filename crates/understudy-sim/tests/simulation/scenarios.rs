@@ -1,9 +1,10 @@
 //! Known races, each under many schedules. The checkers make most of the assertions.
 
+use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, Stage,
-    Trigger,
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, SpareMode,
+    Stage, Trigger,
 };
 use understudy_sim::time::{MILLISECOND, SECOND};
 use understudy_sim::{Outcome, run_scenario};
@@ -12,7 +13,10 @@ use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 
 const SEED_COUNT: u64 = 10;
 
-/// Runs `faults` on `host_count` hosts after `configure`, and checks that each fault has happened.
+/// The failure timeout of the scenarios, in milliseconds.
+const FAILURE_TIMEOUT: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
+
+/// Runs `faults` on `host_count` hosts with each kind of spare, after `configure`, and checks that each fault has happened.
 #[track_caller]
 fn run_variants(
     host_count: usize,
@@ -20,8 +24,9 @@ fn run_variants(
     configure: impl Fn(&mut Scenario),
 ) -> Vec<Outcome> {
     let mut outcomes = Vec::new();
-    for seed in 0..SEED_COUNT {
-        let mut scenario = Scenario::new(seed, host_count, faults.to_vec());
+    for seed in 0..2 * SEED_COUNT {
+        let mut scenario = Scenario::new(seed / 2, host_count, faults.to_vec());
+        scenario.matches[0].spare_mode = [SpareMode::Replay, SpareMode::Pages][seed as usize % 2];
         configure(&mut scenario);
         match run_scenario(scenario) {
             Ok(outcome) => outcomes.push(outcome),
@@ -63,7 +68,7 @@ fn crash_of_either_member_freezes_the_match_for_less_than_300_ms() {
 }
 
 #[test]
-fn first_tick_of_a_takeover_overlaps_the_claim() {
+fn takeover_takes_the_timeout_the_claim_and_one_step() {
     let impairment = Impairment { delay: 20 * MILLISECOND, ..Impairment::default() };
     let slow_arbiter = Fault::Network(Remote::Arbiter, Direction::Both, impairment);
     // The crash falls between two ticks, so the backup holds no update that it could send instead.
@@ -71,12 +76,16 @@ fn first_tick_of_a_takeover_overlaps_the_claim() {
         plan_fault(START - 1, Backup, slow_arbiter, 1_000),
         plan_fault(START + 12, Primary, Fault::Crash, 0),
     ];
-    let slow_down_steps =
-        |scenario: &mut Scenario| scenario.matches[0].step_duration = 20 * MILLISECOND;
+    let slow_down_steps = |scenario: &mut Scenario| {
+        scenario.matches[0].step_duration = 20 * MILLISECOND;
+        scenario.matches[0].spare_mode = SpareMode::Replay
+    };
     let outcomes = run_variants(4, &faults, slow_down_steps);
-    // Detection and the claim take 140 ms of the freeze. A step after the claim would add 20 ms.
-    let mean_freeze = outcomes.iter().map(|outcome| outcome.longest_gap).sum::<u64>() / SEED_COUNT;
-    assert!(mean_freeze < 160 * MILLISECOND, "{outcomes:?}");
+    // Beside the timeout, the freeze has about 20 ms before the crash, 42 ms for the claim and 20 ms
+    // for the step, which both new members run at once. Any further step would add 20 ms.
+    let mean_freeze =
+        outcomes.iter().map(|outcome| outcome.longest_gap).sum::<u64>() / outcomes.len() as u64;
+    assert!(mean_freeze < (FAILURE_TIMEOUT + 92) * MILLISECOND, "{outcomes:?}");
 }
 
 #[test]
@@ -146,14 +155,12 @@ fn whole_pass_is_cancelled_when_a_former_host_returns() {
 }
 
 #[test]
-fn seeding_without_a_staged_spare_prefers_a_former_host() {
-    // The host of the spare returns after the seeding has started, and before its first target fails.
+fn spare_that_returns_during_a_whole_snapshot_becomes_the_backup() {
     let faults = [
         plan_fault(LARGE_START, Spare, Fault::Pause, 1_000),
         plan_fault(LARGE_START + 500, Backup, Fault::Crash, 0),
-        plan_fault(LARGE_START + 1_200, Candidate, Fault::Crash, 0),
     ];
-    assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 1_500);
+    assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 700);
 }
 
 #[test]
@@ -425,7 +432,7 @@ fn players_find_the_match_after_three_crashes_in_a_row() {
     let faults = [
         plan_fault(START, Primary, Fault::Crash, 0),
         crash_winner(START),
-        crash_winner(START + 180),
+        crash_winner(START + FAILURE_TIMEOUT + 50),
     ];
     let outcomes =
         run_variants(6, &faults, |scenario| scenario.cluster.player_latency = 75 * MILLISECOND);

@@ -106,9 +106,10 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
             arbiter_shard: 0,
             destinations: Vec::new(),
         };
-        // Most exchanges start with a well-formed request for a seeding or a staging.
-        let (epoch, kind) = (draw_integer(&mut random), random.u8(..2));
-        let request = (0u8, descriptor, epoch, kind, kind == 0, draw_integer(&mut random));
+        // Most exchanges start with a well-formed request for a transfer of any kind.
+        let (epoch, kind) = (draw_integer(&mut random), random.u8(..4));
+        let transfer = (descriptor.id, epoch, ReplicaId(random.u64(..)), kind, None::<ReplicaId>);
+        let request = (0u8, transfer, descriptor, draw_integer(&mut random));
         // The agent asks itself for an unknown runtime, and is refused.
         let hash = if epoch == 2 { ContentHash([0; 32]) } else { runtime_hash };
         let request = encode_value(&(request, hash, &target));
@@ -119,7 +120,7 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         }
         // It may also wait for the rest of an item.
         let reply = tokio::time::timeout(Duration::from_millis(200), link.receive_frame()).await;
-        success_count += usize::from(matches!(reply, Ok(Ok(frame)) if frame[0] == 0));
+        success_count += usize::from(matches!(reply, Ok(Ok(frame)) if frame == [0, 0]));
     }
     assert!(success_count > 0, "no exchange got beyond its request");
 

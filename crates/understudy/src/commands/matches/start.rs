@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use understudy_operator::ApiClient;
 use understudy_operator::api::StartMatchRequest;
 use understudy_protocol::destination::Destination;
+use understudy_protocol::spare::SpareMode;
 
 use super::inspect::describe_match;
 use crate::output::{print_json, print_line};
@@ -48,9 +50,16 @@ pub struct StartArguments {
     /// The host of the first backup
     #[arg(long, value_name = "NAME")]
     backup_host: Option<String>,
+    /// What the spare holds: auto, replay (it runs the log) or pages (it runs nothing)
+    #[arg(long = "spare", value_name = "MODE", default_value_t, value_parser = create_spare_mode_parser())]
+    spare_mode: SpareMode,
     /// Print JSON
     #[arg(long)]
     json: bool,
+}
+
+fn create_spare_mode_parser() -> impl TypedValueParser<Value = SpareMode> {
+    PossibleValuesParser::new(SpareMode::NAMES).try_map(|name| name.parse::<SpareMode>())
 }
 
 pub async fn start_match(client: &ApiClient, arguments: StartArguments) -> Result<()> {
@@ -72,6 +81,7 @@ pub async fn start_match(client: &ApiClient, arguments: StartArguments) -> Resul
         primary_host: arguments.primary_host,
         backup_host: arguments.backup_host,
         destinations: arguments.destinations,
+        spare_mode: arguments.spare_mode,
     };
     let summary = client.start_match(&request).await?;
     if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }

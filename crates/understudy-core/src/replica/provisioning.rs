@@ -1,0 +1,341 @@
+//! Decides where a spare is created, and which spares are dropped. A spare is dropped only once its
+//! replacement is ready, so a host that returns from a pause first is simply used again.
+
+use understudy_protocol::ids::{AgentId, ReplicaId};
+use understudy_protocol::peer::{Offer, PeerBody, SpareLocation, TransferCost};
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
+use understudy_protocol::spare::SpareMode;
+use understudy_protocol::time::HostTime;
+
+use super::Replica;
+use super::environment::{Environment, TransferKind};
+use super::reconfiguration::Stage;
+use super::role::RoleState;
+use super::spare::{Holding, Spare};
+use super::timeouts::{FOREGROUND_RETRY_DELAY, SPARE_REPLACEMENT_DELAY};
+use super::transfer::Transfer;
+use super::turn::Turn;
+use crate::detector::PeerHealth;
+use crate::placement::{PlacementRequest, Purpose};
+use crate::session::Route;
+
+/// After this many abandoned transfers, a whole snapshot is no longer cancelled for a host that has
+/// most pages. That host may keep failing.
+const MAX_ABANDONED_COUNT: u32 = 2;
+
+#[derive(Debug, Default)]
+pub(super) struct Provisioning {
+    pub transfer: Option<Transfer>,
+    pub next_attempt_at: HostTime,
+    /// The number of foreground transfers in this epoch whose host failed or that stalled.
+    pub abandoned_count: u32,
+    /// The number of those that stalled.
+    pub stall_count: u32,
+    /// An estimate of the size of the match.
+    pub largest_pass_bytes: u64,
+    /// Whether the latest placement found no host for a spare.
+    pub is_unplaceable: bool,
+    /// The latest unanswered offer of a spare that this replica did not know. A further one replaces it.
+    pub offer: Option<(ReplicaId, Box<Offer>)>,
+    /// What the backup, the players and the status say about the spare.
+    pub published_spare: Option<SpareLocation>,
+}
+
+impl Replica {
+    /// Returns whether the spare should replay the log, rather than hold pages.
+    fn should_spare_replay(&self) -> bool {
+        self.migration_plan.is_some()
+            || match self.execution.facts.spare_mode {
+                SpareMode::Replay => true,
+                SpareMode::Pages => false,
+                SpareMode::Auto => !self.prefers_pages,
+            }
+    }
+
+    pub(super) fn create_placement_request(
+        &self,
+        now: HostTime,
+        purpose: Purpose,
+        avoided_hosts: &[&HostIdentity],
+    ) -> PlacementRequest {
+        let member_hosts = self.get_peer().into_iter().chain([&self.identity]).map(|it| &it.host);
+        let used_hosts = member_hosts.chain(self.spares.spares.iter().map(|spare| &spare.host));
+        PlacementRequest {
+            purpose,
+            memory_bytes: self.descriptor.memory_request_bytes,
+            avoid_racks: avoided_hosts.iter().map(|host| host.rack.clone()).collect(),
+            exclude_agents: (used_hosts.map(|host| host.agent))
+                .chain(self.spares.list_excluded_hosts(now))
+                .collect(),
+        }
+    }
+
+    fn choose_spare_host<E: Environment>(&self, turn: &mut Turn<'_, E>) -> Option<HostIdentity> {
+        let member_hosts = [&self.identity.host, &self.get_peer()?.host];
+        let request = self.create_placement_request(turn.now, Purpose::Spare, &member_hosts);
+        turn.environment.choose_host(&request)
+    }
+
+    fn is_in_third_rack(&self, host: &HostIdentity) -> bool {
+        host.rack != self.identity.host.rack
+            && self.get_peer().is_none_or(|peer| peer.host.rack != host.rack)
+    }
+
+    /// Accepts or refuses the offer of a replica that has returned, or has lost its leader.
+    pub(super) fn answer_offer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        let Some((replica, offer)) = self.provisioning.offer.take() else { return };
+        let agent = offer.host.agent;
+        let is_stable = matches!(self.stage, Stage::Stable);
+        if is_stable && (!matches!(self.role, RoleState::Primary(_)) || self.is_fenced()) {
+            return;
+        }
+        let has_other_replica = (self.spares.find_by_host(agent))
+            .is_some_and(|spare| spare.is_replaying() && spare.is_responsive());
+        let is_useful = agent != self.identity.host.agent
+            && !has_other_replica
+            && !self.spares.is_excluded(turn.now, agent)
+            && (!is_stable || self.is_useful_spare_host(turn, &offer.host));
+        if !is_useful {
+            if is_stable {
+                let channel = self.get_sender().open_channel(replica, &offer.host);
+                channel.send_body(turn.environment, PeerBody::Dismissed);
+            }
+            return;
+        }
+        if self.provisioning.transfer.as_ref().is_some_and(|it| it.target.host.agent == agent) {
+            self.cancel_transfer(turn.environment);
+        }
+        let committed_step = self.execution.facts.committed_step;
+        self.spares.accept_offer(turn.now, replica, &offer, &self.log, committed_step);
+        if is_stable && !self.should_spare_replay() {
+            self.spares.find_by_replica(replica).into_iter().for_each(Spare::keep_only_pages);
+        }
+        self.provisioning.next_attempt_at = turn.now;
+    }
+
+    /// Returns whether a spare that exists on `host` is better than what this primary has or would create.
+    fn is_useful_spare_host<E: Environment>(
+        &self,
+        turn: &mut Turn<'_, E>,
+        host: &HostIdentity,
+    ) -> bool {
+        let is_lasting =
+            |spare: &Spare| spare.is_available() && !turn.environment.is_draining(spare.host.agent);
+        !turn.environment.is_draining(host.agent)
+            && self.execution.facts.status.exit_status.is_none()
+            && self.get_peer().is_some_and(|peer| peer.host.agent != host.agent)
+            && !self.spares.spares.iter().any(is_lasting)
+            && (self.is_in_third_rack(host)
+                || self.choose_spare_host(turn).is_none_or(|other| !self.is_in_third_rack(&other)))
+    }
+
+    /// Keeps one ready spare for a primary whose members are not changing.
+    pub(super) fn maintain_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+        if self.is_fenced() || self.execution.facts.status.exit_status.is_some() {
+            self.cancel_transfer(turn.environment);
+            return;
+        }
+        let should_replay = self.should_spare_replay();
+        let kind = if should_replay { TransferKind::Background } else { TransferKind::Staging };
+        let target = self.migration_plan.as_ref().and_then(|plan| plan.target.clone());
+        let environment = &*turn.environment;
+        let is_allowed = |agent: AgentId| {
+            !environment.is_draining(agent) && target.as_ref().is_none_or(|it| it.agent == agent)
+        };
+        let is_suitable = |spare: &Spare| spare.is_responsive() && is_allowed(spare.host.agent);
+        let is_complete = |spare: &&Spare| {
+            is_suitable(spare) && spare.is_ready && spare.is_replaying() == should_replay
+        };
+        if let Some(agent) = self.spares.spares.iter().find(is_complete).map(|it| it.host.agent) {
+            return self.keep_only_spare(turn, agent);
+        }
+        let replaying = self.spares.spares.iter().find(|it| is_suitable(it) && it.is_replaying());
+        let reusable = replaying.or_else(|| self.spares.find_pages(is_suitable));
+        let is_catching_up = should_replay && replaying.is_some();
+        if let Some(transfer) = &self.provisioning.transfer {
+            let is_better_available =
+                !transfer.is_incremental && reusable.is_some_and(Spare::has_most_pages);
+            if transfer.kind == kind
+                && is_allowed(transfer.target.host.agent)
+                && !is_catching_up
+                && !is_better_available
+            {
+                return;
+            }
+        }
+        let reusable_host = reusable.map(|spare| spare.host.clone());
+        self.cancel_transfer(turn.environment);
+        if is_catching_up || !turn.is_due(self.provisioning.next_attempt_at) {
+            return;
+        }
+        let host = reusable_host.or(target).or_else(|| self.choose_spare_host(turn));
+        if let Some(host) = host {
+            self.provisioning.is_unplaceable = false;
+            return self.start_transfer(turn, host, kind);
+        }
+        // A drain must be able to finish, although the match then has no spare.
+        let draining_agents: Vec<_> = (self.spares.spares.iter().map(|spare| spare.host.agent))
+            .filter(|agent| turn.environment.is_draining(*agent))
+            .collect();
+        let sender = self.get_sender();
+        self.spares.dismiss_spares(turn.environment, sender, |it| {
+            draining_agents.contains(&it.host.agent)
+        });
+        self.spares.forgive_hosts(turn.environment);
+        self.provisioning.is_unplaceable = !self.spares.spares.iter().any(Spare::is_responsive);
+        self.provisioning.next_attempt_at = turn.now + SPARE_REPLACEMENT_DELAY;
+        turn.wake_at(self.provisioning.next_attempt_at);
+    }
+
+    /// Drops all but the spare on the host of `agent`, and refreshes its pages when that is due.
+    fn keep_only_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>, agent: AgentId) {
+        self.provisioning.is_unplaceable = false;
+        if self.spares.spares.len() > 1 {
+            let sender = self.get_sender();
+            self.spares.dismiss_spares(turn.environment, sender, |it| it.host.agent != agent);
+        }
+        if self.provisioning.transfer.as_ref().is_some_and(|transfer| {
+            transfer.target.host.agent != agent || transfer.kind != TransferKind::Staging
+        }) {
+            self.cancel_transfer(turn.environment);
+        }
+        let spare = &self.spares.spares[0];
+        if let (Holding::Pages { refresh_at, .. }, None) =
+            (&spare.holding, &self.provisioning.transfer)
+            && turn.is_due((*refresh_at).max(self.provisioning.next_attempt_at))
+        {
+            self.start_transfer(turn, spare.host.clone(), TransferKind::Staging);
+        }
+    }
+
+    /// Gets a replica that can become the backup, as fast as possible. Players wait for it.
+    pub(super) fn provide_candidate<E: Environment>(
+        &mut self,
+        turn: &mut Turn<'_, E>,
+        cause: ReconfigurationCause,
+    ) {
+        let has_replica =
+            self.spares.spares.iter().any(|it| it.is_replaying() && it.is_responsive());
+        if let Some(transfer) = &self.provisioning.transfer {
+            let is_better_available = !transfer.is_incremental
+                && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
+                && self.spares.find_pages(Spare::has_most_pages).is_some();
+            // A snapshot continues beside a replica that has returned, and the faster one is named.
+            if !transfer.kind.is_queued() && !is_better_available {
+                return;
+            }
+            if let Some(transfer) = self.cancel_transfer(turn.environment) {
+                self.keep_partial_copy(&transfer);
+            }
+        }
+        if has_replica || !turn.is_due(self.provisioning.next_attempt_at) {
+            return;
+        }
+        let is_start = cause == ReconfigurationCause::Start;
+        let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
+        match self.choose_backup_host(turn, cause) {
+            Some(host) => self.start_transfer(turn, host, kind),
+            None => {
+                self.spares.forgive_hosts(turn.environment);
+                self.provisioning.next_attempt_at = turn.now + FOREGROUND_RETRY_DELAY;
+                turn.wake_at(self.provisioning.next_attempt_at);
+            }
+        }
+    }
+
+    fn choose_backup_host<E: Environment>(
+        &self,
+        turn: &mut Turn<'_, E>,
+        cause: ReconfigurationCause,
+    ) -> Option<HostIdentity> {
+        let own_host = &self.identity.host;
+        if let (RoleState::Starting, Some(name)) = (&self.role, &self.initial_backup_host) {
+            return turn.environment.find_host(name).filter(|host| {
+                host.agent != own_host.agent
+                    && turn.environment.get_health(host.agent) != PeerHealth::Failed
+                    && !self.spares.is_excluded(turn.now, host.agent)
+            });
+        }
+        if let Some(spare) = self.spares.find_pages(|_| true) {
+            return Some(spare.host.clone());
+        }
+        // A migration gets here only after its seal, when it is a repair like any other.
+        let purpose = match cause {
+            ReconfigurationCause::Start => Purpose::for_backup(cause),
+            _ => Purpose::Backup,
+        };
+        let mut request = self.create_placement_request(turn.now, purpose, &[own_host]);
+        let target = turn.environment.choose_host(&request);
+        // The host of the other member is the last resort.
+        match self.get_peer().filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
+        {
+            Some(peer) if !self.spares.is_excluded(turn.now, peer.host.agent) => {
+                request.exclude_agents.retain(|agent| *agent != peer.host.agent);
+                turn.environment.choose_host(&request)
+            }
+            _ => target,
+        }
+    }
+
+    /// Tells the backup, the players and the status of a primary when its best spare changes.
+    pub(super) fn publish_spare(&mut self, now: HostTime) {
+        let RoleState::Primary(state) = &mut self.role else { return };
+        let published = &self.provisioning.published_spare;
+        let transfer_host = self.provisioning.transfer.as_ref().map(|it| &it.target.host);
+        let best = (self.spares.find_best_spare())
+            .filter(|spare| spare.is_ready || spare.is_responsive() || transfer_host.is_none());
+        let summary = match best {
+            Some(spare) => {
+                let replica = spare.get_replica().filter(|_| spare.is_replaying());
+                Some((spare.host.agent, replica, spare.is_available(), spare.cost))
+            }
+            None => transfer_host.map(|host| (host.agent, None, false, TransferCost::default())),
+        };
+        if summary == published.as_ref().map(|it| (it.host.agent, it.replica, it.is_ready, it.cost))
+        {
+            return;
+        }
+        let location = best.map(Spare::describe_location).or_else(|| {
+            let (host, cost) = (transfer_host?.clone(), TransferCost::default());
+            Some(SpareLocation {
+                host,
+                replica: None,
+                is_ready: false,
+                has_most_pages: false,
+                cost,
+            })
+        });
+        let get_ready_agent = |location: &Option<SpareLocation>| {
+            location.as_ref().filter(|it| it.is_ready).map(|it| it.host.agent)
+        };
+        if get_ready_agent(&location) != get_ready_agent(published) {
+            self.is_status_stale = true;
+        }
+        state.configuration_version += 1;
+        state.next_configuration_at = now;
+        self.provisioning.published_spare = location;
+        self.update_route();
+    }
+
+    /// Delays the replacement of a spare that has just stopped answering.
+    pub(super) fn delay_replacement(&mut self) {
+        let was_ready = self.provisioning.published_spare.as_ref().is_some_and(|it| it.is_ready);
+        let best = self.spares.find_best_spare().filter(|_| was_ready);
+        if let Some(since) = best.and_then(|spare| spare.unresponsive_since) {
+            self.provisioning.next_attempt_at = since + SPARE_REPLACEMENT_DELAY;
+        }
+    }
+
+    /// Tells the players where the replicas are.
+    pub(super) fn update_route(&mut self) {
+        if let Some(peer) = self.role.get_peer() {
+            let spare = self.provisioning.published_spare.as_ref();
+            self.sessions.set_route(Route {
+                epoch: self.epoch,
+                primary: self.identity.host.player_address,
+                backup: peer.member.host.player_address,
+                spare: spare.map(|spare| spare.host.player_address),
+            });
+        }
+    }
+}

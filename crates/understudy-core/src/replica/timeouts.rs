@@ -1,0 +1,146 @@
+//! The timeouts of replication and reconfiguration, and the relations that must hold between them.
+
+use std::time::Duration;
+
+const fn from_milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Promise P5: the longest time from the crash of a primary until output resumes.
+const RESUMPTION_LIMIT: Duration = Duration::from_secs(3);
+
+/// The longest freeze when a match process, a disk or a transfer hangs on a live host.
+const HANG_FREEZE_LIMIT: Duration = from_milliseconds(500);
+
+/// The tick interval that the limits above assume.
+const TICK_INTERVAL: Duration = from_milliseconds(34);
+
+/// The bound on the shortest lease. Up to it, the lease follows the failure timeout.
+const MAX_BASE_LEASE_DURATION: Duration = from_milliseconds(80);
+
+/// The longest lease that a slow link leads to.
+pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
+
+/// The longest grant. Leases that are inherited through a chain of takeovers grow each time.
+pub(super) const MAX_GRANT_DURATION: Duration = MAX_LEASE_DURATION.saturating_mul(2);
+
+/// The longest time for which records wait for a reason to wake the backup: a little over a tick.
+pub(super) const MAX_FLUSH_DELAY: Duration = from_milliseconds(40);
+
+/// The longest time for which committed records accumulate before they go to the spare.
+pub(super) const SPARE_LAG: Duration = from_milliseconds(100);
+
+/// The time that the spare should need for one batch: well within that from suspicion to decision.
+pub(super) const MAX_BATCH_DURATION: Duration = from_milliseconds(8);
+
+/// The longest silence towards a follower.
+pub(super) const KEEPALIVE_INTERVAL: Duration = from_milliseconds(250);
+
+/// The bounds of the time after which an unanswered request to a follower is repeated.
+pub(super) const MIN_PROBE_TIMEOUT: Duration = from_milliseconds(2);
+pub(super) const MAX_PROBE_TIMEOUT: Duration = from_milliseconds(32);
+
+/// The interval between repeats of `Sealed`, `ReplaceMe` and `Configuration`.
+pub(super) const NOTICE_INTERVAL: Duration = from_milliseconds(40);
+
+/// A `ReplaceMe` that is not repeated within this time is withdrawn.
+pub(super) const REPLACEMENT_REQUEST_LIFETIME: Duration = from_milliseconds(500);
+
+/// A replica has stalled if it takes this much longer for a step than another did. So has a transfer
+/// that players wait for, if it does not advance for this long.
+pub(super) const STALL_TIMEOUT: Duration = from_milliseconds(350);
+
+/// A member on a live host has failed if it is silent for this long, or takes this long to list the
+/// pages of its snapshot.
+pub(super) const SILENCE_TIMEOUT: Duration = from_milliseconds(1_200);
+
+/// A transfer that no player waits for has stalled if it does not advance for this long.
+pub(super) const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The interval at which a driver reports that a transfer advances.
+pub const TRANSFER_PROGRESS_INTERVAL: Duration = from_milliseconds(50);
+
+/// The time for which a follower may fetch file content.
+pub(super) const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time that a member leaves to the other, which has sealed, before it competes with it.
+pub(super) const SEALED_PEER_TIMEOUT: Duration = from_milliseconds(300);
+
+/// Early in an epoch, the reports of players describe the freeze that preceded it.
+pub(super) const PLAYER_REPORT_DELAY: Duration = Duration::from_secs(1);
+
+/// The bounds of the delay before a backup is replaced for repeated drift. It doubles each time.
+pub(super) const MIN_DRIFT_BACKOFF: Duration = from_milliseconds(50);
+pub(super) const MAX_DRIFT_BACKOFF: Duration = Duration::from_secs(2);
+
+/// An epoch that lasts this long resets the drift backoff.
+pub(super) const DRIFT_BACKOFF_RESET_TIME: Duration = Duration::from_secs(30);
+
+/// The time for which the members keep records for a spare that is absent. A host that returns
+/// within it follows the log again without a copy.
+pub(super) const LOG_RETENTION: Duration = Duration::from_secs(15);
+
+/// The time between the loss of a spare and the start of a copy for the next. A short pause of a host
+/// ends within it, and the failovers that caused the loss have finished.
+pub(super) const SPARE_REPLACEMENT_DELAY: Duration = from_milliseconds(350);
+
+/// The delay before a transfer that players wait for is attempted again, or placement is asked again.
+pub(super) const FOREGROUND_RETRY_DELAY: Duration = from_milliseconds(20);
+
+/// The time for which a host is avoided after a transfer to it has failed.
+pub(super) const EXCLUSION_TIME: Duration = Duration::from_secs(5);
+
+/// The bounds of the interval between the staging passes to a spare that holds only pages.
+pub(super) const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
+pub(crate) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(16);
+
+/// A spare whose leaders are silent for this long reads the record and offers itself to the members.
+pub(super) const LEADER_TIMEOUT: Duration = from_milliseconds(400);
+
+/// A spare that no leader has addressed for this long retires, unless a claim may name it.
+pub(super) const ORPHAN_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The bounds of the interval at which a replica without a peer reads the record. It grows with the silence.
+pub(super) const MIN_POLL_INTERVAL: Duration = from_milliseconds(50);
+pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A member that has decided, and has sent no claim after this long, reads the record. It may have
+/// been replaced. A usual failover makes no read.
+pub(super) const MEMBERSHIP_CHECK_DELAY: Duration = from_milliseconds(100);
+
+/// A read that was answered this recently shows that the arbiter is reachable.
+pub(super) const READ_VALIDITY: Duration = from_milliseconds(500);
+
+/// The bounds of the delay after a failed arbiter request. It doubles each time, and a random half is omitted.
+pub(super) const MIN_ARBITER_RETRY_DELAY: Duration = from_milliseconds(20);
+pub(super) const MAX_ARBITER_RETRY_DELAY: Duration = from_milliseconds(400);
+
+/// Returns the shortest lease. It ends before the failure timeout does, so a successor rarely waits for it.
+pub(super) fn compute_base_lease_duration(failure_timeout: Duration) -> Duration {
+    (failure_timeout * 4 / 5).min(MAX_BASE_LEASE_DURATION)
+}
+
+const fn is_shorter(left: Duration, right: Duration) -> bool {
+    left.as_nanos() < right.as_nanos()
+}
+
+const _: () = {
+    // A hang is noticed in the next tick, after its record was flushed.
+    let hang_detection =
+        TICK_INTERVAL.saturating_add(MAX_FLUSH_DELAY).saturating_add(STALL_TIMEOUT);
+    assert!(is_shorter(hang_detection, HANG_FREEZE_LIMIT));
+    // More than half of P5 remains for the repair.
+    assert!(is_shorter(SILENCE_TIMEOUT.saturating_mul(2), RESUMPTION_LIMIT));
+    assert!(is_shorter(MAX_GRANT_DURATION, RESUMPTION_LIMIT));
+    // A healthy leader is heard before its followers act.
+    assert!(is_shorter(SPARE_LAG, KEEPALIVE_INTERVAL));
+    assert!(is_shorter(KEEPALIVE_INTERVAL, LEADER_TIMEOUT));
+    assert!(is_shorter(KEEPALIVE_INTERVAL.saturating_mul(4), SILENCE_TIMEOUT));
+    // Several requests or reports must be lost before a timeout.
+    assert!(is_shorter(MAX_PROBE_TIMEOUT.saturating_mul(8), STALL_TIMEOUT));
+    assert!(is_shorter(SPARE_LAG.saturating_mul(3), STALL_TIMEOUT));
+    assert!(is_shorter(TRANSFER_PROGRESS_INTERVAL.saturating_mul(4), STALL_TIMEOUT));
+    assert!(is_shorter(NOTICE_INTERVAL.saturating_mul(8), REPLACEMENT_REQUEST_LIFETIME));
+    // A spare outlives the records that could bring it up to date.
+    assert!(is_shorter(LOG_RETENTION, ORPHAN_LIFETIME));
+};

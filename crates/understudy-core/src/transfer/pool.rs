@@ -1,0 +1,288 @@
+//! The receiving side: which transfer may write to the pages that a host holds for a match.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
+use understudy_protocol::time::HostTime;
+
+use crate::replica::{MAX_REFRESH_INTERVAL, Replica, Role, TransferKind};
+
+/// Staged pages that no member has refreshed for this long are dropped. Their primary has chosen another host.
+const STAGED_LIFETIME: Duration = MAX_REFRESH_INTERVAL.saturating_mul(3);
+
+/// The lifetime of the pages of a retired spare and of an abandoned transfer.
+const UNSTAGED_LIFETIME: Duration = Duration::from_secs(5);
+
+/// A transfer that has not advanced for this long loses the pages to one of the other member.
+const WRITER_IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// A transfer, as its target sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncomingTransfer {
+    /// The match.
+    pub match_id: MatchId,
+    /// The epoch of the sender.
+    pub epoch: Epoch,
+    /// The `replica` of the request.
+    pub id: ReplicaId,
+    /// The `kind` of the request.
+    pub kind: TransferKind,
+    /// The `replaced` of the request.
+    pub replaced: Option<ReplicaId>,
+}
+
+/// Why a host does not accept a transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The host knows this later epoch.
+    #[error("the epoch of the transfer is stale: the match has reached epoch {0}")]
+    StaleEpoch(Epoch),
+    /// The host is being emptied, and the transfer is not a repair.
+    #[error("the host is draining")]
+    Draining,
+    /// A transfer of the other member is advancing, or has just created its candidate.
+    #[error("a transfer of the other member is using the pages")]
+    Busy,
+    /// A member of an earlier epoch holds the pages, and has been told to read the record.
+    #[error("a former member has not retired yet")]
+    Retiring,
+    /// The host has a spare that the sender does not know of, and can probably use without a copy.
+    #[error("the host already has the spare {0}")]
+    HasSpare(ReplicaId),
+}
+
+/// Checks `transfer` against the `replicas` of its match on this host, and retires the one that it
+/// replaces. The caller then waits until the process of that one is in the pool.
+pub fn check_replicas<'a>(
+    now: HostTime,
+    transfer: &IncomingTransfer,
+    is_draining: bool,
+    replicas: impl Iterator<Item = &'a mut Replica>,
+) -> Result<(), Refusal> {
+    if is_draining && transfer.kind != TransferKind::Foreground {
+        return Err(Refusal::Draining);
+    }
+    let mut replicas: Vec<_> = replicas.filter(|it| it.get_completion().is_none()).collect();
+    if let Some(epoch) = replicas.iter().map(|it| it.get_epoch()).find(|it| *it > transfer.epoch) {
+        return Err(Refusal::StaleEpoch(epoch));
+    }
+    if let Some(replaced) = replicas.iter_mut().find(|it| Some(it.get_id()) == transfer.replaced) {
+        // A candidate stays. The transfer then fills a new process, unless it would lose a race.
+        if replaced.is_awaiting_claim(now) {
+            return Err(Refusal::Busy);
+        }
+        replaced.yield_process();
+        return Ok(());
+    }
+    let is_former_member = |it: &&mut &mut Replica| {
+        it.get_peer().is_some() && it.get_epoch() < transfer.epoch && !it.has_process_failed()
+    };
+    if let Some(member) = replicas.iter_mut().find(is_former_member) {
+        member.request_record();
+        return Err(Refusal::Retiring);
+    }
+    // A candidate of an earlier epoch may be the backup of the sender.
+    let is_usable = |it: &&&mut Replica| {
+        it.get_role() == Role::Spare
+            && !it.has_process_failed()
+            && (!it.is_candidate() || it.get_epoch() == transfer.epoch)
+    };
+    match replicas.iter().find(is_usable) {
+        // A dismissal in epoch 0 is final, so a spare of an earlier attempt must not be used.
+        Some(spare) if transfer.kind != TransferKind::Start => {
+            Err(Refusal::HasSpare(spare.get_id()))
+        }
+        _ => Ok(()),
+    }
+}
+
+#[derive(Debug)]
+struct Entry<P> {
+    process: P,
+    /// The latest epoch of a member that has written to the process.
+    epoch: Epoch,
+    writer: Option<(ReplicaId, TransferKind)>,
+    /// When the writer last advanced, or when the last one ended.
+    advanced_at: HostTime,
+    is_staged: bool,
+}
+
+impl<P> Entry<P> {
+    fn has_urgent_writer(&self) -> bool {
+        self.writer.is_some_and(|(_, kind)| !kind.is_queued())
+    }
+}
+
+/// The processes of a host that hold pages and run nothing, at most one per match. The memory capacity
+/// of the host bounds them.
+#[derive(Debug)]
+pub struct ProcessPool<P> {
+    entries: BTreeMap<MatchId, Entry<P>>,
+}
+
+impl<P> Default for ProcessPool<P> {
+    fn default() -> Self {
+        Self { entries: BTreeMap::new() }
+    }
+}
+
+impl<P> ProcessPool<P> {
+    /// Returns whether the match has a process here.
+    pub fn has_process(&self, match_id: MatchId) -> bool {
+        self.entries.contains_key(&match_id)
+    }
+
+    /// Adds `process`, in place of an earlier one that no transfer writes to. Returns the one that is left over.
+    pub fn insert_process(
+        &mut self,
+        now: HostTime,
+        match_id: MatchId,
+        epoch: Epoch,
+        process: P,
+    ) -> Option<P> {
+        if self.entries.get(&match_id).is_some_and(|entry| entry.writer.is_some()) {
+            return Some(process);
+        }
+        let entry = Entry { process, epoch, writer: None, advanced_at: now, is_staged: false };
+        self.entries.insert(match_id, entry).map(|entry| entry.process)
+    }
+
+    /// Gives the process of the match to `transfer`. Any other writer is displaced, since it may be on
+    /// a silent host, unless players wait for it and it advances. Returns `None` if there is no process.
+    pub fn acquire_process(
+        &mut self,
+        now: HostTime,
+        transfer: &IncomingTransfer,
+    ) -> Result<Option<&mut P>, Refusal> {
+        let Some(entry) = self.entries.get_mut(&transfer.match_id) else { return Ok(None) };
+        if transfer.epoch < entry.epoch {
+            return Err(Refusal::StaleEpoch(entry.epoch));
+        }
+        if transfer.epoch == entry.epoch
+            && entry.has_urgent_writer()
+            && now - entry.advanced_at < WRITER_IDLE_TIMEOUT
+        {
+            return Err(Refusal::Busy);
+        }
+        (entry.epoch, entry.advanced_at) = (transfer.epoch, now);
+        entry.writer = Some((transfer.id, transfer.kind));
+        Ok(Some(&mut entry.process))
+    }
+
+    fn find_entry(&mut self, transfer: &IncomingTransfer) -> Option<&mut Entry<P>> {
+        let entry = self.entries.get_mut(&transfer.match_id)?;
+        entry.writer.is_some_and(|(id, _)| id == transfer.id).then_some(entry)
+    }
+
+    /// Records that `transfer` advances, and returns its process unless it has been displaced.
+    pub fn use_process(&mut self, now: HostTime, transfer: &IncomingTransfer) -> Option<&mut P> {
+        let entry = self.find_entry(transfer)?;
+        entry.advanced_at = now;
+        Some(&mut entry.process)
+    }
+
+    /// Removes the process of `transfer`, unless that has been displaced.
+    pub fn take_process(&mut self, transfer: &IncomingTransfer) -> Option<P> {
+        self.find_entry(transfer)?;
+        self.entries.remove(&transfer.match_id).map(|entry| entry.process)
+    }
+
+    /// Ends `transfer`, and keeps its pages. Returns its process unless it has been displaced.
+    pub fn release_process(
+        &mut self,
+        now: HostTime,
+        transfer: &IncomingTransfer,
+        is_pass_complete: bool,
+    ) -> Option<&mut P> {
+        let entry = self.find_entry(transfer)?;
+        (entry.writer, entry.advanced_at) = (None, now);
+        entry.is_staged |= is_pass_complete;
+        Some(&mut entry.process)
+    }
+
+    /// Removes the process at the request of the primary of `epoch`, unless another member relies on it.
+    pub fn drop_pages(&mut self, match_id: MatchId, epoch: Epoch) -> Option<P> {
+        self.entries.get(&match_id).filter(|it| it.epoch <= epoch && !it.has_urgent_writer())?;
+        self.entries.remove(&match_id).map(|entry| entry.process)
+    }
+
+    /// Removes the processes that have expired, or on a draining host all that no repair writes to.
+    pub fn remove_expired(&mut self, now: HostTime, is_draining: bool) -> Vec<P> {
+        let is_expired = |_: &MatchId, entry: &mut Entry<P>| {
+            let lifetime = if entry.is_staged { STAGED_LIFETIME } else { UNSTAGED_LIFETIME };
+            (entry.writer.is_none() && now - entry.advanced_at >= lifetime)
+                || (is_draining && !entry.has_urgent_writer())
+        };
+        self.entries.extract_if(.., is_expired).map(|(_, entry)| entry.process).collect()
+    }
+
+    /// Returns each process with its match and the latest epoch of a writer.
+    pub fn iterate_processes(&mut self) -> impl Iterator<Item = (MatchId, Epoch, &mut P)> {
+        self.entries
+            .iter_mut()
+            .map(|(match_id, entry)| (*match_id, entry.epoch, &mut entry.process))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use TransferKind::{Background, Foreground, Staging};
+
+    const MATCH_ID: MatchId = MatchId(1);
+
+    fn create_transfer(id: u64, epoch: u64, kind: TransferKind) -> IncomingTransfer {
+        let (epoch, id) = (Epoch(epoch), ReplicaId(id));
+        IncomingTransfer { match_id: MATCH_ID, epoch, id, kind, replaced: None }
+    }
+
+    fn create_pool(writer: &IncomingTransfer) -> ProcessPool<()> {
+        let mut pool = ProcessPool::default();
+        pool.insert_process(HostTime(0), MATCH_ID, Epoch(1), ());
+        assert_eq!(pool.acquire_process(HostTime(0), writer), Ok(Some(&mut ())));
+        pool
+    }
+
+    #[test]
+    fn only_an_advancing_repair_of_the_same_epoch_keeps_its_pages() {
+        let cases = [
+            (Foreground, 2, Duration::ZERO, Some(Refusal::Busy)),
+            (Foreground, 2, WRITER_IDLE_TIMEOUT, None),
+            (Foreground, 3, Duration::ZERO, None),
+            (Background, 2, Duration::ZERO, None),
+            (Staging, 1, WRITER_IDLE_TIMEOUT, Some(Refusal::StaleEpoch(Epoch(2)))),
+        ];
+        for (kind, epoch, idle_time, expected) in cases {
+            let (first, second) =
+                (create_transfer(1, 2, kind), create_transfer(2, epoch, Foreground));
+            let (mut pool, now) = (create_pool(&first), HostTime(0) + idle_time);
+            assert_eq!(pool.acquire_process(now, &second).err(), expected);
+            assert_eq!(pool.use_process(now, &first).is_some(), expected.is_some());
+            assert_eq!(pool.take_process(&second).is_some(), expected.is_none());
+        }
+    }
+
+    #[test]
+    fn pages_expire_only_without_a_writer_and_later_if_they_are_staged() {
+        for (is_staged, lifetime) in [(false, UNSTAGED_LIFETIME), (true, STAGED_LIFETIME)] {
+            let transfer = create_transfer(1, 2, Staging);
+            let (mut pool, now) = (create_pool(&transfer), HostTime(0) + 2 * STAGED_LIFETIME);
+            assert_eq!(pool.remove_expired(now, false), []);
+            pool.release_process(now, &transfer, is_staged);
+            assert_eq!(pool.remove_expired(now + lifetime / 2, false), []);
+            assert_eq!(pool.remove_expired(now + lifetime, false), [()]);
+        }
+    }
+
+    #[test]
+    fn neither_a_drain_nor_the_primary_removes_the_pages_of_a_repair() {
+        let mut pool = create_pool(&create_transfer(1, 2, Foreground));
+        assert_eq!(pool.remove_expired(HostTime(0), true), []);
+        assert_eq!(pool.drop_pages(MATCH_ID, Epoch(2)), None);
+        let mut pool = create_pool(&create_transfer(1, 2, Staging));
+        assert_eq!(pool.drop_pages(MATCH_ID, Epoch(1)), None);
+        assert_eq!(pool.drop_pages(MATCH_ID, Epoch(2)), Some(()));
+    }
+}
