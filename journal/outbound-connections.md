@@ -17,7 +17,7 @@ are that. Only the chosen design below was built; the others were rejected by re
 | One player session for each connection | Flow control for free. But each `connect` would cost an invitation, a challenge and a committed join, and each idle connection its own probes |
 | **One session for each match, with frames multiplexed in the virtual kernel** | The replica sees one more player and opaque updates. `connect` costs one commit and one round trip. The price is a credit protocol, and head-of-line blocking on loss |
 
-The replica's part is 90 lines (`replica/outbound.rs`) and none of it is on the path of a failover. The session differs from a player's in
+The replica's part is one small file, `replica/outbound.rs`, and none of it is on the path of a failover. The session differs from a player's in
 four ways: it has no vote on an unreachable primary, it does not count against limits, its inputs get a step at once, and it times out after 5 s.
 
 The sum of the connection windows can be 128 MiB, and an agent ends a session at a backlog of 1 MiB for 15 s. The kernel therefore has a
@@ -66,6 +66,10 @@ errors and reports, so that its digests still match.
 
 `docs/outbound.md` has the figures; they are provisional, as the machine was overloaded. The 53 to 56 MiB/s towards the program equal the
 session's limit of 50,000 packets a second at this packet size. The limit stays, because it is what keeps one match from taking its shard.
+
+A UDP server that only collects inputs has its packets decrypted at its tick, and those of the gateway are among them. With a 30 Hz Python server and
+one player at 1,000 inputs/s, four runs gave 2, 14, 14 and 22 ms for the first round trip after a quiet minute, and 1.3 to 5.2 ms for 48 later ones a
+second apart. Ending that deferral for every match with destinations would cost CPU all the time, so it stays.
 
 ## What went wrong
 
