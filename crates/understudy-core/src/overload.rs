@@ -11,6 +11,9 @@ use understudy_protocol::time::{GuestTime, HostTime};
 /// The shortest period that is judged.
 const WINDOW: Duration = Duration::from_secs(2);
 
+/// The start-up of a listening program ends when it first waits this long, or after one window.
+const IDLE_TIME: Duration = Duration::from_millis(5);
+
 /// The share of a core from which a program has no idle time left.
 const SATURATED_CPU_PERCENT: u32 = 90;
 
@@ -56,6 +59,7 @@ struct Window {
 /// The load of one match since the end of its start-up.
 #[derive(Debug, Default)]
 pub struct OverloadMonitor {
+    listening_since: Option<HostTime>,
     has_started: bool,
     window: Option<Window>,
     /// When the latest step began, on both clocks.
@@ -80,8 +84,13 @@ impl OverloadMonitor {
         is_listening: bool,
     ) -> bool {
         if !self.has_started {
-            self.has_started =
-                is_listening && status.file_request.is_none() && !status.wants_clock_sample;
+            if is_listening && status.file_request.is_none() && !status.wants_clock_sample {
+                let cpu_time = Duration::from_nanos(status.measurement.cpu_nanoseconds);
+                self.has_started = status
+                    .next_timer
+                    .is_none_or(|timer| timer > header.time + cpu_time + IDLE_TIME)
+                    || started_at - *self.listening_since.get_or_insert(started_at) >= WINDOW;
+            }
             return false;
         }
         self.latest_step = (started_at, header.time);

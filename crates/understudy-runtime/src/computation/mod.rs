@@ -249,6 +249,9 @@ impl Executor<'_> {
         let key = (computation.is_predicting)
             .then(|| thread.read_history.record_read(id, thread.context.registers.rsp));
         let estimate = key.map_or(0, |key| computation.get_estimate(key));
+        if estimate > MAX_BATCHED_ESTIMATE_NANOSECONDS {
+            thread.read_history.record_long_segment();
+        }
         let deferred = std::mem::take(&mut computation.deferred_nanoseconds);
         let expected_nanoseconds = estimate + deferred;
 

@@ -1,7 +1,7 @@
 //! The keys that tell the segments of a program apart.
 //!
 //! An interpreter reads the clock at one address for all its callers. So a key combines the stack pointers
-//! of the reads at both ends of a segment with the syscalls before them and the index of the read.
+//! of the latest reads with the syscalls before the two ends of the segment and the index of the read.
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
@@ -11,7 +11,7 @@ pub type SegmentKey = u32;
 /// Consecutive reads at one stack pointer have keys of their own up to this index.
 const MAX_REPEAT_COUNT: u8 = 8;
 
-/// After this many reads without a syscall, a thread is in a loop, and all its reads share one key.
+/// After this many reads without a syscall or a long segment, a thread is in a loop, and all its reads share one key.
 const LOOP_READ_COUNT: u8 = 32;
 
 /// 2^64 divided by the golden ratio.
@@ -41,11 +41,13 @@ fn is_incidental(number: u32) -> bool {
 /// What a thread has done around its last clock read.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct ReadHistory {
-    stack_pointer: u64,
+    /// The stack pointers of the latest reads without repetitions, latest first.
+    stack_pointers: [u64; 3],
     syscall_before_read: u32,
     last_syscall: u32,
     repeat_count: u8,
-    /// The reads since the last syscall, up to [`LOOP_READ_COUNT`].
+    has_read_since_syscall: bool,
+    /// The reads since the last syscall or long segment, up to [`LOOP_READ_COUNT`].
     read_count: u8,
 }
 
@@ -59,7 +61,14 @@ impl ReadHistory {
     }
 
     pub fn record_wait(&mut self) {
-        self.read_count = 0;
+        (self.has_read_since_syscall, self.read_count) = (false, 0);
+    }
+
+    /// Records a segment that is long enough for the reads around it to keep keys of their own.
+    pub fn record_long_segment(&mut self) {
+        if !self.is_in_loop() {
+            self.read_count = 0;
+        }
     }
 
     pub fn is_in_loop(&self) -> bool {
@@ -73,7 +82,7 @@ impl ReadHistory {
 
     /// Returns the key of the segment that ends when another thread runs.
     pub fn get_switch_key(&self, thread: ThreadId) -> SegmentKey {
-        hash_values(&[thread.into(), self.last_syscall.into(), self.stack_pointer])
+        hash_values(&[thread.into(), self.last_syscall.into(), self.stack_pointers[0]])
     }
 
     /// Records a read, and returns the key of the segment that it ends.
@@ -81,17 +90,22 @@ impl ReadHistory {
         if let Some(key) = self.find_loop_key(thread) {
             return key;
         }
-        self.repeat_count = match self.read_count > 0 && stack_pointer == self.stack_pointer {
-            true => (self.repeat_count + 1).min(MAX_REPEAT_COUNT),
-            false => 0,
-        };
+        let has_read = std::mem::replace(&mut self.has_read_since_syscall, true);
+        let [latest, earlier, _] = self.stack_pointers;
+        if has_read && stack_pointer == latest {
+            self.repeat_count = (self.repeat_count + 1).min(MAX_REPEAT_COUNT);
+        } else {
+            self.repeat_count = 0;
+            self.stack_pointers =
+                if has_read { [stack_pointer, latest, earlier] } else { [stack_pointer, 0, 0] };
+        }
         let key = hash_values(&[
             thread.into(),
-            std::mem::replace(&mut self.stack_pointer, stack_pointer),
-            stack_pointer,
+            latest,
+            hash_values(&self.stack_pointers).into(),
             std::mem::replace(&mut self.syscall_before_read, self.last_syscall).into(),
             self.last_syscall.into(),
-            u64::from(self.repeat_count) << 1 | u64::from(self.read_count == 0),
+            self.repeat_count.into(),
         ]);
         self.read_count += 1;
         key
