@@ -65,6 +65,14 @@ groups:
         annotations:
           summary: Matches have been failing over for 30 minutes.
 
+      - alert: UnderstudyMatchesOverloaded
+        expr: sum by (cause) (understudy_overloaded_primaries) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} matches do not keep up with real time, because of {{ $labels.cause }}."
+
       - alert: UnderstudyCapacityLow
         expr: |
           sum(understudy_replicas{role!="spare"})

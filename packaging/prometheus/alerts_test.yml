@@ -40,7 +40,8 @@ tests:
       - { series: 'understudy_replica_capacity{instance="c"}', values: 512x60 }
       - { series: 'understudy_cordoned{instance="c"}', values: 1x60 }
       - { series: 'understudy_unusable{instance="c"}', values: 1x60 }
+      - { series: 'understudy_overloaded_primaries{cause="saturation"}', values: 2x60 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 9 }]
+        exp_samples: [{ labels: "{}", value: 10 }]

@@ -1,6 +1,6 @@
 //! The Prometheus metrics of an agent. No metric has a label for each match.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
+use understudy_protocol::overload::{OverloadCause, OverloadReport};
 use understudy_protocol::records::{
     HostLoad, MatchOutcome, ReconfigurationCause, ReconfigurationReport,
 };
@@ -64,7 +65,7 @@ pub enum DriftKind {
 }
 
 /// The values that are sampled when the metrics are scraped.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct HostSample {
     /// The number of members on this host whose match is paused for lack of the other member.
     pub unprotected_replica_count: usize,
@@ -74,6 +75,8 @@ pub struct HostSample {
     pub unstaged_primary_count: usize,
     /// The number of players of the primaries on this host.
     pub player_count: usize,
+    /// The recent reports of the primaries that do not keep up.
+    pub overloads: Vec<OverloadReport>,
     /// Whether the arbiter answered a read.
     pub is_arbiter_reachable: bool,
     /// The number of requests that the agent has sent to etcd.
@@ -99,6 +102,9 @@ pub struct Metrics {
     staged_primaries: Gauge,
     unstaged_primaries: Gauge,
     players: Gauge,
+    overloaded_primaries: Family<Label, Gauge>,
+    overload_longest_step_seconds: Family<Label, Gauge<f64, AtomicU64>>,
+    overload_clock_lag_ratio: Family<Label, Gauge<f64, AtomicU64>>,
     arbiter_reachable: Gauge,
     etcd_requests: Counter,
     partners: Gauge,
@@ -167,6 +173,9 @@ impl Default for Metrics {
             staged_primaries: "Primaries on this host that have a staged spare",
             unstaged_primaries: "Primaries of started matches on this host that have no staged spare",
             players: "Players of the primaries on this host",
+            overloaded_primaries: "Primaries on this host that have recently not kept up with real time, by cause",
+            overload_longest_step_seconds: "CPU time of the longest step of the overloaded primaries, by cause",
+            overload_clock_lag_ratio: "Largest share of real time that the clocks of an overloaded primary lost, by cause",
             arbiter_reachable: "Whether the arbiter answered a read during this scrape",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
@@ -258,12 +267,30 @@ impl Metrics {
         set_gauge(&self.memory_reserved_bytes, load.memory_bytes);
     }
 
+    fn set_overloads(&self, overloads: &[OverloadReport]) {
+        for (cause, name) in [
+            (OverloadCause::Saturation, "saturation"),
+            (OverloadCause::LongStep, "long_step"),
+            (OverloadCause::HostDelay, "host_delay"),
+        ] {
+            let (label, reports) =
+                ([("cause", name)], overloads.iter().filter(|it| it.cause == cause));
+            set_gauge(&self.overloaded_primaries.get_or_create(&label), reports.clone().count());
+            let microseconds = reports.clone().map(|it| it.longest_step_microseconds).max();
+            let seconds = microseconds.unwrap_or(0) as f64 / 1e6;
+            self.overload_longest_step_seconds.get_or_create(&label).set(seconds);
+            let percent = reports.map(|it| it.clock_lag_percent).max().unwrap_or(0);
+            self.overload_clock_lag_ratio.get_or_create(&label).set(f64::from(percent) / 100.0);
+        }
+    }
+
     /// Returns all metrics in the OpenMetrics text format.
     pub fn encode_text(&self, sample: &HostSample) -> String {
         set_gauge(&self.unprotected_replicas, sample.unprotected_replica_count);
         set_gauge(&self.staged_primaries, sample.staged_primary_count);
         set_gauge(&self.unstaged_primaries, sample.unstaged_primary_count);
         set_gauge(&self.players, sample.player_count);
+        self.set_overloads(&sample.overloads);
         set_gauge(&self.arbiter_reachable, sample.is_arbiter_reachable);
         self.etcd_requests.inner().fetch_max(sample.etcd_request_count, Ordering::Relaxed);
         set_gauge(&self.partners, sample.partner_count);

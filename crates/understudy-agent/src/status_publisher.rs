@@ -99,6 +99,7 @@ async fn replace_status(
             stored.as_ref().map(|it| &it.value).filter(|previous| previous.id == status.id);
         if let Some(previous) = previous {
             merge_history(&mut merged.history, previous.history.iter().cloned());
+            merged.overload = merged.overload.or_else(|| previous.overload.clone());
             merged.has_listened |= previous.has_listened;
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };

@@ -6,7 +6,7 @@ use understudy_protocol::computation::ThreadIdentity;
 use understudy_protocol::log::RecordHeader;
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::overload::{OverloadCause, OverloadReport};
-use understudy_protocol::time::{GuestTime, HostTime};
+use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
 /// The shortest period that is judged.
 const WINDOW: Duration = Duration::from_secs(2);
@@ -26,7 +26,10 @@ const LAGGING_PERCENT: u32 = 10;
 const LAGGING_WINDOW_COUNT: u32 = 3;
 
 /// An overload that lasts or recurs is reported again after this time, or if it has become worse.
-pub const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The age until which a report stands for the present, since an overload that lasts is reported again.
+pub const REPORT_LIFETIME: Duration = Duration::from_secs(40);
 
 /// The CPU time of a sequence of steps.
 #[derive(Debug, Clone, Copy, Default)]
@@ -64,6 +67,8 @@ pub struct OverloadMonitor {
     window: Option<Window>,
     /// When the latest step began, on both clocks.
     latest_step: (HostTime, GuestTime),
+    /// The wall clock of the host at that moment.
+    wall_time: WallTime,
     lagging_window_count: u32,
     times: StepTimes,
     report: Option<(HostTime, OverloadReport)>,
@@ -74,11 +79,12 @@ fn get_percent(part: Duration, whole: Duration) -> u32 {
 }
 
 impl OverloadMonitor {
-    /// Records a step that began at `started_at`, after which the program listens on all its ports if
+    /// Records a step that began at `started_at` and `wall_time`, after which the program listens on all its ports if
     /// `is_listening`. Returns whether there is a new report.
     pub fn record_step(
         &mut self,
         started_at: HostTime,
+        wall_time: WallTime,
         header: &RecordHeader,
         status: &StepStatus,
         is_listening: bool,
@@ -93,7 +99,7 @@ impl OverloadMonitor {
             }
             return false;
         }
-        self.latest_step = (started_at, header.time);
+        (self.latest_step, self.wall_time) = ((started_at, header.time), wall_time);
         let ended_window = self.window.take_if(|window| started_at - window.started_at >= WINDOW);
         let window = self.window.get_or_insert_with(|| Window {
             started_at,
@@ -135,6 +141,7 @@ impl OverloadMonitor {
             return false;
         };
         let report = OverloadReport {
+            observed_at: self.wall_time,
             cause,
             cpu_percent,
             clock_lag_percent,
@@ -152,9 +159,9 @@ impl OverloadMonitor {
         is_new
     }
 
-    /// Returns the latest report, with its time.
-    pub fn get_report(&self) -> Option<&(HostTime, OverloadReport)> {
-        self.report.as_ref()
+    /// Returns the latest report.
+    pub fn get_report(&self) -> Option<&OverloadReport> {
+        self.report.as_ref().map(|(_, report)| report)
     }
 
     /// Returns the CPU time of all steps since the start-up.
@@ -183,8 +190,8 @@ mod tests {
             let cpu_nanoseconds = cpu_time.as_nanos() as u64;
             let measurement = StepMeasurement { cpu_nanoseconds, ..StepMeasurement::default() };
             let status = StepStatus { measurement, ..StepStatus::default() };
-            if monitor.record_step(now, &header, &status, true) {
-                reports.extend(monitor.get_report().map(|(_, report)| report.clone()));
+            if monitor.record_step(now, WallTime(0), &header, &status, true) {
+                reports.extend(monitor.get_report().cloned());
             }
             (now, header.time) = (now + host_interval, header.time + guest_interval);
         }
@@ -207,6 +214,7 @@ mod tests {
         ];
         for (steps, cause, [cpu_percent, clock_lag_percent], longest_step_microseconds) in cases {
             let expected = OverloadReport {
+                observed_at: WallTime(0),
                 cause,
                 cpu_percent,
                 clock_lag_percent,

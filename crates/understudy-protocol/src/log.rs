@@ -149,7 +149,6 @@ impl<'a> Record<'a> {
     pub fn get_machine_version(&self) -> MachineVersion {
         let version = self.iterate_events().map_while(Result::ok).find_map(|event| match event {
             Event::MachineVersion(version) => Some(version),
-            Event::Destinations(_) => Some(MachineVersion::Second),
             _ => None,
         });
         version.unwrap_or(MachineVersion::First)

@@ -4,6 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use serde::{Deserialize, Serialize};
 
+use crate::time::WallTime;
+
 /// Why a match does not keep up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,6 +21,8 @@ pub enum OverloadCause {
 /// A few seconds in which a match did not keep up.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OverloadReport {
+    /// When the period ended.
+    pub observed_at: WallTime,
     /// The cause.
     pub cause: OverloadCause,
     /// The CPU time of the program, as a share of one core.

@@ -364,6 +364,8 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         history: causes.iter().zip(1..).map(create_report).collect(),
         has_listened: false,
         connection_failures: Vec::new(),
+        unreachable_ports: Vec::new(),
+        overload: None,
     };
     let cause = causes[causes.len() - 1];
     let record = MatchRecord {

@@ -180,6 +180,8 @@ mod tests {
                 history: Vec::new(),
                 has_listened: false,
                 connection_failures: Vec::new(),
+                unreachable_ports: Vec::new(),
+                overload: None,
             };
             arbiter.put_record(&format!("{index:04}"), &status).await.unwrap();
         }))

@@ -1,11 +1,15 @@
 //! The health checks and the metrics endpoint.
 
+use std::time::SystemTime;
+
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
+use understudy_core::overload::REPORT_LIFETIME;
 use understudy_operator::api::ErrorCode;
 use understudy_protocol::records::HostLiveness;
+use understudy_protocol::time::WallTime;
 
 use super::SharedState;
 use super::error::{ApiResult, RequestError};
@@ -109,6 +113,11 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
         unstaged_primary_count: (primaries.clone())
             .filter(|replica| !replica.is_staged && !replica.is_starting)
             .count(),
+        overloads: (primaries.clone().filter_map(|replica| replica.overload.clone()))
+            .filter(|report| {
+                WallTime::from(SystemTime::now()) - report.observed_at < REPORT_LIFETIME
+            })
+            .collect(),
         player_count: primaries.map(|replica| replica.player_count).sum(),
         is_arbiter_reachable: liveness.is_ok(),
         etcd_request_count: state.arbiter.count_etcd_requests(),

@@ -99,6 +99,8 @@ pub(super) fn describe_match(
         memory_drift_step: current_status.and_then(|status| status.memory_drift_step),
         unsupported_features: status.map(|it| it.unsupported_features.clone()).unwrap_or_default(),
         destinations: record.descriptor.destinations.iter().map(ToString::to_string).collect(),
+        unreachable_ports: status.map(|it| it.unreachable_ports.clone()).unwrap_or_default(),
+        overload: status.and_then(|it| it.overload.as_ref()).map(Into::into),
         connection_failures: status.map(|it| it.connection_failures.clone()).unwrap_or_default(),
         history: status.iter().flat_map(|it| &it.history).map(describe_failover).collect(),
     }

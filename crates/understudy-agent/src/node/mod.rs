@@ -14,6 +14,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
+use understudy_protocol::overload::OverloadReport;
 use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchDescriptor, MatchRecord, MatchStatus};
 use understudy_protocol::spare::SpareMode;
@@ -71,6 +72,8 @@ pub struct ReplicaSummary {
     pub step: Step,
     /// The number of player sessions.
     pub player_count: usize,
+    /// For a primary, the latest period in which the match did not keep up.
+    pub overload: Option<OverloadReport>,
     /// The process, unless it has failed.
     pub process_id: Option<u32>,
 }
@@ -83,6 +86,7 @@ pub struct Node {
 
 fn summarize_slot(slot: &Slot) -> ReplicaSummary {
     let replica = &slot.replica;
+    let status = (replica.get_role() == Role::Primary).then(|| replica.get_status());
     ReplicaSummary {
         id: replica.get_descriptor().id,
         name: replica.get_descriptor().name.clone(),
@@ -94,10 +98,11 @@ fn summarize_slot(slot: &Slot) -> ReplicaSummary {
         },
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
-        is_staged: replica.get_role() == Role::Primary && replica.get_status().spare_host.is_some(),
+        is_staged: status.as_ref().is_some_and(|status| status.spare_host.is_some()),
         is_starting: slot.is_starting(),
         step: replica.get_executed_step(),
         player_count: replica.get_player_count(),
+        overload: status.and_then(|status| status.overload),
         process_id: slot.get_process_id(),
     }
 }
@@ -230,6 +235,7 @@ impl Node {
             is_starting: false,
             step: Step(0),
             player_count: 0,
+            overload: None,
             process_id: Some(spare.process_id),
         }));
         summaries

@@ -251,6 +251,8 @@ async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
         history: Vec::new(),
         has_listened: false,
         connection_failures: Vec::new(),
+        unreachable_ports: Vec::new(),
+        overload: None,
     };
     retry_call(|| arbiter.compare_and_swap(name, expected, &status)).await;
 }

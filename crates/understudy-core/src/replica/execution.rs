@@ -10,7 +10,7 @@ use understudy_protocol::codec::DecodeError;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::{Record, RecordHeader};
-use understudy_protocol::output::{Output, StepOutput, StepStatus};
+use understudy_protocol::output::{MAX_UNREACHABLE_PORT_COUNT, Output, StepOutput, StepStatus};
 use understudy_protocol::peer::RECENT_CHECK_COUNT;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
@@ -69,6 +69,7 @@ pub(super) struct MatchFacts {
     /// The declared ports on which the program does not listen yet.
     pub unopened_ports: Vec<Port>,
     pub unsupported_features: BTreeSet<String>,
+    pub unreachable_ports: Vec<Port>,
     pub outbound: OutboundFacts,
     pub artifacts: HeldArtifacts,
     console_quota: ConsoleQuota,
@@ -92,6 +93,7 @@ impl MatchFacts {
             committed_step: Step(0),
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
+            unreachable_ports: Vec::new(),
             outbound: OutboundFacts::default(),
             artifacts,
             console_quota: ConsoleQuota::default(),
@@ -110,9 +112,14 @@ impl MatchFacts {
     }
 
     /// Returns a value that changes with each fact that `Replica::get_status` reports.
-    fn summarize_status(&self) -> (usize, usize, bool) {
+    fn summarize_status(&self) -> (usize, usize, usize, bool) {
         let failure_count = self.outbound.failures.len();
-        (self.unsupported_features.len(), failure_count, self.unopened_ports.is_empty())
+        (
+            self.unsupported_features.len(),
+            self.unreachable_ports.len(),
+            failure_count,
+            self.unopened_ports.is_empty(),
+        )
     }
 
     pub fn get_prerequisites(&self) -> Prerequisites {
@@ -251,6 +258,11 @@ impl Execution {
                 }
                 Output::Listening(port) => {
                     facts.unopened_ports.retain(|unopened| *unopened != port)
+                }
+                Output::Unreachable(port)
+                    if facts.unreachable_ports.len() < MAX_UNREACHABLE_PORT_COUNT =>
+                {
+                    facts.unreachable_ports.push(port)
                 }
                 Output::GatewayNeeded => facts.outbound.has_needed_gateway = true,
                 Output::ConnectionFailed { destination, cause } => {

@@ -337,6 +337,7 @@ impl Replica {
             self.preempted_step = Some(status.step);
         }
         self.is_status_stale |= summary.has_changed_status;
+        self.is_status_stale |= self.sequencer.record_step_cost(&self.execution.facts);
         self.sequencer.record_step_result(&summary, status);
         self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
@@ -569,6 +570,8 @@ impl Replica {
             history: self.inherited_report.iter().cloned().collect(),
             has_listened: !self.descriptor.destinations.is_empty() && self.has_listened(),
             connection_failures: self.execution.facts.outbound.failures.iter().cloned().collect(),
+            unreachable_ports: self.execution.facts.unreachable_ports.clone(),
+            overload: self.sequencer.overload_monitor.get_report().cloned(),
         }
     }
 }

@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use understudy_protocol::log::{Event, RecordWriter};
+use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
 use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
-use understudy_protocol::time::{GuestTime, HostTime};
+use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
 use super::environment::Environment;
-use super::execution::StepSummary;
+use super::execution::{MatchFacts, StepSummary};
 use super::file_lookup::FileLookup;
 use super::signals::SignalQueue;
 use super::tick_phase::{TickAligner, TickPhase};
 use super::turn::Turn;
 use super::{Replica, Role};
 use crate::clock::MatchClock;
+use crate::overload::OverloadMonitor;
 use crate::session::Urgency;
 
 /// The match pauses, with its clocks, once a step has been held this long. It exceeds the time of an
@@ -102,7 +103,9 @@ pub(super) struct Sequencer {
     pub start_seed: Option<[u8; 32]>,
     pub files: FileLookup,
     pub signals: SignalQueue,
+    pub overload_monitor: OverloadMonitor,
     appended_at: HostTime,
+    appended_wall_time: WallTime,
     input_step_at: HostTime,
     memory_digested_at: HostTime,
     running_trigger: Trigger,
@@ -129,7 +132,9 @@ impl Sequencer {
             start_seed: None,
             files: FileLookup::default(),
             signals: SignalQueue::default(),
+            overload_monitor: OverloadMonitor::default(),
             appended_at: now,
+            appended_wall_time: WallTime(0),
             input_step_at: now,
             memory_digested_at: now,
             running_trigger: Trigger::Other,
@@ -169,6 +174,17 @@ impl Sequencer {
         {
             self.reactive_until = self.appended_at + REACTION_MEMORY;
         }
+    }
+
+    /// Records the CPU time of the finished step. Returns whether there is a new report of an overload.
+    pub fn record_step_cost(&mut self, facts: &MatchFacts) -> bool {
+        self.overload_monitor.record_step(
+            self.appended_at,
+            self.appended_wall_time,
+            &facts.header,
+            &facts.status,
+            facts.unopened_ports.is_empty(),
+        )
     }
 
     /// Moves `next_timer` towards the tick phase, if the finished step has run a timer.
@@ -236,20 +252,24 @@ impl Replica {
             && sequencer.get_batch_window().is_none();
         let lead = if has_input_lead { INPUT_LEAD_NANOSECONDS } else { 0 };
         let time_limit =
-            facts.status.next_timer.map(|timer| GuestTime(timer.0.saturating_sub(lead)));
-        let header =
-            self.clock.sample_header(turn.now, turn.environment.get_wall_time(), time_limit);
+            facts.status.get_time_limit().map(|timer| GuestTime(timer.0.saturating_sub(lead)));
+        sequencer.appended_wall_time = turn.environment.get_wall_time();
+        let header = self.clock.sample_header(turn.now, sequencer.appended_wall_time, time_limit);
         sequencer.running_time = header.time;
         sequencer.preceding_timer = facts.status.next_timer;
         sequencer.buffer.clear();
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
         if let Some(seed) = sequencer.start_seed.take() {
             writer.write_event(&Event::Start { program: Box::new((*facts.program).clone()), seed });
+            writer.write_event(&Event::MachineVersion(MachineVersion::CURRENT));
             writer.write_event(&Event::Destinations(self.descriptor.destinations.clone()));
         } else {
             sequencer.files.write_result(facts, &mut writer);
             if !facts.unopened_ports.is_empty() {
                 writer.write_event(&Event::StartUp);
+            }
+            if let Some(update) = facts.status.measurement.cost_update.take() {
+                writer.write_event(&Event::CostUpdate(update));
             }
             sequencer.signals.write_next_signal(&facts.signals, &mut writer);
             self.sessions.write_pending_events(&mut writer);

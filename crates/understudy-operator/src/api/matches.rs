@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_protocol::overload::{OverloadCause, OverloadReport};
 use understudy_protocol::program::{ExitStatus, Port};
 use understudy_protocol::records::ReconfigurationCause;
 use utoipa::{IntoParams, ToSchema};
@@ -114,6 +115,42 @@ pub struct Failover {
     pub drift_step: Option<u64>,
 }
 
+/// A few seconds in which a match did not keep up with real time.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Overload {
+    /// When the period ended.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String, format = DateTime)]
+    pub observed_at: SystemTime,
+    /// `saturation`, `long_step` or `host_delay`.
+    #[schema(value_type = String)]
+    pub cause: OverloadCause,
+    /// The CPU time of the program, as a share of one core.
+    pub cpu_percent: u32,
+    /// The share of real time by which the clocks of the program fell behind.
+    pub clock_lag_percent: u32,
+    /// The CPU time of the longest step.
+    pub longest_step_seconds: f64,
+    /// The thread that computed longest in that step, if the step was long.
+    pub busiest_thread: Option<String>,
+    /// All of this as a sentence.
+    pub description: String,
+}
+
+impl From<&OverloadReport> for Overload {
+    fn from(report: &OverloadReport) -> Self {
+        Self {
+            observed_at: report.observed_at.into(),
+            cause: report.cause,
+            cpu_percent: report.cpu_percent,
+            clock_lag_percent: report.clock_lag_percent,
+            longest_step_seconds: report.longest_step_microseconds as f64 / 1e6,
+            busiest_thread: report.busiest_thread.clone(),
+            description: report.to_string(),
+        }
+    }
+}
+
 /// Everything that the cluster knows about a match.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct MatchDetails {
@@ -140,6 +177,13 @@ pub struct MatchDetails {
     /// The destinations to which connections, datagrams or lookups have failed, each with the cause.
     #[serde(default)]
     pub connection_failures: Vec<String>,
+    /// The undeclared ports on which the program has waited for traffic that players cannot send.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub unreachable_ports: Vec<Port>,
+    /// The latest period in which the match did not keep up with real time.
+    #[serde(default)]
+    pub overload: Option<Overload>,
     /// The latest changes of members, oldest first.
     pub history: Vec<Failover>,
 }

@@ -10,7 +10,8 @@ pub use error::{ApiError, ErrorCode};
 pub use hosts::{HostInfo, HostState, ReplicaInfo};
 pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
-    MatchPage, MatchQuery, MatchState, MigrateRequest, SignalRequest, StopRequest, TokenList,
+    MatchPage, MatchQuery, MatchState, MigrateRequest, Overload, SignalRequest, StopRequest,
+    TokenList,
 };
 pub use overview::{FailedHost, Overview, RecentFailover, RecentMatch};
 pub use start::StartMatchRequest;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use self::positional::Positional;
 use crate::destination::Destination;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
+use crate::overload::OverloadReport;
 use crate::program::{ExitStatus, Port};
 use crate::time::WallTime;
 
@@ -338,6 +339,12 @@ pub struct MatchStatus {
     /// The destinations to which traffic has failed, each with the cause.
     #[serde(default)]
     pub connection_failures: Vec<String>,
+    /// The undeclared ports on which the program has waited for traffic from outside.
+    #[serde(default)]
+    pub unreachable_ports: Vec<Port>,
+    /// The latest period in which the match did not keep up with real time.
+    #[serde(default)]
+    pub overload: Option<OverloadReport>,
 }
 
 impl StoredRecord for MatchStatus {

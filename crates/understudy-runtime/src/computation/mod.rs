@@ -249,15 +249,21 @@ impl Executor<'_> {
         let key = (computation.is_predicting)
             .then(|| thread.read_history.record_read(id, thread.context.registers.rsp));
         let estimate = key.map_or(0, |key| computation.get_estimate(key));
-        if estimate > MAX_BATCHED_ESTIMATE_NANOSECONDS {
-            thread.read_history.record_long_segment();
+        let is_long = estimate > MAX_BATCHED_ESTIMATE_NANOSECONDS;
+        let is_new_loop = !is_loop
+            && !is_long
+            && thread.read_history.is_in_loop()
+            && key.is_some_and(|key| computation.policy.record_loop(key));
+        if is_new_loop || (is_long && !is_loop) {
+            thread.read_history.postpone_loop();
         }
         let deferred = std::mem::take(&mut computation.deferred_nanoseconds);
         let expected_nanoseconds = estimate + deferred;
 
         let is_too_far_ahead =
             computation.lead_nanoseconds + expected_nanoseconds > MAX_PREDICTED_NANOSECONDS;
-        let cause = computation.policy.find_cause(reads_cpu_time, is_too_far_ahead);
+        let cause = (computation.policy.find_cause(reads_cpu_time, is_too_far_ahead))
+            .or(is_new_loop.then_some(SampleCause::NewLoop));
         computation.policy.record_reads(1);
         computation.request = cause.map(|cause| SampleRequest { cause, expected_nanoseconds });
         if cause.is_none() {

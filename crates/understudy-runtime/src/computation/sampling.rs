@@ -1,8 +1,12 @@
 //! Decides which clock reads end the step to get a measured time. A sample costs a step, so a program
 //! gets fewer once they have shown nothing that the estimates had missed.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use understudy_protocol::time::GuestTime;
+
+use super::segment::SegmentKey;
 
 /// A step with at most this many reads of the monotonic and wall clocks needs no sample.
 const MIN_READ_LIMIT: u64 = 16;
@@ -14,6 +18,9 @@ const DECAY_NANOSECONDS: u64 = 10_000_000_000;
 /// The needless samples for CPU clocks after which those clocks rely on estimates.
 const MAX_NEEDLESS_CPU_SAMPLE_COUNT: u32 = 32;
 
+/// The bound on remembered loops. Further ones get no sample of their own.
+const MAX_LOOP_COUNT: usize = 128;
+
 /// A sample that corrects the clock by less than this was needless.
 const MIN_CORRECTION_NANOSECONDS: u64 = 250_000;
 
@@ -21,6 +28,8 @@ const MIN_CORRECTION_NANOSECONDS: u64 = 250_000;
 pub enum SampleCause {
     /// The step has read the clock more often than earlier steps, so it may be waiting for it.
     ReadCount,
+    /// A loop of reads runs for the first time, so the estimates know nothing of its rounds.
+    NewLoop,
     /// The estimates of the step have reached their bound.
     Lead,
     /// The program reads a CPU clock, often around work that it does only once.
@@ -34,6 +43,7 @@ pub struct SamplePolicy {
     peak_read_count: u64,
     next_decay_time: GuestTime,
     needless_cpu_sample_count: u32,
+    known_loops: BTreeSet<SegmentKey>,
 }
 
 impl Default for SamplePolicy {
@@ -44,6 +54,7 @@ impl Default for SamplePolicy {
             peak_read_count: 0,
             next_decay_time: GuestTime(0),
             needless_cpu_sample_count: 0,
+            known_loops: BTreeSet::new(),
         }
     }
 }
@@ -71,6 +82,11 @@ impl SamplePolicy {
         self.read_count += read_count;
     }
 
+    /// Records that the read with `key` has begun a loop. Returns whether that loop is new.
+    pub fn record_loop(&mut self, key: SegmentKey) -> bool {
+        self.known_loops.len() < MAX_LOOP_COUNT && self.known_loops.insert(key)
+    }
+
     /// Returns why the next read needs a sample, if it does.
     pub fn find_cause(&self, reads_cpu_time: bool, is_too_far_ahead: bool) -> Option<SampleCause> {
         if is_too_far_ahead {
@@ -96,7 +112,7 @@ impl SamplePolicy {
                 self.needless_cpu_sample_count = self.needless_cpu_sample_count.saturating_sub(1);
             }
             (SampleCause::CpuClock, false) => self.needless_cpu_sample_count += 1,
-            (SampleCause::Lead, _) => {}
+            (SampleCause::NewLoop | SampleCause::Lead, _) => {}
         }
     }
 }

@@ -64,11 +64,9 @@ impl ReadHistory {
         (self.has_read_since_syscall, self.read_count) = (false, 0);
     }
 
-    /// Records a segment that is long enough for the reads around it to keep keys of their own.
-    pub fn record_long_segment(&mut self) {
-        if !self.is_in_loop() {
-            self.read_count = 0;
-        }
+    /// Makes the next reads keep keys of their own, since they may be far apart.
+    pub fn postpone_loop(&mut self) {
+        self.read_count = 0;
     }
 
     pub fn is_in_loop(&self) -> bool {

@@ -296,7 +296,13 @@ impl LocalRunner {
             let cpu_time = Duration::from_nanos(self.status.measurement.cpu_nanoseconds);
             self.virtual_time = self.virtual_time + cpu_time;
             let is_listening = self.transcript.listening_ports.len() >= self.port_count;
-            self.overload_monitor.record_step(started_at, &header, &self.status, is_listening);
+            self.overload_monitor.record_step(
+                started_at,
+                wall_time,
+                &header,
+                &self.status,
+                is_listening,
+            );
         } else {
             self.status.measurement = Default::default();
         }

@@ -45,7 +45,7 @@ pub fn report_traffic(
 pub fn report_load(findings: &mut Findings, runner: &mut LocalRunner) -> Result<()> {
     let elapsed = runner.get_elapsed_time();
     let monitor = runner.finish_measuring();
-    if let Some((_, report)) = monitor.get_report() {
+    if let Some(report) = monitor.get_report() {
         let text = format_args!("it does not keep up, since {report}");
         return findings.report_finding(Severity::Warning, "load", text);
     }

@@ -111,6 +111,7 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
     let summary = &details.summary;
     let labels = summary.labels.iter().map(|(key, value)| format!("{key}={value}"));
     let format_time = |time| format_rfc3339_seconds(time).to_string();
+    let overload = details.overload.as_ref();
     let properties = [
         ("Name", Some(summary.name.clone())),
         ("Id", Some(summary.id.clone())),
@@ -133,6 +134,11 @@ fn print_properties(details: &MatchDetails) -> Result<()> {
         ("Memory drift", details.memory_drift_step.map(|step| format!("from step {step}"))),
         ("Unsupported", join_values(&details.unsupported_features)),
         ("Destinations", join_values(&details.destinations)),
+        ("Unreachable", join_values(&details.unreachable_ports)),
+        (
+            "Overload",
+            overload.map(|it| format!("at {}, {}", format_time(it.observed_at), it.description)),
+        ),
         ("Failed outbound", join_values(&details.connection_failures)),
     ];
     print_table(
