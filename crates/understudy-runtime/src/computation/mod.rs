@@ -154,7 +154,7 @@ impl Executor<'_> {
     pub fn begin_computation(&mut self) {
         let (computation, clock) = (&mut self.task.computation, &self.task.clock);
         let now = clock.get_time();
-        computation.is_predicting = false;
+        computation.is_predicting = computation.is_enabled && now < computation.predicts_until;
         computation.policy.begin_step(now);
         computation.lead_nanoseconds = computation.lead_nanoseconds.min(clock.get_lead(now));
         computation.charged_nanoseconds = 0;

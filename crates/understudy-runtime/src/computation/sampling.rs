@@ -75,7 +75,7 @@ impl SamplePolicy {
     }
 
     pub fn get_remaining_read_count(&self) -> u64 {
-        0
+        self.read_limit.saturating_sub(self.read_count)
     }
 
     pub fn record_reads(&mut self, read_count: u64) {
