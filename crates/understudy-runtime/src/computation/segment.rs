@@ -19,7 +19,7 @@ const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 fn hash_values(values: &[u64]) -> SegmentKey {
     let mix = |hash: u64, value: &u64| (hash.rotate_left(29) ^ value).wrapping_mul(HASH_MULTIPLIER);
-    (values[..1].iter().fold(0, mix) >> 32) as SegmentKey
+    (values.iter().fold(values.len() as u64, mix) >> 32) as SegmentKey
 }
 
 /// Returns whether allocators and locks make the syscall `number` at arbitrary points of a computation.
