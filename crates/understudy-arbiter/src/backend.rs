@@ -1,7 +1,7 @@
 //! Dispatch to the configured backend.
 
+use crate::ArbiterConfig;
 use crate::builtin::BuiltinClient;
-use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::etcd::EtcdClient;
 use crate::request::{Batch, BatchResult, Rejection, Scan, ScanResult};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
-use crate::config::ArbiterConfig;
+use crate::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::request::{Entry, Outcome};
 use crate::shards::{Shards, split_revision};

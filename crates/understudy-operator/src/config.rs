@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use understudy_arbiter::ArbiterConfig;
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
+use understudy_protocol::arbiter_config::ArbiterConfig;
 
 use crate::SetupError;
 use crate::api::validate_name;

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use understudy_arbiter::{ArbiterConfig, TlsFiles};
+use understudy_protocol::arbiter_config::{ArbiterConfig, TlsFiles};
 
 use crate::config::{
     DEFAULT_API_PORT, DEFAULT_PEER_PORT, DEFAULT_PLAYER_PORT, HostLimits, parse_etcd_endpoint,

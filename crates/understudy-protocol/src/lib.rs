@@ -3,6 +3,7 @@
 //!
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
+pub mod arbiter_config;
 pub mod codec;
 pub mod compatibility;
 pub mod computation;

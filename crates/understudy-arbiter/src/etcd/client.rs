@@ -12,7 +12,7 @@ use super::messages::{
     KeyValue, LeaseGrantRequest, LeaseKeepAliveRequest, Operation, PutRequest, RangeRequest,
     RequestOp, ResponseOp, TxnRequest,
 };
-use crate::config::TlsFiles;
+use crate::TlsFiles;
 use crate::error::ArbiterError;
 use crate::request::{
     Batch, BatchResult, Condition, Entry, Outcome, Rejection, Scan, ScanResult, Selection,

@@ -18,7 +18,7 @@ use tonic_prost::ProstCodec;
 use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
 use super::messages::{Method, StatusRequest, StatusResponse};
-use crate::config::TlsFiles;
+use crate::TlsFiles;
 use crate::error::ArbiterError;
 
 /// The limit on the TCP handshake. The TLS handshake has none: an overloaded member completes it late,

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
-use crate::config::TlsFiles;
+use crate::TlsFiles;
 
 /// Writes a certificate for `ip` and its authority to `directory`. Members and clients share it.
 pub(super) fn write_tls_files(directory: &Path, ip: IpAddr) -> io::Result<TlsFiles> {

@@ -15,8 +15,8 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
 use crate::etcd::{Member, create_members};
+use crate::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
 
 /// The settings that docs/arbiter.md recommends.
 const RECOMMENDED_FLAGS: [&str; 6] = [

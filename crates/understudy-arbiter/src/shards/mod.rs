@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use understudy_protocol::ids::Revision;
 
 use self::table::ShardTable;
+use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::Arbiter;
-use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::store::{Call, Queue, Store};
 

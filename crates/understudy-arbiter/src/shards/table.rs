@@ -7,9 +7,9 @@ use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 
 use super::{MAX_SHARD_COUNT, set_element};
+use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::{Arbiter, Versioned, decode_entry};
-use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::request::{Outcome, Scan, Selection};
 use crate::store::{Call, Queue, Store};

@@ -18,10 +18,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::Revision;
 
+use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::backend::Backend;
 use crate::batcher::Batcher;
-use crate::config::ArbiterConfig;
 use crate::error::ArbiterError;
 use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
 

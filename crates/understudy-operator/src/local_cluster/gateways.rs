@@ -8,7 +8,7 @@ use std::num::NonZeroUsize;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use understudy_arbiter::ArbiterConfig;
+use understudy_protocol::arbiter_config::ArbiterConfig;
 
 use crate::gateway::{GatewayConfig, GatewayLimits};
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
-use understudy_arbiter::ArbiterConfig;
+use understudy_protocol::arbiter_config::ArbiterConfig;
 
 use super::gateways::{GATEWAY_NAME_PREFIX, GATEWAYS_DIRECTORY, LocalGateway};
 use super::manifest::Manifest;

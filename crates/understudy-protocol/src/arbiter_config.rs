@@ -1,4 +1,4 @@
-//! The configuration of a client.
+//! The `arbiter` table of a configuration file.
 
 use std::path::PathBuf;
 
@@ -22,7 +22,7 @@ pub enum ArbiterConfig {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         tls: Option<TlsFiles>,
     },
-    /// The server of [`serve_builtin`](crate::serve_builtin).
+    /// The built-in SQLite server.
     Builtin {
         /// The Unix socket of the server. The path may be longer than `sun_path`.
         socket_path: PathBuf,
