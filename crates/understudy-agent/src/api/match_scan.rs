@@ -158,7 +158,7 @@ impl StatusCursor {
 #[cfg(test)]
 mod tests {
     use futures_util::future::join_all;
-    use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+    use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
     use understudy_protocol::ids::{Epoch, MatchId};
 
     use super::*;

@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tokio::task::JoinSet;
-use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, ListOptions, LocalEtcd, LocalEtcdOptions, serve_builtin,
-};
+use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, ListOptions, serve_builtin};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId, Revision};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::records::{

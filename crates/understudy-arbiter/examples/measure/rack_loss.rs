@@ -7,9 +7,9 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_arbiter::{
-    Arbiter, ArbiterConfig, DEFAULT_KEY_PREFIX, ListOptions, LocalEtcd, LocalEtcdOptions, TlsFiles,
-    Versioned,
+    Arbiter, ArbiterConfig, DEFAULT_KEY_PREFIX, ListOptions, TlsFiles, Versioned,
 };
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, Epoch, Revision};
 use understudy_protocol::records::{
     HostLiveness, HostLoad, HostRecord, MatchRecord, MatchStatus, StoredRecord,

@@ -33,7 +33,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The largest response: a scan page whose records average 32 KiB.
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 
-pub(crate) struct Member {
+/// One member of an etcd cluster. It connects at its first request.
+pub struct Member {
     url: String,
     channel: Channel,
     last_failure: Mutex<Option<String>>,
@@ -41,7 +42,7 @@ pub(crate) struct Member {
 }
 
 /// Validates the configuration and returns one unconnected member per URL.
-pub(crate) async fn create_members(
+pub async fn create_members(
     urls: &[String],
     tls: Option<&TlsFiles>,
 ) -> Result<Vec<Member>, ArbiterError> {
@@ -145,7 +146,7 @@ impl Member {
     }
 
     /// Returns the term of the member if it is the leader.
-    pub(crate) async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
+    pub async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
         Ok(self.probe_status().await?.get_leader_term())
     }
 

@@ -8,4 +8,4 @@ mod messages;
 mod route;
 
 pub(crate) use client::EtcdClient;
-pub(crate) use member::{Member, create_members};
+pub use member::{Member, create_members};

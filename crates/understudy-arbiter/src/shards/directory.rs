@@ -191,7 +191,8 @@ impl Shards {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Arbiter, LocalEtcd, LocalEtcdOptions};
+    use crate::Arbiter;
+    use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 
     #[tokio::test]
     async fn refuses_a_creator_that_was_paused_after_it_wrote_its_pointer() {

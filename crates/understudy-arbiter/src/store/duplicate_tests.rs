@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::records::StoredRecord;
 
 use super::*;
-use crate::{Arbiter, LocalEtcd, LocalEtcdOptions, serve_builtin};
+use crate::{Arbiter, serve_builtin};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Counter(u32);

@@ -5,9 +5,8 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
-use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, LocalEtcd, LocalEtcdOptions, TlsFiles,
-};
+use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, TlsFiles};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_testing::wait_until_async;
 
 use crate::race::Race;

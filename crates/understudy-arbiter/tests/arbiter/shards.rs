@@ -2,9 +2,8 @@
 
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use understudy_arbiter::{
-    Arbiter, ArbiterError, ListOptions, LocalEtcd, LocalEtcdOptions, Versioned,
-};
+use understudy_arbiter::{Arbiter, ArbiterError, ListOptions, Versioned};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 use understudy_testing::wait_until_async;

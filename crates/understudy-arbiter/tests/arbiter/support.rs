@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use understudy_arbiter::{
-    Arbiter, ArbiterConfig, ArbiterError, LocalEtcd, LocalEtcdOptions, Versioned, serve_builtin,
-};
+use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, Versioned, serve_builtin};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::StoredRecord;
 use understudy_testing::wait_until_async;

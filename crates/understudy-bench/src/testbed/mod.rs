@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
-use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::api::{HostState, MatchInfo, MatchState};
 use understudy_operator::{ApiClient, LocalCluster, LocalClusterOptions, LocalHost};
 

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, getpgid};
 use tempfile::TempDir;
-use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::support::{TIMEOUT, TestCluster, build_counter, create_command, is_process_alive};

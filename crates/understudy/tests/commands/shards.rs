@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
-use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_failure, expect_success};
 

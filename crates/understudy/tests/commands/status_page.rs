@@ -3,7 +3,7 @@
 use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::json;
-use understudy_arbiter::{LocalEtcd, LocalEtcdOptions};
+use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::{
     HostLiveness, HostRecord, MatchRecord, MatchStatus, ReconfigurationCause,

@@ -14,9 +14,8 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, timeout};
-
-use crate::etcd::{Member, create_members};
-use crate::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
+use understudy_arbiter::etcd::{Member, create_members};
+use understudy_arbiter::{ArbiterConfig, DEFAULT_KEY_PREFIX, TlsFiles};
 
 /// The settings that docs/arbiter.md recommends.
 const RECOMMENDED_FLAGS: [&str; 6] = [

@@ -5,8 +5,7 @@ use std::net::IpAddr;
 use std::path::Path;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-
-use crate::TlsFiles;
+use understudy_arbiter::TlsFiles;
 
 /// Writes a certificate for `ip` and its authority to `directory`. Members and clients share it.
 pub(super) fn write_tls_files(directory: &Path, ip: IpAddr) -> io::Result<TlsFiles> {
