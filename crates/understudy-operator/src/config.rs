@@ -146,7 +146,8 @@ impl HostLimits {
         self.drain_timeout.unwrap_or(Duration::from_secs(60))
     }
 
-    pub(crate) fn validate_values(&self) -> Result<(), String> {
+    /// Checks the values, and returns the reason for the first that is not acceptable.
+    pub fn validate_values(&self) -> Result<(), String> {
         if let Some(count) = self.shard_count.filter(|count| count.get() > MAX_SHARD_COUNT) {
             return Err(format!("shard_count is {count}; the maximum is {MAX_SHARD_COUNT}"));
         }
@@ -241,7 +242,8 @@ impl AgentConfig {
         paths
     }
 
-    pub(crate) fn validate_values(&self) -> Result<(), String> {
+    /// Checks the values, and returns the reason for the first that is not acceptable.
+    pub fn validate_values(&self) -> Result<(), String> {
         validate_name("host name", &self.name)?;
         validate_name("rack name", &self.rack)?;
         if let Some(ip) = self.public_ip.filter(|ip| ip.is_unspecified() || ip.is_multicast()) {

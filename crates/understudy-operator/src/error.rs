@@ -29,7 +29,7 @@ pub enum SetupError {
     InvalidOption(String),
     /// A certificate could not be generated.
     #[error("cannot generate a certificate: {0}")]
-    Certificate(#[from] rcgen::Error),
+    Certificate(#[source] Box<dyn std::error::Error + Send + Sync>),
     /// A process of a local cluster did not start or did not exit.
     #[error("{0}")]
     Process(String),
@@ -41,7 +41,8 @@ impl SetupError {
         move |error| Self::Io { operation, path: path.to_owned(), error }
     }
 
-    pub(crate) fn reject_file(path: &Path, reason: impl ToString) -> Self {
+    /// Returns the error for a file at `path` whose content is not acceptable.
+    pub fn reject_file(path: &Path, reason: impl ToString) -> Self {
         Self::InvalidFile { path: path.to_owned(), reason: reason.to_string().trim_end().into() }
     }
 }

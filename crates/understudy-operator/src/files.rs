@@ -11,12 +11,12 @@ use serde::de::DeserializeOwned;
 use crate::SetupError;
 
 /// The mode of a file that contains a secret.
-pub(crate) const SECRET_MODE: u32 = 0o600;
+pub const SECRET_MODE: u32 = 0o600;
 /// The mode of any other file.
-pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub const PUBLIC_MODE: u32 = 0o644;
 
 /// Reads UTF-8 text, or text in the encoding that its byte order mark names.
-pub(crate) fn read_text(path: &Path) -> Result<String, SetupError> {
+pub fn read_text(path: &Path) -> Result<String, SetupError> {
     let bytes = fs::read(path).map_err(SetupError::describe_io("read", path))?;
     match encoding_rs::UTF_8.decode(&bytes) {
         (text, _, false) => Ok(text.into_owned()),
@@ -26,18 +26,19 @@ pub(crate) fn read_text(path: &Path) -> Result<String, SetupError> {
     }
 }
 
-pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
+/// Reads and parses a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
     toml::from_str(&read_text(path)?).map_err(|error| SetupError::reject_file(path, error))
 }
 
 /// Creates `path` and its missing ancestors, accessible to the owner only.
-pub(crate) fn create_directory(path: &Path) -> Result<(), SetupError> {
+pub fn create_directory(path: &Path) -> Result<(), SetupError> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
     result.map_err(SetupError::describe_io("create", path))
 }
 
 /// Replaces `path` atomically, and creates its directory if necessary.
-pub(crate) fn write_file(path: &Path, content: &str, mode: u32) -> Result<(), SetupError> {
+pub fn write_file(path: &Path, content: &str, mode: u32) -> Result<(), SetupError> {
     let directory = path.parent().expect("a file path has a parent");
     create_directory(directory)?;
     let result = tempfile::NamedTempFile::new_in(directory).and_then(|mut file| {
@@ -48,7 +49,8 @@ pub(crate) fn write_file(path: &Path, content: &str, mode: u32) -> Result<(), Se
     result.map(drop).map_err(SetupError::describe_io("write", path))
 }
 
-pub(crate) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), SetupError> {
+/// Replaces `path` atomically with `value` in TOML form.
+pub fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), SetupError> {
     let text = toml::to_string(value).map_err(|error| SetupError::reject_file(path, error))?;
     write_file(path, &text, mode)
 }

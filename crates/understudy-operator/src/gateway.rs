@@ -23,7 +23,7 @@ pub const DEFAULT_GATEWAY_PORT: u16 = 7403;
 pub const DEFAULT_GATEWAY_METRICS_PORT: u16 = 7404;
 
 /// The name of the configuration file in a generated directory.
-pub(crate) const GATEWAY_CONFIG_FILE: &str = "gateway.toml";
+pub const GATEWAY_CONFIG_FILE: &str = "gateway.toml";
 
 /// The limits of a gateway.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +106,8 @@ impl GatewayConfig {
         get_advertised_address(self.advertised_ip, bound_address)
     }
 
-    pub(crate) fn validate_values(&self) -> Result<(), String> {
+    /// Checks the values, and returns the reason for the first that is not acceptable.
+    pub fn validate_values(&self) -> Result<(), String> {
         validate_name("gateway name", &self.name)?;
         let (address, buffer_capacity) = (self.address, self.limits.buffer_capacity);
         if self.get_advertised_address(address).ip().is_unspecified() {

@@ -15,11 +15,12 @@ use futures_util::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{sleep, sleep_until};
 use understudy_bench::load::starter::retry_call;
 use understudy_guests::build::compile_source;
+use understudy_launcher::local_cluster::{LocalHost, Signal};
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::ApiClient;
 use understudy_operator::api::{MatchState, StartMatchRequest};
 use understudy_operator::config::HostLimits;
-use understudy_operator::local_cluster::{LocalHost, Signal};
-use understudy_operator::{ApiClient, LocalCluster, LocalClusterOptions};
 
 const SERVER_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/idle_server.c");
 /// The largest allowed distance of a host from the mean, as a fraction of the mean.

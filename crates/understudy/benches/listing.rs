@@ -19,9 +19,10 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_bench::testbed::cpu_load::CpuLoad;
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
 use understudy_operator::api::{MatchInfo, MatchState};
-use understudy_operator::{AgentConfig, LocalCluster, LocalClusterOptions, count_cores};
+use understudy_operator::{AgentConfig, count_cores};
 use understudy_protocol::ids::{AgentId, Epoch, MatchId, ReplicaId};
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::records::{

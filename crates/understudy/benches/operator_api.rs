@@ -12,10 +12,11 @@ use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use understudy_arbiter::Arbiter;
 use understudy_guests::build::compile_source;
+use understudy_launcher::local_cluster::Signal;
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::AgentConfig;
 use understudy_operator::api::{MatchInfo, MatchState, StartMatchRequest};
-use understudy_operator::local_cluster::Signal;
-use understudy_operator::{AgentConfig, LocalCluster, LocalClusterOptions};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_understudy");

@@ -11,8 +11,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use understudy_bench::report::distribution::Distribution;
 use understudy_guests::backend::{BackendCommand, BackendConnection, build_backend_client};
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
+use understudy_operator::ApiClient;
 use understudy_operator::api::StartMatchRequest;
-use understudy_operator::{ApiClient, LocalCluster, LocalClusterOptions};
 
 const PORT_NUMBER: u16 = 24_000;
 const RUN_COUNT: usize = 3;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use arena::profile::{Profile, TICK_INTERVAL};
 use tokio::time::sleep;
-use understudy_operator::LocalClusterOptions;
+use understudy_launcher::LocalClusterOptions;
 use understudy_operator::api::MatchInfo;
 use understudy_protocol::time::WallTime;
 

@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use understudy_operator::LocalClusterOptions;
+use understudy_launcher::LocalClusterOptions;
 use understudy_protocol::time::WallTime;
 
 use crate::testbed::network::Isolation;

@@ -15,9 +15,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
+use understudy_launcher::{LocalCluster, LocalClusterOptions, LocalHost};
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::ApiClient;
 use understudy_operator::api::{HostState, MatchInfo, MatchState};
-use understudy_operator::{ApiClient, LocalCluster, LocalClusterOptions, LocalHost};
 
 use self::disk::Disk;
 use self::network::{Isolation, Network, ROUTER_IP};

@@ -13,7 +13,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
-use understudy_operator::local_cluster::HostNamespace;
+use understudy_launcher::local_cluster::HostNamespace;
 
 /// The address of the router, and so of the bots and of etcd. RFC 2544 reserves the range for benchmarks.
 pub const ROUTER_IP: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);

@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use humantime::parse_duration;
+use understudy_launcher::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
-use understudy_operator::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
-use understudy_operator::{LocalCluster, LocalClusterOptions};
 
 use super::shards::{self, ShardCommand};
 use crate::output::print_line;

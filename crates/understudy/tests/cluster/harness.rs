@@ -7,7 +7,7 @@ use std::process::Command;
 use understudy_bench::report::Report;
 use understudy_bench::scenario::Environment;
 use understudy_bench::testbed::{DiskContent, Executables, Testbed, TestbedOptions};
-use understudy_operator::LocalClusterOptions;
+use understudy_launcher::LocalClusterOptions;
 use understudy_operator::config::CONFIG_VARIABLE;
 use understudy_testing::assert_success;
 

@@ -16,8 +16,9 @@ use understudy_bench::load::plan::LoadOptions;
 use understudy_bench::report::Report;
 use understudy_bench::testbed::{DiskContent, Testbed, TestbedOptions};
 use understudy_bench::wait::wait_until;
+use understudy_launcher::LocalClusterOptions;
 use understudy_operator::client::transport::{ApiRequest, Transport};
-use understudy_operator::{AdminConfig, ClientError, LocalClusterOptions};
+use understudy_operator::{AdminConfig, ClientError};
 use understudy_protocol::compatibility::CPU_SEPARATOR;
 
 use crate::harness::{TestContext, assert_passed};

@@ -6,8 +6,8 @@ use anyhow::ensure;
 use rustix::process::Signal;
 use understudy_bench::testbed::{Testbed, TestbedOptions};
 use understudy_bench::wait::wait_until;
+use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_operator::api::MatchDetails;
-use understudy_operator::{LocalCluster, LocalClusterOptions};
 use understudy_protocol::program::ProgramSpec;
 
 use super::proxied_match::{PORT_NUMBER, TIMEOUT};

@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use understudy_bench::load::starter::MatchStarter;
 use understudy_bench::testbed::TestbedOptions;
-use understudy_operator::LocalClusterOptions;
+use understudy_launcher::LocalClusterOptions;
 use understudy_operator::api::MatchState;
 use understudy_protocol::player::packet::PacketType;
 

@@ -8,9 +8,8 @@ use std::num::NonZeroUsize;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use understudy_operator::gateway::{GatewayConfig, GatewayLimits};
 use understudy_protocol::arbiter_config::ArbiterConfig;
-
-use crate::gateway::{GatewayConfig, GatewayLimits};
 
 /// The directory of all gateways, in the state directory.
 pub(super) const GATEWAYS_DIRECTORY: &str = "gateways";

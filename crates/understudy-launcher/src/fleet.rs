@@ -6,18 +6,18 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use understudy_protocol::arbiter_config::{ArbiterConfig, TlsFiles};
-
-use crate::config::{
+use understudy_operator::config::{
     DEFAULT_API_PORT, DEFAULT_PEER_PORT, DEFAULT_PLAYER_PORT, HostLimits, parse_etcd_endpoint,
 };
-use crate::credentials::{Authority, ClusterCredentials};
-use crate::files::{PUBLIC_MODE, write_file};
-use crate::gateway::{
+use understudy_operator::files::{PUBLIC_MODE, write_file};
+use understudy_operator::gateway::{
     DEFAULT_GATEWAY_METRICS_PORT, DEFAULT_GATEWAY_PORT, GATEWAY_CONFIG_FILE, GatewayConfig,
     GatewayLimits,
 };
-use crate::{AdminConfig, AgentConfig, SetupError};
+use understudy_operator::{AdminConfig, AgentConfig, SetupError};
+use understudy_protocol::arbiter_config::{ArbiterConfig, TlsFiles};
+
+use crate::authority::{Authority, ClusterCredentials};
 
 /// The port on which etcd members reach each other.
 const ETCD_PEER_PORT: u16 = 2380;

@@ -12,8 +12,7 @@ use procfs::process::{Process, Stat};
 use rustix::process::{Pid, Signal};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};
-
-use crate::SetupError;
+use understudy_operator::SetupError;
 
 /// The number of log lines that an error about a failed process quotes.
 const QUOTED_LINE_COUNT: usize = 5;

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use understudy_operator::{AdminConfig, AgentConfig, LocalCluster};
+use understudy_launcher::LocalCluster;
+use understudy_operator::{AdminConfig, AgentConfig};
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release_0_1_0").join(name)

@@ -7,14 +7,14 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use understudy_operator::SetupError;
+use understudy_operator::config::{HostLimits, count_cores, parse_etcd_endpoint};
+use understudy_operator::files::{PUBLIC_MODE, read_toml, write_toml};
 
 use super::gateways::{GATEWAY_NAME_PREFIX, LocalGateway, find_caller_ip};
 use super::process::ProcessIdentity;
 use super::{LocalClusterOptions, LocalHost};
-use crate::SetupError;
-use crate::config::{HostLimits, count_cores, parse_etcd_endpoint};
-use crate::credentials::generate_secret;
-use crate::files::{PUBLIC_MODE, read_toml, write_toml};
+use crate::authority::generate_secret;
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_HOST_COUNT: usize = 1000;

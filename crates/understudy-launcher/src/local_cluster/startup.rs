@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
+use understudy_operator::client::transport::{ApiRequest, Transport};
+use understudy_operator::files::{PUBLIC_MODE, create_directory, write_file};
+use understudy_operator::gateway::GATEWAY_CONFIG_FILE;
+use understudy_operator::{AdminConfig, AgentConfig, SetupError};
 use understudy_protocol::arbiter_config::ArbiterConfig;
 
 use super::gateways::{GATEWAY_NAME_PREFIX, GATEWAYS_DIRECTORY, LocalGateway};
@@ -16,11 +20,7 @@ use super::process::{ProcessIdentity, ProcessState, describe_failure};
 use super::{
     ARBITER_NAME, LocalCluster, LocalClusterOptions, LocalHost, MANIFEST_FILE, POLL_INTERVAL,
 };
-use crate::client::transport::{ApiRequest, Transport};
-use crate::credentials::ClusterCredentials;
-use crate::files::{PUBLIC_MODE, create_directory, write_file};
-use crate::gateway::GATEWAY_CONFIG_FILE;
-use crate::{AdminConfig, AgentConfig, SetupError};
+use crate::authority::ClusterCredentials;
 
 /// Everything that a cluster creates in its state directory.
 const OWNED_ENTRIES: [&str; 6] =

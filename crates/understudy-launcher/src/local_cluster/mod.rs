@@ -21,15 +21,15 @@ use std::time::{Duration, Instant};
 
 pub use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use understudy_operator::config::HostLimits;
+use understudy_operator::files::create_directory;
+use understudy_operator::{AdminConfig, ApiClient, SetupError};
 
 pub use self::gateways::LocalGateway;
 use self::gateways::{GATEWAY_NAME_PREFIX, GATEWAYS_DIRECTORY};
 use self::manifest::{Manifest, validate_options};
 use self::process::{ProcessState, find_group_member};
 use self::startup::Startup;
-use crate::config::HostLimits;
-use crate::files::create_directory;
-use crate::{AdminConfig, ApiClient, SetupError};
 
 const MANIFEST_FILE: &str = "cluster.toml";
 /// The key of the built-in arbiter among the processes, and the name of its directory.
