@@ -1,5 +1,7 @@
 # Busy-waits on a clock that computing does not advance
 
+These fixed costs still apply. [Estimates of computation](computation-clocks.md) were added to them later.
+
 **Problem.** A replica must not measure time, so the clock moves only by fixed costs. If they are too low, a loop that
 waits for its next tick takes longer than the tick and the match runs in slow motion. If they are too high, a tick that
 merely reads the clock or polls often is charged more than its period, and the game skips a tick.
