@@ -83,7 +83,7 @@ pub struct HostLimits {
     /// The memory that replicas and spares may reserve. The default is all physical memory.
     #[serde(serialize_with = "serialize_exact_size")]
     pub memory_capacity: Option<ByteSize>,
-    /// The least silence after which a peer counts as failed. The default is 100 ms.
+    /// The least silence after which a peer counts as failed. The default is 50 ms.
     #[serde(default, with = "humantime_serde")]
     pub failure_timeout: Option<Duration>,
     /// How long the record, output and files of an ended match are kept. The default is 1 hour.
