@@ -2,26 +2,28 @@
 
 import json
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from itertools import pairwise
-from typing import NamedTuple
 
+from outbound_checker import check_outbound
 from record import (
     GAME_EXIT_CODE,
     KIND_CORRUPT_MEMORY,
     KIND_FINAL,
     KIND_REPLY,
+    RESUME_LIMIT_SECONDS,
     ControlPacket,
-    Interval,
     Members,
     Outcome,
     Packet,
     Record,
     Session,
+    Violation,
+    covers_period,
     mix_hash,
+    subtract_exemptions,
 )
 
-RESUME_LIMIT_SECONDS = 3.0
 # A paused sender may emit the batch that had passed its lease check, but not keep sending.
 STALE_BURST_SECONDS = 0.25
 CLOSE_REASONS_AFTER_EXIT: dict[str, list[str | None]] = {
@@ -36,12 +38,6 @@ CLOSE_REASONS_AFTER_LOSS: dict[str, list[str | None]] = {
     "direct-udp": ["lost"],
     "direct-tcp": ["lost"],
 }
-
-
-class Violation(NamedTuple):
-    rule: str
-    detail: str
-    time: float = math.nan
 
 
 def check_updates(session: Session) -> Iterator[Violation]:
@@ -126,17 +122,15 @@ def check_output_commit(
                 yield Violation("P1.commit", detail, time)
 
 
-def covers_period(interval: Interval, match: str, start: float, end: float) -> bool:
-    return interval.start < start and end < interval.end and interval.match in (None, match)
-
-
 def list_freezes(record: Record, session: Session) -> Iterator[tuple[float, float]]:
     """Yields the start and length of each gap, counted from when the conditions of P5 were met."""
     times = [session.start_time, *(update.time for update in session.updates)]
     outcome = record.outcomes[session.match]
     if not (session.has_left or outcome.has_exited_early):
         times.append(max(times[-1], outcome.loss_time or record.end_time))
-    return subtract_exemptions(record, session, pairwise(times))
+    return subtract_exemptions(
+        record.exemptions + session.exemptions, session.match, pairwise(times)
+    )
 
 
 def list_input_latencies(record: Record, session: Session) -> Iterator[tuple[float, float]]:
@@ -147,19 +141,7 @@ def list_input_latencies(record: Record, session: Session) -> Iterator[tuple[flo
         if applied_count < update.applied_count <= len(session.inputs):
             periods.append((session.inputs[applied_count].time, update.time))
             applied_count = update.applied_count
-    return subtract_exemptions(record, session, periods)
-
-
-def subtract_exemptions(
-    record: Record, session: Session, periods: Iterable[tuple[float, float]]
-) -> Iterator[tuple[float, float]]:
-    intervals = record.exemptions + session.exemptions
-    exemptions = sorted((e.start, e.end) for e in intervals if e.match in (None, session.match))
-    for start, end in periods:
-        for exemption_start, exemption_end in exemptions:
-            if exemption_start < min(end, start + RESUME_LIMIT_SECONDS):
-                start = max(start, min(end, exemption_end))
-        yield start, end - start
+    return subtract_exemptions(record.exemptions + session.exemptions, session.match, periods)
 
 
 def check_completion(record: Record, session: Session) -> Iterator[Violation]:
@@ -260,6 +242,8 @@ def check_outcome(outcome: Outcome) -> Iterator[Violation]:
         yield Violation("end.state", f"state is {outcome.state!r}, expected {expected_state!r}")
     elif outcome.state == "ended" and outcome.exit_status != json.dumps({"exited": GAME_EXIT_CODE}):
         yield Violation("end.status", f"exit_status is {outcome.exit_status}")
+    if outcome.is_drift_allowed:
+        return
     if (outcome.drift_count > 0) != outcome.is_drift_expected:
         yield Violation("drift.count", f"drift_count is {outcome.drift_count}")
     if outcome.memory_drift_step is not None and not outcome.is_drift_expected:
@@ -283,6 +267,8 @@ def check_record(record: Record) -> list[Violation]:
         add_violations(match, check_stale_commits(sessions))
         add_violations(match, check_history(sessions, outcome))
         add_violations(match, check_outcome(outcome))
+        if record.has_backend:
+            add_violations(match, check_outbound(record, match, sessions))
         for index, session in enumerate(sessions):
             subject = f"{match} {session.kind} player {index}"
             add_violations(subject, check_updates(session))

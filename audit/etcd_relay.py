@@ -62,9 +62,14 @@ class EtcdRelay:
         """Delays each request whose body satisfies `is_selected`, until `release_requests`."""
         self.is_selected = is_selected
 
+    def release_selected_requests(self, is_selected: Callable[[bytes], bool]) -> None:
+        """Forwards the delayed requests that satisfy `is_selected`, and keeps the others."""
+        with self.lock:
+            for stream in [key for key, frames in self.held_frames.items() if is_selected(frames)]:
+                with suppress(OSError):
+                    stream[0].sendall(self.held_frames.pop(stream))
+
     def release_requests(self) -> None:
         with self.lock:
-            for (member, _), frames in self.held_frames.items():
-                with suppress(OSError):
-                    member.sendall(frames)
-            self.is_selected, self.held_frames = None, {}
+            self.is_selected = None
+        self.release_selected_requests(lambda _: True)

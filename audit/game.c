@@ -6,7 +6,8 @@
 // Usage: game ARENA_MIB DRIFT_INTERVAL_TICKS (0 disables the untrappable rdrand)
 //
 // GAME_LOOP selects a UDP-only loop with an exact tick rate and no replies: `collect` reads inputs
-// as they arrive, and `drain` sleeps and reads them once per tick.
+// as they arrive, and `drain` sleeps and reads them once per tick. game_backend.h and game_files.h
+// describe the other variables.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <netinet/in.h>
@@ -54,6 +55,10 @@ static uint64_t *scratch, scratch_values[SCRATCH_PAGES];
 static int udp_socket;
 static const char *fixed_loop;  // The value of GAME_LOOP, or NULL.
 static volatile sig_atomic_t is_exiting;
+// A scenario finds this page by its marker, and changes `value` in one replica.
+static volatile struct {
+    uint64_t marker[2], value;
+} drift_source __attribute__((aligned(4096)));
 
 static void require_success(int is_successful, const char *operation) {
     if (!is_successful) {
@@ -66,6 +71,9 @@ static uint64_t mix_hash(uint64_t hash, uint64_t value) {
     hash = (hash ^ value) * 0x9e3779b97f4a7c15u + 1;
     return hash ^ (hash >> 29);
 }
+
+#include "game_backend.h"
+#include "game_files.h"
 
 static uint64_t read_clock(clockid_t clock) {
     struct timespec time;
@@ -212,6 +220,7 @@ static void run_tick(uint64_t kind, uint64_t drift_interval, FILE *tick_file) {
     state.monotonic_ns = read_clock(CLOCK_MONOTONIC);
     state.realtime_ns = read_clock(CLOCK_REALTIME);
     uint64_t entropy = mix_hash(mix_hash(world_digest, read_random()), __rdtsc());
+    entropy ^= drift_source.value;
     if (drift_interval != 0 && state.tick % drift_interval == 0) entropy ^= read_hardware_random();
     for (int count = 0; count < PAGES_PER_TICK; count++) {
         size_t page = entropy % page_count;
@@ -220,13 +229,14 @@ static void run_tick(uint64_t kind, uint64_t drift_interval, FILE *tick_file) {
         arena[page * PAGE_WORDS + entropy % PAGE_WORDS] += entropy;
         page_sums[page] += entropy;
     }
-    if (!is_memory_intact(kind == KIND_FINAL)) kind = KIND_CORRUPT_MEMORY;
+    if (!is_memory_intact(kind == KIND_FINAL) || !are_files_intact()) kind = KIND_CORRUPT_MEMORY;
     change_scratch_page(entropy);
     state.entropy = entropy;
     state.chain = mix_hash(mix_hash(state.chain, entropy), state.monotonic_ns ^ state.realtime_ns);
     printf("%lu %lu\n", state.tick, state.chain);
     fprintf(tick_file, "%lu %lu\n", state.tick, state.chain);
     fflush(NULL);
+    exchange_backend_messages();
     for (struct player *player = players; player < players + player_count; player++)
         if (player->is_active && player->applied_count > 0) send_update(player, kind);
 }
@@ -306,6 +316,8 @@ int main(int argument_count, char **arguments) {
     allocate_arena(strtoul(arguments[1], NULL, 10));
     uint64_t drift_interval = strtoul(arguments[2], NULL, 10);
     state.instance_id = read_random();
+    drift_source.marker[0] = mix_hash(1, 2);
+    drift_source.marker[1] = mix_hash(3, 4);
     signal(SIGTERM, request_exit);
     FILE *tick_file = fopen("ticks.log", "w");
     require_success(tick_file != NULL, "fopen ticks.log");

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+from backend import BACKEND_PORT, Backend
 from local_cluster import Cluster, wait_until
 from player_process import PlayerGroup, PlayerProcess, wait_for_closes, wait_for_inputs
 from players import Player, Recorder
@@ -38,6 +39,16 @@ class Harness:
         self.fixed_loops: dict[str, str] = {}
         self.player_processes: list[PlayerProcess] = []
         self.pool = ThreadPoolExecutor(16)
+        self.start_options: list[str] = []  # Further options of every `match start`.
+        self.backend: Backend | None = None
+
+    def start_backend(self) -> None:
+        """Makes every match that starts from now on call the backend."""
+        self.backend = Backend(self.record)
+        self.backend.start()
+        self.record.has_backend = True
+        self.start_options += ["--connect", f"127.0.0.1:{BACKEND_PORT}"]
+        self.start_options += ["--env", f"GAME_BACKEND_PORT={BACKEND_PORT}"]
 
     def start_fleet(
         self, host_count: int, rack_count: int = 0, match_count: int = 6, has_etcd: bool = False
@@ -58,8 +69,9 @@ class Harness:
         arena = MATCH_PROFILES[profile_index % len(MATCH_PROFILES)][0]
         loop = self.fixed_loops.get(name)
         loop_option = f"--env GAME_LOOP={loop}" if loop else f"--tcp {GAME_PORT}"
-        options = f"match start --name {name} --udp {GAME_PORT} {loop_option} --"
-        return [*options.split(), str(self.game), str(arena), str(drift_interval)]
+        options = f"match start --name {name} --udp {GAME_PORT} {loop_option}"
+        program = [str(self.game), str(arena), str(drift_interval)]
+        return [*options.split(), *self.start_options, "--", *program]
 
     def start_match(self, name: str, profile_index: int, drift_interval: int = 0) -> None:
         self.cluster.run_command(*self.build_start_command(name, profile_index, drift_interval))
@@ -238,6 +250,10 @@ class Harness:
             self.record.sessions += child.sessions
             self.recorder.longest_stall = max(self.recorder.longest_stall, child.longest_stall)
             self.expect_true("protocol", child.is_complete, "a recorder raised an exception")
+        if self.backend is not None:
+            wait_until(lambda: all(c.is_closed for c in self.record.backend_connections), 5)
+            self.expect_true("protocol", self.backend.is_alive(), "the backend raised an exception")
+            self.backend.is_stopping = True
         uncollected_names = [name for name, o in self.record.outcomes.items() if not o.state]
         list(self.pool.map(self.collect_outcome, uncollected_names))
         self.expect_true("protocol", self.recorder.is_alive(), "the recorder raised an exception")

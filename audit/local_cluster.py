@@ -198,6 +198,13 @@ class Cluster:
     def get_arbiter_pid(self) -> int:
         return int((self.state_directory / "arbiter" / "pid").read_text())
 
+    def get_gateway_pid(self, gateway: str) -> int:
+        return int((self.state_directory / "gateways" / gateway / "pid").read_text())
+
+    def find_replica_pid(self, host: str, match: str) -> int:
+        replicas = self.query_json("host", "replicas", host)
+        return int(next(replica["process_id"] for replica in replicas if replica["name"] == match))
+
     def read_settings(self, host: str) -> dict[str, Any]:
         return tomllib.loads((self.get_host_directory(host) / "agent.toml").read_text())
 

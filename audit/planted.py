@@ -5,11 +5,23 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from checker import Violation, check_record
-from record import KIND_CORRUPT_MEMORY, KIND_TICK, ControlPacket, Input, Interval, Record, Session
+from checker import check_record
+from record import (
+    KIND_CORRUPT_MEMORY,
+    KIND_TICK,
+    ControlPacket,
+    Input,
+    Interval,
+    Record,
+    Session,
+    Violation,
+)
+
+# The rule that must report a violation, and the function that plants it.
+Mutation = tuple[str, Callable[[], object]]
 
 
-def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable[[], object]]]:
+def list_player_mutations(record: Record, session: Session) -> list[Mutation]:
     updates, packets = session.updates, session.packets
     outcome = record.outcomes[session.match]
     index = next(i for i in range(len(updates) // 2, len(updates)) if updates[i].kind == KIND_TICK)
@@ -88,6 +100,40 @@ def list_mutations(record: Record, session: Session) -> list[tuple[str, Callable
     ]
 
 
+def list_outbound_mutations(record: Record, session: Session) -> list[Mutation]:
+    instance_id = session.updates[0].instance_id
+    connections = [c for c in record.backend_connections if c.requests]
+    connections = [c for c in connections if c.requests[0].instance_id == instance_id]
+    stream = max(connections, key=lambda connection: len(connection.requests))
+    short_connection = connections[len(connections) // 2]
+    requests, datagrams = stream.requests, record.backend_datagrams
+    index = len(requests) // 2
+    datagram = next(request for request in datagrams if request.instance_id == instance_id)
+
+    def alter_request(**changes: Any) -> None:
+        requests[index] = requests[index]._replace(**changes)
+
+    def delay_requests() -> None:
+        requests[index:] = [later._replace(time=later.time + 3.1) for later in requests[index:]]
+
+    return [
+        ("outbound.once", lambda: requests.insert(index, requests[index])),
+        ("outbound.once", lambda: record.backend_connections.append(short_connection)),
+        ("outbound.once", lambda: datagrams.append(datagram)),
+        ("outbound.order", lambda: requests.insert(index, requests.pop(index + 1))),
+        ("outbound.loss", lambda: requests.pop(index)),
+        ("outbound.loss", short_connection.requests.clear),
+        ("outbound.reset", lambda: alter_request(connection_index=2)),
+        ("outbound.errno", lambda: alter_request(last_error=1)),
+        ("outbound.fork", lambda: alter_request(chain=0)),
+        ("outbound.response", lambda: stream.sent_bytes.pop(5)),
+        ("outbound.commit", lambda: record.holds.append(Interval(session.start_time))),
+        ("outbound.resume", delay_requests),
+        ("outbound.close", requests.pop),
+        ("outbound.close", lambda: setattr(stream, "is_closed", False)),
+    ]
+
+
 def copy_match(record: Record, match: str) -> tuple[Record, Session]:
     """Returns a copy of the record of `match`, and its first direct session."""
     sessions = [
@@ -104,10 +150,17 @@ def copy_match(record: Record, match: str) -> tuple[Record, Session]:
     ]
     outcomes = {match: copy.deepcopy(record.outcomes[match])}
     result = replace(record, sessions=sessions, outcomes=outcomes, holds=[], outages=[])
+    result.backend_datagrams = record.backend_datagrams[:]
+    result.backend_connections = [
+        replace(c, requests=c.requests[:], sent_bytes=c.sent_bytes[:])
+        for c in record.backend_connections
+    ]
     return result, next(session for session in sessions if session.packets)
 
 
-def check_planted_violations(record: Record) -> Iterator[Violation]:
+def check_planted_violations(
+    record: Record, list_mutations: Callable[[Record, Session], list[Mutation]]
+) -> Iterator[Violation]:
     match = max(record.sessions, key=lambda session: len(set(session.routes))).match
     count = len(list_mutations(*copy_match(record, match)))
     for index in range(count):

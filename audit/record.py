@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -10,6 +11,9 @@ GAME_EXIT_CODE = 7
 KIND_TICK, KIND_REPLY, KIND_FINAL, KIND_CORRUPT_MEMORY = range(4)
 INPUT_FORMAT = struct.Struct("<4Q")
 UPDATE_FORMAT = struct.Struct("<12Q")
+CHANNEL_STREAM, CHANNEL_SHORT, CHANNEL_DATAGRAM = range(3)
+REQUEST_FORMAT = struct.Struct("<9Q")
+RESUME_LIMIT_SECONDS = 3.0
 
 
 def mix_hash(previous: int, value: int) -> int:
@@ -62,6 +66,34 @@ class ControlPacket(NamedTuple):
     acknowledged_count: int = 0
 
 
+class Violation(NamedTuple):
+    rule: str
+    detail: str
+    time: float = math.nan
+
+
+class Request(NamedTuple):
+    """A message of game_backend.h, as the backend received it."""
+
+    time: float
+    instance_id: int
+    channel: int
+    connection_index: int
+    sequence: int
+    tick: int
+    chain: int
+    received_byte_count: int
+    received_digest: int
+    last_error: int
+
+
+@dataclass
+class BackendConnection:
+    requests: list[Request] = field(default_factory=list)
+    sent_bytes: list[Input] = field(default_factory=list)
+    is_closed: bool = False
+
+
 class Members(NamedTuple):
     epoch: int
     primary: str
@@ -98,6 +130,22 @@ class Interval:
     epoch: int | None = None  # Limits an outage of one replica to the epoch that it served.
 
 
+def covers_period(interval: Interval, match: str, start: float, end: float) -> bool:
+    return interval.start < start and end < interval.end and interval.match in (None, match)
+
+
+def subtract_exemptions(
+    intervals: list[Interval], match: str, periods: Iterable[tuple[float, float]]
+) -> Iterator[tuple[float, float]]:
+    """Yields the start and length of each period, counted from when no interval applied."""
+    exemptions = sorted((e.start, e.end) for e in intervals if e.match in (None, match))
+    for start, end in periods:
+        for exemption_start, exemption_end in exemptions:
+            if exemption_start < min(end, start + RESUME_LIMIT_SECONDS):
+                start = max(start, min(end, exemption_end))
+        yield start, end - start
+
+
 @dataclass
 class Outcome:
     """What the operator commands report about a match at the end."""
@@ -107,6 +155,7 @@ class Outcome:
     drift_count: int = 0
     memory_drift_step: int | None = None
     is_drift_expected: bool = False
+    is_drift_allowed: bool = False  # The scenario changed the memory of a replica.
     loss_time: float | None = None  # When the scenario killed both members.
     has_exited_early: bool = False
     # What `match logs` printed, or a host had stored for it, while the match ran.
@@ -130,3 +179,10 @@ class Record:
     # Violations that a scenario observed through the command line or the API.
     failed_expectations: list[tuple[str, str]] = field(default_factory=list)
     end_time: float = math.inf
+    has_backend: bool = False
+    backend_connections: list[BackendConnection] = field(default_factory=list)
+    backend_datagrams: list[Request] = field(default_factory=list)
+    # When a gateway died or began a pause of more than 4 s.
+    gateway_loss_times: list[float] = field(default_factory=list)
+    # A shorter pause of a gateway.
+    gateway_pauses: list[Interval] = field(default_factory=list)

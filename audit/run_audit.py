@@ -12,7 +12,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import SCENARIOS
+from catalog import SCENARIOS
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 SCENARIO_TIMEOUT_SECONDS = 120

@@ -9,11 +9,11 @@ import traceback
 from dataclasses import asdict
 from pathlib import Path
 
+from catalog import SCENARIOS
 from checker import check_record, list_freezes
 from harness import Harness
-from planted import check_planted_violations
+from planted import check_planted_violations, list_outbound_mutations, list_player_mutations
 from record import Record
-from scenarios import SCENARIOS
 
 PRINTED_VIOLATION_COUNT = 8
 
@@ -48,8 +48,10 @@ def run_scenario(name: str, executable: Path, game: Path, directory: Path, seed:
         has_panic = "panicked" in log_path.read_text(errors="replace")
         harness.expect_true("panic", not has_panic, str(log_path))
     violations = check_record(record)
+    if name == "fail_hosts_with_outbound_streams" and not violations:
+        violations += check_planted_violations(record, list_outbound_mutations)
     if name == "kill_hosts_silently" and not violations:
-        violations += check_planted_violations(record)
+        violations += check_planted_violations(record, list_player_mutations)
     summary = summarize_record(record)
     (directory / "summary.json").write_text(json.dumps(summary))
     print(

@@ -62,7 +62,8 @@ def restart_hosts_immediately(harness: Harness) -> None:
 @register_scenario
 def pause_hosts(harness: Harness) -> None:
     cluster = harness.start_fleet(4)
-    for duration in (0.02, 0.05, 0.08, 0.1, 0.11, 0.12, 0.14, 0.17, 0.2, 0.3, 0.5, 1, 2, 11):
+    durations = (0.02, 0.03, 0.04, 0.05, 0.06, 0.07, 0.08, 0.1, 0.11, 0.12, 0.14, 0.17, 0.2, 0.3)
+    for duration in (*durations, 0.5, 1, 2, 11):
         host = harness.pick_members().primary
         cluster.stop_hosts(host)
         time.sleep(duration)
@@ -97,8 +98,7 @@ def halt_match_processes(harness: Harness) -> None:
             name = harness.random.choice(harness.list_live_matches())
             match = cluster.list_matches()[name]
             host = match[role]
-            replicas = cluster.query_json("host", "replicas", host)
-            pid = next(replica["process_id"] for replica in replicas if replica["name"] == name)
+            pid = cluster.find_replica_pid(host, name)
             cluster.halt_process(pid, number, host, name)
             cluster.open_outages[pid].epoch = match["epoch"]
             harness.wait_for_progress(5)
@@ -123,7 +123,7 @@ def halt_agents(harness: Harness) -> None:
 
 def fail_two_hosts(harness: Harness, first_role: str, second_role: str) -> None:
     cluster = harness.start_fleet(5)
-    for offset in (0.05, 0.09, 0.11, 0.13, 0.16, 0.2, 0.3, 0.5):
+    for offset in (0.02, 0.035, 0.05, 0.065, 0.09, 0.11, 0.13, 0.16, 0.2, 0.3, 0.5):
         match = cluster.list_matches()[harness.random.choice(harness.list_live_matches())]
         first, second = match[first_role], match[second_role]
         cluster.stop_hosts(first)
@@ -1029,7 +1029,8 @@ def fail_hosts_during_precopies(harness: Harness) -> None:
 def fail_racing_members(harness: Harness) -> None:
     """Both members seed the one spare after their link is cut, and one of them then fails."""
     cluster = harness.start_fleet(3, match_count=3)
-    for offset, is_killed in product((0.06, 0.08, 0.1, 0.12, 0.16, 0.25, 0.45), (False, True)):
+    offsets = (0.03, 0.045, 0.06, 0.08, 0.1, 0.12, 0.16, 0.25, 0.45)
+    for offset, is_killed in product(offsets, (False, True)):
         first, second = harness.random.sample(harness.get_members("match-2")[1:], 2)
         cluster.cut_links([(first, second), (second, first)])
         time.sleep(offset)

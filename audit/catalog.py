@@ -1,0 +1,7 @@
+"""All scenarios by name. Importing a module registers its scenarios."""
+
+import outbound_scenarios  # noqa: F401
+import spare_scenarios  # noqa: F401
+from scenarios import SCENARIOS
+
+__all__ = ["SCENARIOS"]
