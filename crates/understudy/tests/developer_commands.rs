@@ -113,9 +113,10 @@ fn check_fails_traffic_that_is_not_read_and_names_an_unreachable_port() {
 
 #[test]
 fn check_names_the_cause_of_an_overload() {
-    let directory =
-        compile_server(&format!("{OPEN_PORT} sleep(1); for (;;) {{ {COMPUTE} usleep(1000); }}"));
-    run_understudy(&directory, "check --udp 7000 --duration 3500ms -- ./server")
+    let directory = compile_server(&format!(
+        "{OPEN_PORT} usleep(10000); for (;;) {{ {COMPUTE} usleep(1000); }}"
+    ));
+    run_understudy(&directory, "check --udp 7000 --duration 2500ms -- ./server")
         .assert_result(true, &["warning  load", "need more than the one core"]);
     let directory = compile_server(&format!(
         r#"{OPEN_PORT}
