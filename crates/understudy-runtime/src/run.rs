@@ -47,7 +47,6 @@ enum Stop {
 impl Executor<'_> {
     pub fn run_current_thread(&mut self) {
         self.switch_segment();
-        self.profiler.has_run_guest = true;
         if let Some(wait) = self.task.threads.get_current_mut().wait.take() {
             self.task.threads.record_progress();
             return self.resume_wait(wait);

@@ -77,9 +77,8 @@ pub struct Computation {
     /// The part of the lead of the clock that stands for computation, and so does not end the step.
     lead_nanoseconds: u64,
     slice_nanoseconds: u64,
-    /// The reads that the vDSO has answered in the current segment, and their estimates.
-    batched_read_count: u64,
-    batched_nanoseconds: u64,
+    /// Whether a thread has run in this step.
+    has_run_thread: bool,
 }
 
 impl Computation {
@@ -160,7 +159,7 @@ impl Executor<'_> {
         computation.charged_nanoseconds = 0;
         computation.deferred_nanoseconds = 0;
         computation.slice_nanoseconds = 0;
-        (computation.batched_read_count, computation.batched_nanoseconds) = (0, 0);
+        computation.has_run_thread = false;
         self.profiler.begin_segments(now, clock.get_value(ClockKind::Cpu));
     }
 
@@ -168,11 +167,12 @@ impl Executor<'_> {
     pub fn switch_segment(&mut self) {
         let (previous, current) =
             (self.task.clock.get_running_thread(), self.task.threads.get_current_id());
+        let has_run_thread = std::mem::replace(&mut self.task.computation.has_run_thread, true);
         if previous == current {
             return;
         }
         let history = self.task.threads.find_thread(previous).map(|thread| thread.read_history);
-        if self.task.computation.is_predicting && self.profiler.has_run_guest {
+        if self.task.computation.is_predicting && has_run_thread {
             let key = history.unwrap_or_default().get_switch_key(previous);
             let estimate = self.task.computation.get_estimate(key);
             self.task.clock.add_computation(Some(previous), estimate);
@@ -229,9 +229,8 @@ impl Executor<'_> {
     pub fn record_batched_reads(&mut self, read_count: u64, nanoseconds: u64) {
         let computation = &mut self.task.computation;
         computation.policy.record_reads(read_count);
-        computation.batched_read_count += read_count;
-        computation.batched_nanoseconds += nanoseconds;
         computation.record_charge(nanoseconds);
+        self.profiler.record_batched_reads(read_count, nanoseconds);
     }
 
     /// Ends the segment at a clock read of the current thread. Returns false if the read must wait for
@@ -272,7 +271,7 @@ impl Executor<'_> {
             computation.record_charge(expected_nanoseconds);
         }
         if let Some(key) = key {
-            let run_count = if is_loop { computation.batched_read_count + 1 } else { 1 };
+            let run_count = if is_loop { self.profiler.get_batched_read_count() + 1 } else { 1 };
             let charged = if cause.is_none() { estimate } else { 0 };
             self.end_segment(id, Some((key, run_count)), charged);
         }
@@ -282,12 +281,10 @@ impl Executor<'_> {
     /// Measures a segment of `thread`, whose end has been charged `estimate` nanoseconds. `runs` holds its
     /// key, and the number of runs for which it stands.
     fn end_segment(&mut self, thread: ThreadId, runs: Option<(SegmentKey, u64)>, estimate: u64) {
-        let computation = &mut self.task.computation;
-        computation.batched_read_count = 0;
         self.profiler.end_segment(Segment {
             thread,
             runs,
-            predicted_nanoseconds: estimate + std::mem::take(&mut computation.batched_nanoseconds),
+            predicted_nanoseconds: estimate,
             guest_cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
         });
     }

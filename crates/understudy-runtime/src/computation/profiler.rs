@@ -34,7 +34,7 @@ pub struct Segment {
     pub thread: ThreadId,
     /// The key, and the number of runs for which the segment stands.
     pub runs: Option<(SegmentKey, u64)>,
-    /// The estimates that the segment was charged.
+    /// The estimate that the end of the segment was charged.
     pub predicted_nanoseconds: u64,
     /// The CPU clock of the guest process.
     pub guest_cpu_nanoseconds: u64,
@@ -79,8 +79,9 @@ impl SegmentStatistics {
 
 #[derive(Debug, Default)]
 pub struct Profiler {
-    /// Whether a thread has run in this step.
-    pub has_run_guest: bool,
+    /// The reads that the vDSO has answered in the current segment, and their estimates.
+    batched_read_count: u64,
+    batched_nanoseconds: u64,
     /// The CPU clock of the host thread at the start of the step and of the segment.
     step_start_nanoseconds: u64,
     segment_start_nanoseconds: u64,
@@ -107,7 +108,7 @@ impl Profiler {
         self.step_start_nanoseconds = get_cpu_nanoseconds();
         self.segment_start_nanoseconds = self.step_start_nanoseconds;
         self.segment_start_tick_count = get_tick_count();
-        (self.has_run_guest, self.computed_nanoseconds) = (false, 0);
+        self.computed_nanoseconds = 0;
         (self.current_run, self.longest_run) = Default::default();
     }
 
@@ -121,13 +122,25 @@ impl Profiler {
         get_tick_count() != self.segment_start_tick_count
     }
 
+    pub fn record_batched_reads(&mut self, read_count: u64, nanoseconds: u64) {
+        self.batched_read_count += read_count;
+        self.batched_nanoseconds += nanoseconds;
+    }
+
+    pub fn get_batched_read_count(&self) -> u64 {
+        self.batched_read_count
+    }
+
     pub fn end_segment(&mut self, segment: Segment) {
         let now = get_cpu_nanoseconds();
         let measured = now - std::mem::replace(&mut self.segment_start_nanoseconds, now);
         self.segment_start_tick_count = get_tick_count();
         let charged = segment.guest_cpu_nanoseconds - self.guest_cpu_nanoseconds;
         self.guest_cpu_nanoseconds = segment.guest_cpu_nanoseconds;
-        let computed = (measured + segment.predicted_nanoseconds).saturating_sub(charged);
+        self.batched_read_count = 0;
+        let predicted =
+            segment.predicted_nanoseconds + std::mem::take(&mut self.batched_nanoseconds);
+        let computed = (measured + predicted).saturating_sub(charged);
         self.computed_nanoseconds += computed;
 
         let unreported = self.unreported_times.entry(segment.thread).or_default();
