@@ -98,6 +98,26 @@ impl SignalQueue {
         !self.0.is_empty()
     }
 
+    /// Queues `command`, which is not in `history`, within the bound. `is_retained` says whether a
+    /// signal that was delivered at a given time still counts.
+    fn push_signal(
+        &mut self,
+        command: SignalCommand,
+        history: &SignalHistory,
+        is_retained: impl Fn(GuestTime) -> bool,
+    ) -> SignalState {
+        // The signal of the latest step can be in both the queue and the history.
+        if self.has_undelivered_signal(history) && self.0.contains(&command) {
+            return SignalState::Pending;
+        }
+        let retained = history.0.iter().filter(|it| is_stop_signal(it.id) || is_retained(it.time));
+        if retained.count() + self.0.len() >= MAX_SIGNAL_COUNT && !is_stop_signal(command.id) {
+            return SignalState::Refused;
+        }
+        self.0.push_back(command);
+        SignalState::Pending
+    }
+
     /// Logs the oldest waiting signal. Each has a step of its own, or equal numbers would merge.
     pub fn write_next_signal(&mut self, history: &SignalHistory, writer: &mut RecordWriter<'_>) {
         if self.has_undelivered_signal(history) {
@@ -113,23 +133,13 @@ impl Replica {
         if self.get_role() != Role::Primary {
             return None;
         }
-        let (facts, queue) = (&self.execution.facts, &mut self.sequencer.signals.0);
+        let facts = &self.execution.facts;
         if let Some(step) = facts.signals.find_step(command.id) {
             let is_committed = step <= facts.committed_step;
             return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
         }
-        if !queue.contains(&command) {
-            let is_retained = |signal: &&DeliveredSignal| {
-                is_stop_signal(signal.id)
-                    || now < self.clock.get_due_time(signal.time + SIGNAL_RETENTION)
-            };
-            let retained_count = facts.signals.0.iter().filter(is_retained).count();
-            if retained_count + queue.len() >= MAX_SIGNAL_COUNT && !is_stop_signal(command.id) {
-                return Some(SignalState::Refused);
-            }
-            queue.push_back(command);
-        }
-        Some(SignalState::Pending)
+        let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
+        Some(self.sequencer.signals.push_signal(command, &facts.signals, is_retained))
     }
 }
 
@@ -165,6 +175,18 @@ mod tests {
         let mut retries = SignalQueue(commands.into());
         let steps = [(); 3].map(|()| run_step(&mut retries, &mut history));
         assert_eq!(steps, [vec![10], vec![10], vec![]]);
+    }
+
+    #[test]
+    fn a_signal_that_was_just_delivered_counts_once_toward_the_limit() {
+        let (mut queue, mut history) = (SignalQueue::default(), SignalHistory::default());
+        for index in 0..=MAX_SIGNAL_COUNT {
+            let command = SignalCommand { id: SignalId(index as u64 + 2), number: 10 };
+            let expected_state =
+                if index < MAX_SIGNAL_COUNT { SignalState::Pending } else { SignalState::Refused };
+            assert_eq!(queue.push_signal(command, &history, |_| true), expected_state, "{index}");
+            run_step(&mut queue, &mut history);
+        }
     }
 
     #[test]
