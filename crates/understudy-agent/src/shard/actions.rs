@@ -111,7 +111,7 @@ impl Slot {
             Action::ReportReconfiguration(report) => {
                 tracing::info!(name, ?report, "output resumed");
                 host.metrics.record_reconfiguration(&report);
-                if report.cause == ReconfigurationCause::Drift {
+                if report.cause == ReconfigurationCause::Drift && report.drift_step.is_some() {
                     tracing::error!(
                         name,
                         first_differing_step = report.drift_step,

@@ -15,7 +15,7 @@ use crate::testbed::network::{DropRule, Endpoint};
 const MAX_LEAD_MILLISECONDS: u64 = 1500;
 
 /// Returns the hosts of the primary and of the spare of a random match.
-fn choose_hosts(experiment: &Experiment<'_>, fault: &mut Fault) -> Result<[usize; 2]> {
+fn choose_hosts(experiment: &Experiment<'_>, fault: &mut Fault<'_>) -> Result<[usize; 2]> {
     let info = fault.random.choice(&experiment.matches).context("no match is running")?;
     let find_host = |name: &Option<String>| experiment.testbed.find_host(name.as_deref());
     Ok([find_host(&info.primary)?, find_host(&info.spare)?])
@@ -24,7 +24,7 @@ fn choose_hosts(experiment: &Experiment<'_>, fault: &mut Fault) -> Result<[usize
 /// Lets the host `dying_index` die during `hang`, and waits until the matches are protected again.
 async fn fail_host_during_hang(
     experiment: &mut Experiment<'_>,
-    fault: &mut Fault,
+    fault: &mut Fault<'_>,
     hang: String,
     dying_index: usize,
 ) -> Result<()> {
@@ -37,7 +37,7 @@ async fn fail_host_during_hang(
 }
 
 /// Hangs the disk of the host of a spare, which then has to become a backup or be passed over.
-pub async fn hang_disk(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn hang_disk(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let [dying_index, hung_index] = choose_hosts(experiment, fault)?;
     let hang = experiment.testbed.get_disk(hung_index).hang_disk()?;
     let description = format!("disk of {} hung", experiment.testbed.list_hosts()[hung_index].name);
@@ -47,7 +47,7 @@ pub async fn hang_disk(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Re
 }
 
 /// Drops the TCP packets to the peer port of the host of a spare. Its heartbeats and logs pass.
-pub async fn stall_transfers(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn stall_transfers(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let [dying_index, stalled_index] = choose_hosts(experiment, fault)?;
     let host = &experiment.testbed.list_hosts()[stalled_index];
     let destination = Endpoint::TcpPort(stalled_index, host.peer_address.port());

@@ -15,7 +15,7 @@ use crate::testbed::cpu_load::CpuLoad;
 
 const STORM_PAUSE: Duration = Duration::from_secs(2);
 
-pub async fn fail_two_hosts(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn fail_two_hosts(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let affected_matches = experiment.list_affected_matches(&[fault.host_index]);
     experiment.stop_hosts("first death", &[fault.host_index])?;
     experiment.matches = experiment.testbed.wait_until_protected().await?;
@@ -32,7 +32,7 @@ pub async fn fail_two_hosts(experiment: &mut Experiment<'_>, fault: &mut Fault) 
     experiment.replace_hosts(&[fault.host_index, second_index], DiskContent::Empty).await
 }
 
-pub async fn kill_agent(experiment: &mut Experiment<'_>, fault: &Fault) -> Result<()> {
+pub async fn kill_agent(experiment: &mut Experiment<'_>, fault: &Fault<'_>) -> Result<()> {
     kill_process(experiment.testbed.get_agent_id(fault.host_index)?, Signal::KILL)?;
     experiment.testbed.mark_host_down(fault.host_index);
     experiment.record_host_fault("agent killed", &[fault.host_index]);
@@ -40,7 +40,7 @@ pub async fn kill_agent(experiment: &mut Experiment<'_>, fault: &Fault) -> Resul
     experiment.testbed.restart_hosts().await
 }
 
-pub async fn pause_host_once(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn pause_host_once(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     // Log-uniform, so that pauses near the failure timeout are common.
     let duration = Duration::from_millis(20).mul_f64(125f64.powf(fault.random.f64()));
     experiment.pause_host(fault.host_index, duration).await?;
@@ -49,7 +49,7 @@ pub async fn pause_host_once(experiment: &mut Experiment<'_>, fault: &mut Fault)
 
 pub async fn pause_hosts_repeatedly(
     experiment: &mut Experiment<'_>,
-    fault: &mut Fault,
+    fault: &mut Fault<'_>,
 ) -> Result<()> {
     let deadline = Instant::now() + fault.duration;
     while Instant::now() < deadline {
@@ -62,7 +62,7 @@ pub async fn pause_hosts_repeatedly(
     experiment.await_recovery().await
 }
 
-pub async fn saturate_cpu(experiment: &mut Experiment<'_>, fault: &Fault) -> Result<()> {
+pub async fn saturate_cpu(experiment: &mut Experiment<'_>, fault: &Fault<'_>) -> Result<()> {
     experiment.record_fault("CPU saturated".into(), Vec::new());
     let cpu_load = CpuLoad::start_threads(2 * crate::count_cores(), 100);
     sleep(fault.duration).await;
@@ -73,7 +73,7 @@ pub async fn saturate_cpu(experiment: &mut Experiment<'_>, fault: &Fault) -> Res
 
 pub async fn fail_host_with_full_disk(
     experiment: &mut Experiment<'_>,
-    fault: &mut Fault,
+    fault: &mut Fault<'_>,
 ) -> Result<()> {
     let full_index = choose_other_host(experiment, fault);
     let filler = experiment.testbed.get_disk(full_index).fill_disk()?;
@@ -99,7 +99,7 @@ pub async fn fail_with_etcd_leader(
     experiment.restart_hosts(host_indexes, DiskContent::Empty).await
 }
 
-pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let has_takeover = fault.kind == FaultKind::EtcdOutageTakeover;
     let host_indexes = if has_takeover { &[fault.host_index][..] } else { &[] };
     let etcd = experiment.testbed.get_etcd()?;
@@ -121,7 +121,7 @@ pub async fn stop_etcd(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Re
     experiment.replace_hosts(host_indexes, DiskContent::Empty).await
 }
 
-fn choose_other_host(experiment: &Experiment<'_>, fault: &mut Fault) -> usize {
+fn choose_other_host(experiment: &Experiment<'_>, fault: &mut Fault<'_>) -> usize {
     let host_count = experiment.testbed.list_hosts().len();
     (fault.host_index + fault.random.usize(1..host_count)) % host_count
 }

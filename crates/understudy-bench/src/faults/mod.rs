@@ -15,6 +15,7 @@ use fastrand::Rng;
 use tokio::time::sleep;
 use understudy_operator::api::Failover;
 use understudy_protocol::records::ReconfigurationCause;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::WallTime;
 
 pub(crate) use self::host::fail_with_etcd_leader;
@@ -29,6 +30,8 @@ use crate::testbed::{ArbiterKind, DiskContent};
 const PERMANENT_MATCH_PREFIX: &str = "match";
 /// One match in this many has players with bad networks and one that stops reading.
 const BAD_PLAYER_MATCH_INTERVAL: usize = 3;
+/// Without `--spare`, the permanent matches take these modes in turn.
+const MIXED_SPARE_MODES: [SpareMode; 2] = [SpareMode::Replay, SpareMode::Pages];
 /// The length of the match that exits during a fault.
 const EXITING_MATCH_TICKS: u32 = 3 * TICK_RATE;
 /// The length of the match that starts during a fault. It exits during some later one.
@@ -126,11 +129,13 @@ pub struct FaultArguments {
 }
 
 /// One fault and its parameters.
-struct Fault {
+struct Fault<'a> {
     kind: FaultKind,
     /// The host that a fault of one host hits.
     host_index: usize,
     duration: Duration,
+    /// The permanent matches.
+    plans: &'a [MatchPlan],
     /// The source of all other choices.
     random: Rng,
 }
@@ -172,6 +177,9 @@ pub async fn run_faults(
         .skip(1)
         .step_by(BAD_PLAYER_MATCH_INTERVAL)
         .for_each(|plan| plan.has_bad_players = !arguments.omits_bad_players);
+    for (plan, mode) in plans.iter_mut().zip(MIXED_SPARE_MODES.into_iter().cycle()) {
+        plan.spare_mode = load.spare_mode.unwrap_or(mode);
+    }
     eprintln!("Starting {} matches; the seed is {}", plans.len(), load.seed);
     let mut experiment = Experiment::start_experiment(&mut testbed, &load, &plans).await?;
     let starter = experiment.load.starter.clone();
@@ -187,6 +195,7 @@ pub async fn run_faults(
                 kind: kinds[index % kinds.len()],
                 host_index: choose_member_host(&experiment, random.fork())?,
                 duration: arguments.fault_duration,
+                plans: &plans,
                 random: random.fork(),
             };
             let label =
@@ -247,7 +256,7 @@ fn count_evictions(recording: &Recording) -> usize {
 /// Injects `fault`. During one fault in three, a match exits and another starts.
 async fn inject_with_turnover(
     experiment: &mut Experiment<'_>,
-    mut fault: Fault,
+    mut fault: Fault<'_>,
     index: usize,
 ) -> Result<()> {
     sleep(Duration::from_millis(fault.random.u64(200..1500))).await;
@@ -285,7 +294,7 @@ async fn inject_with_turnover(
     experiment.load.add_match(started).await
 }
 
-async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault) -> Result<()> {
+async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault<'_>) -> Result<()> {
     use FaultKind::*;
     experiment.refresh_matches().await?;
     match fault.kind {

@@ -12,7 +12,7 @@ use crate::load::plan::format_choice;
 use crate::testbed::network::{DropRule, Endpoint};
 
 /// To the others, an isolated host is a crashed one, so P5 applies.
-pub async fn isolate_host(experiment: &mut Experiment<'_>, fault: &Fault) -> Result<()> {
+pub async fn isolate_host(experiment: &mut Experiment<'_>, fault: &Fault<'_>) -> Result<()> {
     let others = [Endpoint::AllHosts, Endpoint::Players, Endpoint::Control];
     let rules =
         others.map(|other| DropRule::create_pair(Endpoint::Host(fault.host_index), other, 100));
@@ -26,7 +26,7 @@ pub async fn isolate_host(experiment: &mut Experiment<'_>, fault: &Fault) -> Res
 }
 
 /// Drops some traffic of a host for up to 5 s.
-pub async fn drop_packets(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn drop_packets(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let mut host_indexes = vec![fault.host_index];
     let host = Endpoint::Host(fault.host_index);
     let rules = match fault.kind {

@@ -13,17 +13,45 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::sleep;
 use understudy_operator::api::MatchInfo;
 use understudy_protocol::ids::Epoch;
+use understudy_protocol::spare::SpareMode;
 
 use super::{Fault, FaultKind};
 use crate::clock::read_wall_time;
 use crate::experiment::Experiment;
-use crate::load::plan::format_choice;
+use crate::load::plan::{MatchPlan, format_choice};
 use crate::recording::{AffectedMatch, FailureKind};
-use crate::testbed::{DiskContent, SETTLE_TIMEOUT};
+use crate::testbed::{DiskContent, SETTLE_TIMEOUT, Testbed};
 use crate::wait::wait_until;
 
 const STALE_SPARE_AGE: Duration = Duration::from_secs(2);
 const CORRUPTED_WORD_COUNT: usize = 16;
+
+/// The words that were written into a process, each with its address.
+struct Corruption {
+    memory: File,
+    words: [([u8; 8], u64); CORRUPTED_WORD_COUNT],
+}
+
+impl Corruption {
+    /// Returns whether the process still exists and holds one of the words.
+    fn is_present(&self) -> bool {
+        self.words.iter().any(|(word, address)| {
+            let mut actual = [0; 8];
+            self.memory.read_exact_at(&mut actual, *address).is_ok() && actual == *word
+        })
+    }
+
+    /// Waits until the host of the spare in `info` has no corrupt member of that match.
+    async fn wait_until_repaired(&self, testbed: &Testbed, info: &MatchInfo) -> Result<()> {
+        let check_members = async || {
+            let current = testbed.get_client().get_match(&info.name).await?.summary;
+            let is_member = [current.primary, current.backup].contains(&info.spare);
+            ensure!(!is_member || !self.is_present(), "match {} has a corrupt member", info.name);
+            Ok(())
+        };
+        wait_until(check_members, SETTLE_TIMEOUT).await
+    }
+}
 
 /// A match process. Its descriptor keeps signals from reaching a process that reuses the id.
 struct ReplicaProcess {
@@ -78,21 +106,24 @@ impl ReplicaProcess {
     }
 
     /// Overwrites some words of the writable mapping that has the most resident memory.
-    fn corrupt_memory(&self, random: &mut Rng) -> Result<()> {
+    fn corrupt_memory(&self, random: &mut Rng) -> Result<Corruption> {
         let maps = Process::new(self.process_id)?.smaps()?.into_iter();
         let writable_maps =
             maps.filter(|map| map.perms.contains(MMPermissions::WRITE | MMPermissions::PRIVATE));
         let largest = writable_maps.max_by_key(|map| map.extension.map.get("Rss").copied());
         let (start, end) = largest.context("the spare has no writable memory")?.address;
-        let memory = File::options().write(true).open(format!("/proc/{}/mem", self.process_id))?;
-        for _ in 0..CORRUPTED_WORD_COUNT {
-            memory.write_all_at(&random.u64(..).to_le_bytes(), random.u64(start..end - 8))?;
-        }
-        Ok(())
+        let memory = File::options()
+            .read(true)
+            .write(true)
+            .open(format!("/proc/{}/mem", self.process_id))?;
+        let words =
+            std::array::from_fn(|_| (random.u64(..).to_le_bytes(), random.u64(start..end - 8)));
+        words.iter().try_for_each(|(word, address)| memory.write_all_at(word, *address))?;
+        Ok(Corruption { memory, words })
     }
 }
 
-pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault) -> Result<()> {
+pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
     let (role, select_host): (_, fn(&MatchInfo) -> &Option<String>) = if fault.random.bool() {
         ("primary", |info| &info.primary)
     } else {
@@ -126,14 +157,15 @@ pub async fn fail_member(experiment: &mut Experiment<'_>, fault: &mut Fault) -> 
 
 pub async fn fail_spare_and_primary(
     experiment: &mut Experiment<'_>,
-    fault: &mut Fault,
+    fault: &mut Fault<'_>,
 ) -> Result<()> {
     let (info, spare) =
         ReplicaProcess::find_process(experiment, &mut fault.random, |info| &info.spare).await?;
+    let mut corruption = None;
     match fault.kind {
         FaultKind::DeadSpare => spare.send_signal(Signal::KILL)?,
         FaultKind::CorruptSpare => {
-            spare.corrupt_memory(&mut fault.random).context("corrupt the spare")?
+            corruption = Some(spare.corrupt_memory(&mut fault.random).context("corrupt the spare")?)
         }
         _ => {
             spare.send_signal(Signal::STOP)?;
@@ -150,5 +182,12 @@ pub async fn fail_spare_and_primary(
         (fault.kind == FaultKind::StaleSpare).then_some(FailureKind::Hang);
     experiment.testbed.wait_until_protected().await?;
     spare.send_signal(Signal::CONT)?;
+    // Staged pages are verified in the failover. A replaying spare is named as it is, and then drifts.
+    let holds_pages =
+        |plan: &MatchPlan| plan.name == info.name && plan.spare_mode == SpareMode::Pages;
+    if let Some(corruption) = corruption.filter(|_| !fault.plans.iter().any(holds_pages)) {
+        experiment.load.expect_spare_drift(&info);
+        corruption.wait_until_repaired(experiment.testbed, &info).await?;
+    }
     experiment.replace_hosts(&[host_index], DiskContent::Empty).await
 }

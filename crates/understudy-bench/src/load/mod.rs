@@ -99,6 +99,11 @@ impl Load {
         self.bots.add_match(plan.name.clone(), plan.plan_bots(targets)).await
     }
 
+    /// Counts one drift of the spare in `info` as injected, if the next epoch makes it the backup.
+    pub fn expect_spare_drift(&mut self, info: &MatchInfo) {
+        self.reports.expect_spare_drift(info);
+    }
+
     /// Returns the number of matches that bots have joined or are joining.
     pub fn get_match_count(&self) -> usize {
         self.reports.get_match_count()

@@ -55,9 +55,9 @@ pub struct LoadOptions {
     /// The pings per second of each match, which the game answers on receipt [default: 0; 60 for latency]
     #[arg(long, value_name = "N", value_parser = parse_ping_rate)]
     pub ping_rate: Option<f32>,
-    /// How the spare of each match is kept up to date: auto, replay or pages
-    #[arg(long = "spare", value_name = "MODE", default_value = "auto")]
-    pub spare_mode: SpareMode,
+    /// How the spare of each match is kept up to date: auto, replay or pages [default: auto; replay and pages in turn for faults]
+    #[arg(long = "spare", value_name = "MODE")]
+    pub spare_mode: Option<SpareMode>,
     /// How the bots reach a protected match
     #[arg(long = "via", value_enum, default_value_t = Access::Client)]
     pub access: Access,
@@ -85,7 +85,7 @@ impl LoadOptions {
             player_count: None,
             input_rate: None,
             ping_rate: None,
-            spare_mode: SpareMode::Auto,
+            spare_mode: None,
             access: Access::Client,
             bot_thread_count: None,
             seed: 1,
@@ -122,7 +122,7 @@ impl LoadOptions {
             ping_rate: self.ping_rate.unwrap_or(0.0),
             tick_limit: None,
             has_bad_players: false,
-            spare_mode: self.spare_mode,
+            spare_mode: self.spare_mode.unwrap_or_default(),
             primary_host: None,
             backup_host: None,
         }

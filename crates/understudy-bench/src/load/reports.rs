@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use understudy_operator::ApiClient;
-use understudy_operator::api::{Failover, MatchDetails};
+use understudy_operator::api::{Failover, MatchDetails, MatchInfo};
+use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::WallTime;
 
 use super::starter::{API_CONCURRENCY, retry_call};
@@ -24,9 +25,12 @@ struct AgentReports {
     /// The members when the match was added to the load.
     initial_members: Option<Members>,
     failovers: Vec<Failover>,
-    output_drift_count: u32,
+    /// The backups that were replaced for drift.
+    replacement_count: u32,
     /// The epochs in which the memory of the members differed.
     memory_drift_epochs: BTreeSet<u64>,
+    /// The host of each replaying spare that a fault has corrupted, by the epoch that it could join.
+    corrupt_spares: BTreeMap<u64, String>,
 }
 
 impl AgentReports {
@@ -37,8 +41,25 @@ impl AgentReports {
                 self.failovers.push(failover);
             }
         }
-        self.output_drift_count = details.summary.drift_count;
+        self.replacement_count = details.summary.drift_count;
         self.memory_drift_epochs.extend(details.memory_drift_step.map(|_| details.summary.epoch));
+    }
+
+    /// Returns the number of drifts that no fault explains, and the number of corrupt backups that
+    /// were replaced. Only the epoch that such a backup began may have drift.
+    fn count_drifts(&self) -> (u32, u32) {
+        let find_failover = |epoch| self.failovers.iter().find(|it| it.epoch == epoch);
+        let has_corrupt_backup = |epoch: u64| {
+            find_failover(epoch)
+                .is_some_and(|it| self.corrupt_spares.get(&epoch) == Some(&it.backup))
+        };
+        let is_injected = |failover: &&Failover| {
+            failover.cause == ReconfigurationCause::Drift && has_corrupt_backup(failover.epoch - 1)
+        };
+        let injected_count = self.failovers.iter().filter(is_injected).count() as u32;
+        let memory_drifts = self.memory_drift_epochs.iter().filter(|it| !has_corrupt_backup(**it));
+        let output_drift_count = self.replacement_count.saturating_sub(injected_count);
+        (output_drift_count + memory_drifts.count() as u32, injected_count)
     }
 }
 
@@ -51,6 +72,13 @@ impl ReportCollector {
     pub fn add_match(&mut self, name: String, epoch: u64, initial_members: Option<Members>) {
         let reports = AgentReports { known_epoch: epoch, initial_members, ..Default::default() };
         self.0.insert(name, reports);
+    }
+
+    /// Notes that a fault has corrupted the replaying spare in `info`.
+    pub fn expect_spare_drift(&mut self, info: &MatchInfo) {
+        if let Some((reports, host)) = self.0.get_mut(&info.name).zip(info.spare.clone()) {
+            reports.corrupt_spares.insert(info.epoch + 1, host);
+        }
     }
 
     /// Returns the number of matches.
@@ -95,8 +123,7 @@ impl ReportCollector {
     pub fn annotate_recording(&self, recording: &mut Recording) {
         for recorded in &mut recording.matches {
             let Some(reports) = self.0.get(&recorded.name) else { continue };
-            recorded.drift_count =
-                reports.output_drift_count + reports.memory_drift_epochs.len() as u32;
+            (recorded.drift_count, recorded.injected_drift_count) = reports.count_drifts();
             let earlier_count = (reports.failovers)
                 .partition_point(|it| WallTime::from(it.completed_at) < recording.started_at);
             let (earlier, later) = reports.failovers.split_at(earlier_count);
@@ -104,5 +131,49 @@ impl ReportCollector {
                 earlier.last().map(Members::from).or_else(|| reports.initial_members.clone());
             recorded.reconfigurations = later.to_vec();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ReconfigurationCause::{Drift, PrimaryLost};
+
+    use super::*;
+
+    /// Counts the drifts of a match whose spare on `host-3` was corrupted in epoch 1. `history` has
+    /// the cause and the backup of each later epoch.
+    fn count_drifts(history: &[(ReconfigurationCause, &str)], memory_epochs: &[u64]) -> (u32, u32) {
+        let create_failover = |(&(cause, backup), epoch): (&(_, &str), _)| Failover {
+            epoch,
+            cause,
+            replaced_host: None,
+            primary: "host-2".into(),
+            backup: backup.into(),
+            completed_at: std::time::UNIX_EPOCH,
+            detected_seconds: 0.0,
+            seeded_seconds: 0.0,
+            claimed_seconds: 0.0,
+            resumed_seconds: 0.0,
+            freeze_seconds: 0.0,
+            seeded_bytes: 0,
+            drift_step: None,
+        };
+        let reports = AgentReports {
+            failovers: history.iter().zip(2..).map(create_failover).collect(),
+            replacement_count: history.iter().filter(|it| it.0 == Drift).count() as u32,
+            memory_drift_epochs: memory_epochs.iter().copied().collect(),
+            corrupt_spares: [(2, "host-3".into())].into(),
+            ..AgentReports::default()
+        };
+        reports.count_drifts()
+    }
+
+    #[test]
+    fn only_the_epoch_of_a_corrupt_backup_may_have_drift() {
+        let repair = [(PrimaryLost, "host-3"), (Drift, "host-4")];
+        assert_eq!(count_drifts(&repair, &[2]), (0, 1));
+        assert_eq!(count_drifts(&repair, &[1, 2, 3]), (2, 1));
+        assert_eq!(count_drifts(&[repair[0], repair[1], (Drift, "host-3")], &[]), (1, 1));
+        assert_eq!(count_drifts(&[(PrimaryLost, "host-4"), (Drift, "host-3")], &[2]), (2, 0));
     }
 }

@@ -26,8 +26,11 @@ pub struct MatchRecording {
     pub violations: ViolationLog,
     /// The reconfigurations that its agents reported during the run.
     pub reconfigurations: Vec<Failover>,
-    /// The number of times that its replicas drifted, in output or in memory.
+    /// The number of times that its replicas drifted, in output or in memory, without a fault as the cause.
     pub drift_count: u32,
+    /// The number of backups that were replaced for drift after a fault had corrupted them.
+    #[serde(default)]
+    pub injected_drift_count: u32,
     /// The members in the epoch that precedes `reconfigurations`.
     #[serde(default)]
     pub initial_members: Option<Members>,

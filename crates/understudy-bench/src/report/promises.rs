@@ -23,8 +23,10 @@ const DELIVERY_MARGIN: Duration = Duration::from_secs(1);
 pub struct Verdict {
     /// The violations of P1 to P5.
     pub violations: ViolationLog,
-    /// The number of times that replicas drifted.
+    /// The number of times that replicas drifted without a fault as the cause.
     pub drift_count: u32,
+    /// The number of backups that were replaced for drift after a fault had corrupted them.
+    pub injected_drift_count: u32,
     /// The number of updates that were checked and timed.
     pub update_count: u64,
     /// The number of inputs that were checked and timed.
@@ -47,6 +49,7 @@ impl Verdict {
         for recorded in &recording.matches {
             self.violations.merge_log(&recorded.violations);
             self.drift_count += recorded.drift_count;
+            self.injected_drift_count += recorded.injected_drift_count;
             self.match_hours += recorded.timeline.get_play_duration().as_secs_f64() / 3600.0;
             let mut report_violation = |kind, observed_at, detail| {
                 self.violations.add_violation(Violation {
@@ -132,6 +135,10 @@ impl fmt::Display for Verdict {
             }
         }
         writeln!(formatter, "  {:<55}{}", "drift between replicas", self.drift_count)?;
+        if self.injected_drift_count > 0 {
+            let label = "corrupted backups that were replaced";
+            writeln!(formatter, "  {label:<55}{}", self.injected_drift_count)?;
+        }
         self.violations.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))
     }
 }

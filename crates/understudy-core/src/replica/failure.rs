@@ -56,7 +56,7 @@ impl Replica {
         if self.preempted_step.is_some() || backup.is_some_and(FollowerProgress::was_preempted) {
             return decide(ReconfigurationCause::Preemption);
         }
-        if backup.is_some_and(|backup| backup.drift_step.is_some())
+        if backup.is_some_and(|it| it.drift_step.is_some() || self.spares.is_backup_corrupt(it))
             && turn.is_due(self.epoch_started_at + self.drift_backoff)
         {
             return decide(ReconfigurationCause::Drift);

@@ -80,6 +80,8 @@ pub(super) struct FollowerProgress {
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
+    /// The latest step whose memory digests were compared, and whether they were equal.
+    pub memory_comparison: Option<(Step, bool)>,
     pub lease_expiry: HostTime,
     /// When the follower last had nothing to do, ran a step, fetched content or received part of a backlog.
     progressed_at: HostTime,
@@ -115,6 +117,7 @@ impl FollowerProgress {
             is_confirmed: false,
             drift_step: None,
             memory_drift_step: None,
+            memory_comparison: None,
             lease_expiry: HostTime(0),
             progressed_at: now,
             stepped_at: now,
@@ -301,12 +304,11 @@ impl FollowerProgress {
             self.drift_step = Some(first_differing.unwrap_or(local.step));
         }
         if let Some((step, remote_digest)) = acknowledgement.memory_digest
-            && execution
-                .memory_digests
-                .iter()
-                .any(|local| local.0 == step && local.1 != remote_digest)
+            && let Some(local) = execution.memory_digests.iter().find(|local| local.0 == step)
         {
-            self.memory_drift_step.get_or_insert(step);
+            let is_equal = local.1 == remote_digest;
+            self.memory_comparison = Some((step, is_equal));
+            self.memory_drift_step = self.memory_drift_step.or((!is_equal).then_some(step));
         }
     }
 

@@ -182,9 +182,11 @@ impl Replica {
         }
         let was_preempted = self.preempted_step.is_some()
             || self.role.get_replay().is_some_and(|replay| replay.was_preempted);
+        // Only a backup whose memory alone differs can be replaced by a spare that has replayed the log.
+        let has_output_drift = cause == ReconfigurationCause::Drift
+            && self.role.get_backup_progress().is_some_and(|it| it.drift_step.is_some());
         if reason.is_decided
-            && (was_preempted
-                || matches!(cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption))
+            && (was_preempted || has_output_drift || cause == ReconfigurationCause::Preemption)
         {
             timeline.min_snapshot_step.get_or_insert(self.execution.get_executed_step());
         }

@@ -56,8 +56,12 @@ impl Replica {
             return None;
         }
         let (record, revision) = self.arbiter.current.take()?;
+        // The log does not determine the state of such a process, so only its pages are of use.
         let was_preempted = self.preempted_step.is_some()
-            || record.cause == ReconfigurationCause::Preemption
+            || matches!(
+                record.cause,
+                ReconfigurationCause::Preemption | ReconfigurationCause::Drift
+            )
             || self.role.get_replay().is_some_and(|replay| replay.was_preempted);
         self.sessions.enter_standby();
         let members = [record.backup.clone(), record.primary.clone()];

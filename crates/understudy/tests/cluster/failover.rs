@@ -45,6 +45,26 @@ fn promises_hold_under_seeded_faults_and_nothing_leaks() {
     ));
     // The double death counts twice.
     assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 13);
+    assert!(report["verdict"]["injected_drift_count"].as_u64().unwrap() <= 1);
+}
+
+/// Returns how many corrupted backups were replaced. Any other drift fails the run.
+fn corrupt_spare(mode: &str) -> serde_json::Value {
+    let report = TestContext::acquire_context(&format!("corrupt-{mode}")).run_benchmark(&format!(
+        "faults --hosts 4 --matches 1 --profile small --memory 3 --seed 1 --kinds corrupt-spare --spare {mode}"
+    ));
+    report["verdict"]["injected_drift_count"].clone()
+}
+
+#[test]
+fn corrupt_pages_of_a_spare_cause_no_drift() {
+    assert_eq!(corrupt_spare("pages"), 0);
+}
+
+#[test]
+fn a_corrupt_replaying_spare_is_replaced_at_most_once() {
+    // The count is 0 if a digest shows the corruption before the takeover.
+    assert!(corrupt_spare("replay").as_u64().unwrap() <= 1);
 }
 
 #[test]
@@ -57,8 +77,18 @@ fn promises_hold_with_a_stopped_or_dead_spare() {
 
 #[test]
 fn promises_hold_when_a_host_dies_while_the_disk_of_a_spare_hangs() {
-    let report = TestContext::acquire_context("hung-disk")
-        .run_benchmark("faults --hosts 5 --matches 4 --profile small --seed 1 --kinds hung-disk");
+    fail_host_during_hang("hung-disk");
+}
+
+#[test]
+fn promises_hold_when_a_host_dies_while_the_transfers_to_a_spare_stall() {
+    fail_host_during_hang("stalled-transfers");
+}
+
+fn fail_host_during_hang(kind: &str) {
+    let report = TestContext::acquire_context(kind).run_benchmark(&format!(
+        "faults --hosts 5 --matches 4 --profile small --seed 1 --kinds {kind}"
+    ));
     // The hang and the death each count.
     assert_eq!(report["freeze"]["by_kind"]["hang"]["failure_count"], 2);
 }
