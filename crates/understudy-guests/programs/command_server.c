@@ -32,6 +32,25 @@ static long count_until_flag(void) {
     return count;
 }
 
+// After SIGUSR1, nearly fills the largest send buffer with numbered lines.
+static void send_backlog(int connection) {
+    enum { LINE_BYTES = 16, LINE_COUNT = 61440 };
+    static char text[LINE_BYTES * LINE_COUNT + 1];
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    int buffer_bytes = 1 << 20;
+    CHECK(setsockopt(connection, SOL_SOCKET, SO_SNDBUF, &buffer_bytes, sizeof buffer_bytes) == 0);
+    dprintf(connection, "waiting\n");
+    CHECK(pthread_mutex_lock(&mutex) == 0);
+    if (!text[0]) {
+        sigset_t set = block_signal(SIGUSR1);
+        CHECK(sigwaitinfo(&set, NULL) == SIGUSR1);
+        for (int index = 0; index < LINE_COUNT; index++) sprintf(text + LINE_BYTES * index, "%15d\n", index);
+    }
+    CHECK(pthread_mutex_unlock(&mutex) == 0);
+    write_bytes(connection, text, sizeof text - 1);
+    dprintf(1, "sent\n");
+}
+
 static void *run_command(void *argument) {
     int connection = (intptr_t)argument;
     char command[32] = {0};
@@ -48,6 +67,8 @@ static void *run_command(void *argument) {
     } else if (strcmp(command, "discard\n") == 0) {
         CHECK(shutdown(connection, SHUT_WR) == 0);
         dprintf(1, "discarded %ld bytes\n", read_stream(connection, false));
+    } else if (strcmp(command, "backlog\n") == 0) {
+        send_backlog(connection);
     } else if (strcmp(command, "spin\n") == 0) {
         pthread_t thread = start_thread(set_flag, NULL);
         while (!is_flag_set) {}

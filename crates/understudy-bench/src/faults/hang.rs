@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::Fault;
+use super::replica::ReplicaProcess;
 use crate::experiment::Experiment;
 use crate::recording::FailureKind;
 use crate::testbed::DiskContent;
@@ -46,15 +48,34 @@ pub async fn hang_disk(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -
     experiment.replace_hosts(&[dying_index], DiskContent::Empty).await
 }
 
-/// Drops the TCP packets to the peer port of the host of a spare. Its heartbeats and logs pass.
-pub async fn stall_transfers(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
-    let [dying_index, stalled_index] = choose_hosts(experiment, fault)?;
-    let host = &experiment.testbed.list_hosts()[stalled_index];
-    let destination = Endpoint::TcpPort(stalled_index, host.peer_address.port());
-    let description = format!("transfers to {} stalled", host.name);
+/// Drops the TCP packets to the peer port of a host, and describes that. Its heartbeats and logs pass.
+fn drop_transfers(experiment: &Experiment<'_>, host_index: usize) -> Result<String> {
+    let host = &experiment.testbed.list_hosts()[host_index];
+    let destination = Endpoint::TcpPort(host_index, host.peer_address.port());
     let rule = DropRule { source: Endpoint::AllHosts, destination, loss_percent: 100 };
     experiment.testbed.get_network()?.set_rules(&[rule])?;
+    Ok(format!("transfers to {} stalled", host.name))
+}
+
+pub async fn stall_transfers(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
+    let [dying_index, stalled_index] = choose_hosts(experiment, fault)?;
+    let description = drop_transfers(experiment, stalled_index)?;
     fail_host_during_hang(experiment, fault, description, dying_index).await?;
+    experiment.testbed.get_network()?.set_rules(&[])?;
+    experiment.replace_hosts(&[dying_index], DiskContent::Empty).await
+}
+
+/// Leaves a match without a spare, and its backup with a first choice of host that takes no transfer.
+pub async fn stall_target(experiment: &mut Experiment<'_>, fault: &mut Fault<'_>) -> Result<()> {
+    let (info, spare) =
+        ReplicaProcess::find_process(experiment, &mut fault.random, |info| &info.spare).await?;
+    let dying_index = experiment.testbed.find_host(info.primary.as_deref())?;
+    let hang = drop_transfers(experiment, experiment.testbed.find_host(info.spare.as_deref())?)?;
+    spare.send_signal(Signal::KILL)?;
+    experiment
+        .stop_hosts(&format!("{hang}, dead spare of {}, death", info.name), &[dying_index])?;
+    experiment.get_fault()?.kind = Some(FailureKind::Hang);
+    experiment.testbed.wait_until_protected().await?;
     experiment.testbed.get_network()?.set_rules(&[])?;
     experiment.replace_hosts(&[dying_index], DiskContent::Empty).await
 }

@@ -62,6 +62,8 @@ pub enum FaultKind {
     HungDisk,
     /// TCP from other hosts does not reach a spare's host, and the primary's host dies.
     StalledTransfers,
+    /// The same, but the spare gets SIGKILL too, so that the repair first tries a copy to that host.
+    StalledTarget,
     /// The process of a primary or backup gets SIGKILL.
     ReplicaKill,
     /// The process of a primary or backup stops until it has been replaced.
@@ -313,6 +315,7 @@ async fn inject_fault(experiment: &mut Experiment<'_>, mut fault: Fault<'_>) -> 
         FullDisk => host::fail_host_with_full_disk(experiment, &mut fault).await,
         HungDisk => hang::hang_disk(experiment, &mut fault).await,
         StalledTransfers => hang::stall_transfers(experiment, &mut fault).await,
+        StalledTarget => hang::stall_target(experiment, &mut fault).await,
         EtcdLeaderLoss => host::fail_with_etcd_leader(experiment, &[fault.host_index]).await,
         EtcdOutage | EtcdOutageTakeover => host::stop_etcd(experiment, &mut fault).await,
         ReplicaKill | ReplicaStop => replica::fail_member(experiment, &mut fault).await,

@@ -54,14 +54,14 @@ impl Corruption {
 }
 
 /// A match process. Its descriptor keeps signals from reaching a process that reuses the id.
-struct ReplicaProcess {
+pub struct ReplicaProcess {
     process_id: i32,
     descriptor: OwnedFd,
 }
 
 impl ReplicaProcess {
     /// Finds the process of a copy of a match that does not end by itself. `select_host` says which.
-    async fn find_process(
+    pub async fn find_process(
         experiment: &mut Experiment<'_>,
         random: &mut Rng,
         select_host: fn(&MatchInfo) -> &Option<String>,
@@ -98,7 +98,7 @@ impl ReplicaProcess {
     }
 
     /// Sends `signal`, unless the agent has already ended the process.
-    fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
         match pidfd_send_signal(&self.descriptor, signal) {
             Ok(()) | Err(Errno::SRCH) => Ok(()),
             Err(error) => Err(error).with_context(|| format!("signal process {}", self.process_id)),

@@ -85,6 +85,14 @@ fn promises_hold_when_a_host_dies_while_the_transfers_to_a_spare_stall() {
     fail_host_during_hang("stalled-transfers");
 }
 
+#[test]
+fn promises_hold_when_a_match_without_a_spare_first_tries_a_host_that_drops_tcp() {
+    let report = TestContext::acquire_context("stalled-target").run_benchmark(
+        "faults --hosts 5 --matches 1 --profile small --seed 1 --kinds stalled-target",
+    );
+    assert_eq!(report["freeze"]["by_kind"]["hang"]["affected"]["count"], 1);
+}
+
 fn fail_host_during_hang(kind: &str) {
     let report = TestContext::acquire_context(kind).run_benchmark(&format!(
         "faults --hosts 5 --matches 4 --profile small --seed 1 --kinds {kind}"

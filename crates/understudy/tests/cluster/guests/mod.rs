@@ -1,6 +1,7 @@
 //! Unmodified servers on a cluster, with clients that reach them through the proxy.
 
 mod backends;
+mod backlog;
 mod computation;
 mod disks;
 mod drift;

@@ -36,7 +36,7 @@ pub enum Member {
 pub struct ProxiedMatch {
     /// The address of the proxy.
     pub address: SocketAddr,
-    _proxy: ChildProcess,
+    pub proxy: ChildProcess,
     pub testbed: Testbed,
     pub context: TestContext,
 }
@@ -79,7 +79,7 @@ impl ProxiedMatch {
 
         let starter = MatchStarter::connect_testbed(&testbed).unwrap();
         let (proxy, addresses) = starter.start_proxy(&[MATCH_NAME]).await.unwrap();
-        Self { address: addresses[0], _proxy: proxy, testbed, context }
+        Self { address: addresses[0], proxy, testbed, context }
     }
 
     /// Returns the `understudy` command with `arguments`, for this cluster.
