@@ -282,8 +282,11 @@ impl Replica {
         let RoleState::Primary(state) = &mut self.role else { return };
         let published = &self.provisioning.published_spare;
         let transfer_host = self.provisioning.transfer.as_ref().map(|it| &it.target.host);
-        let best = (self.spares.find_best_spare())
-            .filter(|spare| spare.is_ready || spare.is_responsive() || transfer_host.is_none());
+        let best = (self.spares.find_best_spare()).filter(|spare| {
+            (spare.is_ready && !spare.has_stalled)
+                || spare.is_responsive()
+                || transfer_host.is_none()
+        });
         let summary = match best {
             Some(spare) => {
                 let replica = spare.get_replica().filter(|_| spare.is_replaying());

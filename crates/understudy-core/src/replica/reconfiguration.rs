@@ -16,7 +16,9 @@ use super::failure::ReplacementReason;
 use super::provisioning::Provisioning;
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
-use super::timeouts::{MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, SPARE_REPLACEMENT_DELAY};
+use super::timeouts::{
+    MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY, SPARE_REPLACEMENT_DELAY,
+};
 use super::turn::Turn;
 use crate::authority::CommittedStep;
 
@@ -245,6 +247,13 @@ impl Replica {
                 && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
         };
         if !self.is_arbiter_ready(turn) || !self.spares.spares.iter().any(is_prepared) {
+            return;
+        }
+        // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
+        let is_planned = timeline.cause == ReconfigurationCause::Migration
+            || (timeline.cause == ReconfigurationCause::Drift
+                && timeline.min_snapshot_step.is_none());
+        if is_planned && !self.arbiter.require_read_within(turn, PLANNED_READ_VALIDITY) {
             return;
         }
         // A spare must confirm all that is committed, or on a backup all that it may have acknowledged.

@@ -66,6 +66,8 @@ pub(super) struct Spare {
     pub is_ready: bool,
     /// Since when its host has counted as failed or its replica as stalled.
     pub unresponsive_since: Option<HostTime>,
+    /// Whether its replica has stalled on a live host. The other member could learn that only by waiting.
+    pub has_stalled: bool,
     pub cost: TransferCost,
     failure_count: u32,
 }
@@ -206,6 +208,7 @@ impl SpareSet {
             holding,
             is_ready: false,
             unresponsive_since: None,
+            has_stalled: false,
             cost: TransferCost::default(),
             failure_count,
         })
@@ -279,9 +282,11 @@ impl SpareSet {
                 }
                 Holding::Pages { .. } => None,
             };
-            let is_unresponsive = turn.environment.get_health(spare.host.agent)
-                == PeerHealth::Failed
-                || stall_deadline.is_some_and(|deadline| turn.is_due(deadline));
+            let has_host_failed =
+                turn.environment.get_health(spare.host.agent) == PeerHealth::Failed;
+            spare.has_stalled =
+                !has_host_failed && stall_deadline.is_some_and(|deadline| turn.is_due(deadline));
+            let is_unresponsive = has_host_failed || spare.has_stalled;
             spare.unresponsive_since =
                 is_unresponsive.then(|| spare.unresponsive_since.unwrap_or(turn.now));
         }
