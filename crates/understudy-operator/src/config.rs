@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::ops::RangeInclusive;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
@@ -25,6 +26,10 @@ pub const DEFAULT_PEER_PORT: u16 = 7401;
 pub const DEFAULT_PLAYER_PORT: u16 = 7402;
 
 const MAX_SHARD_COUNT: usize = 256;
+
+/// The valid failure timeouts. Below this range, one late heartbeat is a failure.
+const FAILURE_TIMEOUT_RANGE: RangeInclusive<Duration> =
+    Duration::from_millis(40)..=Duration::from_secs(60);
 
 /// How an operator tool reaches a cluster. The file is self-contained and secret.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +158,12 @@ impl HostLimits {
         }
         if let Some(size) = self.memory_capacity.filter(|&size| size < ByteSize::mib(1)) {
             return Err(format!("memory_capacity is {size}; expected a unit, as in \"48 GiB\""));
+        }
+        let timeout = self.get_failure_timeout();
+        if !FAILURE_TIMEOUT_RANGE.contains(&timeout) {
+            return Err(format!(
+                "failure_timeout is {timeout:?}; expected a value in {FAILURE_TIMEOUT_RANGE:?}"
+            ));
         }
         Ok(())
     }

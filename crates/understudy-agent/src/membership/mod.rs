@@ -6,7 +6,6 @@ mod registry;
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -26,10 +25,6 @@ use understudy_protocol::token::ClusterKey;
 
 use self::registry::HostListFollower;
 use crate::clock::read_host_time;
-
-/// The valid failure timeouts. Below this range, one late heartbeat is a failure.
-const FAILURE_TIMEOUT_RANGE: RangeInclusive<Duration> =
-    Duration::from_millis(40)..=Duration::from_secs(60);
 
 /// The interval at which introductions become partners and links to partners are reopened.
 const PARTNER_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,9 +61,6 @@ pub struct MembershipConfig {
 /// The reason why a host could not join the cluster.
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
-    /// The configured timeout is unusable.
-    #[error("failure_timeout is {0:?}; expected a value in {FAILURE_TIMEOUT_RANGE:?}")]
-    InvalidFailureTimeout(Duration),
     /// The heartbeat thread could not be set up.
     #[error("cannot start heartbeats: {0}")]
     Heartbeats(#[from] std::io::Error),
@@ -160,9 +152,6 @@ impl Membership {
     ) -> Result<Self, MembershipError> {
         let MembershipConfig { record, cluster_key, heartbeat_socket, link_pool, failure_timeout } =
             config;
-        if !FAILURE_TIMEOUT_RANGE.contains(&failure_timeout) {
-            return Err(MembershipError::InvalidFailureTimeout(failure_timeout));
-        }
         let now = read_host_time();
         let seed = record.identity.agent.0;
         let shared = Arc::new(Shared {

@@ -54,6 +54,7 @@ fn names_the_cause_of_a_bad_agent_config() {
         ("node-1", "node/1", "invalid host name \"node/1\""),
         ("\"1h 30m\"", "90", "expected a duration"),
         ("\"2 GiB\"", "64", "memory_capacity is 64 B"),
+        ("retention", "failure_timeout", "failure_timeout is 5400s"),
         ("advertised_ip", "# advertised_ip", "advertised_ip must be"),
         ("rack =", "public_ip = \"0.0.0.0\"\nrack =", "public_ip is 0.0.0.0"),
         ("http:", "https:", "arbiter.tls"),
@@ -101,6 +102,15 @@ fn init_names_the_cause_of_bad_host_addresses() {
         );
         expect_failure(&mut create_command(directory.path(), &arguments), expected_text);
     }
+    assert!(!directory.path().join("fleet").exists());
+}
+
+#[test]
+fn init_refuses_a_failure_timeout_that_no_agent_accepts() {
+    let directory = TempDir::new().unwrap();
+    let arguments = "cluster init --output-dir fleet --etcd http://127.0.0.1:2379 \
+        --host a,a,127.0.0.1 --failure-timeout 39ms";
+    expect_failure(&mut create_command(directory.path(), arguments), "failure_timeout is 39ms");
     assert!(!directory.path().join("fleet").exists());
 }
 
