@@ -1,6 +1,7 @@
-//! The arbiter as one linearizable store with a queue, and the batching client of each agent.
+//! The arbiter as one linearizable store with a queue for each shard, and the batching client of each
+//! agent.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_rep
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 
 use crate::network::Node;
+use crate::runner::StoredRecord;
 use crate::scenario::{Defect, Scenario, Stage};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
@@ -19,6 +21,9 @@ use crate::world::{Event, Work, World, trace_event};
 /// in as many requests, and 336 ms in about 2,200.
 const REQUEST_COST: Time = 109 * MICROSECOND;
 const OPERATION_COST: Time = 8 * MICROSECOND;
+
+/// The service time of a compare-and-swap, from `docs/arbiter.md`.
+const WRITE_COST: Time = 20 * MICROSECOND;
 
 /// The latency of a request to an idle etcd.
 const COMMIT_LATENCY: Time = 2_400 * MICROSECOND;
@@ -31,13 +36,18 @@ const MAX_RESEND_DELAY: Time = SECOND;
 const FAST_RESEND_COUNT: u32 = 4;
 const LATENCY_SAMPLE_LIFETIME: Time = 2 * SECOND;
 const EVIDENCE_LIFETIME: Time = 500 * MILLISECOND;
+const PROBE_INTERVAL: Time = 300 * MILLISECOND;
+const ELECTION_CHECK_DELAY: Time = 50 * MILLISECOND;
+const STATUS_DELAY_PER_HOST: Time = 2_500 * MICROSECOND;
+const MIN_STATUS_DELAY: Time = 200 * MILLISECOND;
+const MAX_STATUS_DELAY: Time = 2 * SECOND;
 const LIVENESS_TIME_TO_LIVE: Time = 10 * SECOND;
 
 pub(crate) enum Call {
     ReadRecord { slot: usize },
     SwapRecord { slot: usize, expected: Revision, record: Box<MatchRecord> },
     PublishStatus,
-    Probe,
+    Probe { shard: usize },
     Locate { request: Box<LocateRequest>, source: SocketAddr },
     RegisterHost(Arc<HostRecord>),
     RenewLiveness(HostLiveness),
@@ -52,8 +62,23 @@ pub(crate) enum Answer {
     Liveness(Vec<HostLiveness>),
 }
 
+#[derive(Clone, Copy)]
+enum QueueKind {
+    Claims,
+    Reads,
+    Advisory,
+}
+
+/// One queue of a client.
+#[derive(Clone, Copy)]
+pub(crate) struct QueueId {
+    shard: usize,
+    kind: QueueKind,
+}
+
 pub(crate) struct Batch {
     id: u64,
+    queue: QueueId,
     host: usize,
     agent: AgentId,
     sent_at: Time,
@@ -62,29 +87,49 @@ pub(crate) struct Batch {
 
 /// One batch is in flight at a time, and is resent until it is answered or times out.
 #[derive(Default)]
-pub(crate) struct ArbiterClient {
+struct CallQueue {
     /// Bounded by one call per replica and per player.
     pending_calls: VecDeque<Call>,
     batch: Option<Rc<Batch>>,
     resend_count: u32,
+    /// Until when the queue waits for an election.
+    blocked_until: Time,
+}
+
+#[derive(Default)]
+struct ShardClient {
+    /// Indexed by `QueueKind`.
+    queues: [CallQueue; 3],
     /// The arrival and the latency of the latest reply.
     latency_sample: (Time, Time),
 }
 
+pub(crate) struct ArbiterClient {
+    shards: Vec<ShardClient>,
+    /// The slots whose status waits for its delay.
+    delayed_statuses: BTreeSet<usize>,
+}
+
 impl ArbiterClient {
-    /// Returns whether the arbiter has answered lately.
-    pub fn is_answering(&self, now: Time) -> bool {
-        self.latency_sample.0 > 0 && now - self.latency_sample.0 < EVIDENCE_LIFETIME
+    pub fn new(shard_count: usize) -> Self {
+        let shards = (0..shard_count).map(|_| ShardClient::default()).collect();
+        Self { shards, delayed_statuses: BTreeSet::new() }
     }
 
-    /// Returns whether the evidence for `is_answering` would expire without a request.
-    pub fn needs_probe(&self, now: Time) -> bool {
-        self.batch.is_none() && now - self.latency_sample.0 > EVIDENCE_LIFETIME / 4
+    fn get_queue_mut(&mut self, queue: QueueId) -> &mut CallQueue {
+        &mut self.shards[queue.shard].queues[queue.kind as usize]
+    }
+
+    /// Returns whether `shard` has answered within `EVIDENCE_LIFETIME`.
+    pub fn is_answering(&self, now: Time, shard: usize) -> bool {
+        let (answered_at, _) = self.shards[shard].latency_sample;
+        answered_at > 0 && now - answered_at < EVIDENCE_LIFETIME
     }
 
     /// Returns whether a request of the player at `address` waits to be sent. The agent merges those.
     pub fn has_pending_locate(&self, address: SocketAddr) -> bool {
-        (self.pending_calls.iter())
+        (self.shards.iter())
+            .flat_map(|shard| &shard.queues[QueueKind::Advisory as usize].pending_calls)
             .any(|call| matches!(call, Call::Locate { source, .. } if *source == address))
     }
 }
@@ -95,7 +140,17 @@ pub(crate) struct Arbiter {
     hosts: Vec<Option<(u64, Arc<HostRecord>)>>,
     /// Each with its expiry.
     liveness: Vec<Option<(Time, HostLiveness)>>,
+    pub shards: Vec<Shard>,
+    /// False while a fleet starts, so that no request queues and no status is written.
+    pub has_service_time: bool,
+}
+
+/// One etcd cluster.
+#[derive(Clone, Default)]
+pub(crate) struct Shard {
     busy_until: Time,
+    /// The end of the latest election.
+    pub elected_at: Time,
 }
 
 impl Arbiter {
@@ -105,7 +160,8 @@ impl Arbiter {
             records: vec![None; scenario.matches.len()],
             hosts: vec![None; scenario.cluster.host_count],
             liveness: vec![None; scenario.cluster.host_count],
-            busy_until: 0,
+            shards: vec![Shard::default(); scenario.cluster.arbiter_shard_count],
+            has_service_time: true,
         }
     }
 
@@ -134,36 +190,104 @@ impl Arbiter {
 }
 
 impl World {
+    /// Returns the shard of a match that starts on `host`. Each cell has a contiguous range of shards.
+    pub fn choose_arbiter_shard(&mut self, host: usize) -> u8 {
+        let (cell_index, cell_count) = self.get_agent(host).placement.get_cell_position();
+        let position = (cell_index as f64 + self.random.f64()) / cell_count as f64;
+        (position * self.arbiter.shards.len() as f64) as u8
+    }
+
+    fn choose_queue(&self, call: &Call) -> QueueId {
+        let get_shard = |match_index: usize| {
+            let descriptor = self.matches[match_index].descriptor.as_ref();
+            descriptor.map_or(0, |descriptor| usize::from(descriptor.arbiter_shard))
+        };
+        let (shard, kind) = match call {
+            Call::SwapRecord { slot, .. } => (get_shard(self.slots[*slot].match_index), QueueKind::Claims),
+            Call::ReadRecord { slot } => (get_shard(self.slots[*slot].match_index), QueueKind::Reads),
+            Call::Probe { shard } => (*shard, QueueKind::Reads),
+            Call::Locate { request, .. } => (get_shard(request.match_id.0 as usize), QueueKind::Advisory),
+            _ => (0, QueueKind::Advisory),
+        };
+        QueueId { shard, kind }
+    }
+
+    /// Queues `calls`, which all belong to one queue, so that they can share a request.
     pub fn call_arbiter(&mut self, host: usize, calls: impl IntoIterator<Item = Call>) {
-        self.get_agent_mut(host).arbiter.pending_calls.extend(calls);
-        let (id, sent_at) = (self.random.u64(..), self.now);
+        let mut calls = calls.into_iter().peekable();
+        let Some(queue) = calls.peek().map(|call| self.choose_queue(call)) else { return };
+        self.get_agent_mut(host).arbiter.get_queue_mut(queue).pending_calls.extend(calls);
+        self.flush_queue(host, queue);
+    }
+
+    /// Sends the pending calls of `queue`, unless it waits for a reply or an election.
+    pub fn flush_queue(&mut self, host: usize, queue: QueueId) {
+        let (id, now) = (self.random.u64(..), self.now);
+        let elected_at = self.arbiter.shards[queue.shard].elected_at;
+        let round_trip = 2 * self.scenario.cluster.latency;
         let agent = self.get_agent_mut(host);
-        let client = &mut agent.arbiter;
-        if client.batch.is_none() && !client.pending_calls.is_empty() {
-            let call_count = client.pending_calls.len().min(MAX_BATCH_CALL_COUNT);
-            let calls = client.pending_calls.drain(..call_count).collect();
-            let agent = agent.identity.agent;
-            client.resend_count = 0;
-            client.batch = Some(Rc::new(Batch { id, host, agent, sent_at, calls }));
-            self.resend_batch(host, id);
+        let client = agent.arbiter.get_queue_mut(queue);
+        if client.batch.is_some() || client.pending_calls.is_empty() || now < client.blocked_until {
+            return;
+        }
+        if now < elected_at {
+            // The request to the old leader gets no reply, and a read at a follower awaits the election.
+            let resend_at = elected_at.max(now + ELECTION_CHECK_DELAY) + round_trip;
+            client.blocked_until = resend_at;
+            return self.schedule_work(resend_at, host, Work::FlushArbiterQueue(queue));
+        }
+        let call_count = client.pending_calls.len().min(MAX_BATCH_CALL_COUNT);
+        let calls = client.pending_calls.drain(..call_count).collect();
+        let agent = agent.identity.agent;
+        client.resend_count = 0;
+        client.batch = Some(Rc::new(Batch { id, queue, host, agent, sent_at: now, calls }));
+        self.resend_batch(host, queue, id);
+    }
+
+    /// Sends a read to `shard` if it has not answered for `PROBE_INTERVAL`, and schedules the next check.
+    pub fn probe_shard(&mut self, host: usize, shard: usize) {
+        let client = &self.get_agent(host).arbiter.shards[shard];
+        let reads = &client.queues[QueueKind::Reads as usize];
+        let (answered_at, _) = client.latency_sample;
+        let mut next_check_at = answered_at + PROBE_INTERVAL;
+        if answered_at == 0 || next_check_at <= self.now {
+            next_check_at = self.now + PROBE_INTERVAL;
+            if reads.batch.is_none() && reads.pending_calls.is_empty() {
+                self.call_arbiter(host, [Call::Probe { shard }]);
+            }
+        }
+        self.schedule_work(next_check_at, host, Work::ProbeShard(shard));
+    }
+
+    /// Writes the status of the replica in `slot` after the delay that lets the claims of a rack pass.
+    pub fn delay_status(&mut self, host: usize, slot: usize) {
+        let delay = (STATUS_DELAY_PER_HOST * self.hosts.len() as u64).clamp(MIN_STATUS_DELAY, MAX_STATUS_DELAY);
+        if self.arbiter.has_service_time && self.get_agent_mut(host).arbiter.delayed_statuses.insert(slot) {
+            self.schedule_work(self.now + delay, host, Work::PublishStatus(slot));
         }
     }
 
-    pub fn resend_batch(&mut self, host: usize, batch_id: u64) {
+    pub fn publish_status(&mut self, host: usize, slot: usize) {
+        self.get_agent_mut(host).arbiter.delayed_statuses.remove(&slot);
+        self.call_arbiter(host, [Call::PublishStatus]);
+    }
+
+    pub fn resend_batch(&mut self, host: usize, queue: QueueId, batch_id: u64) {
         let now = self.now;
         let client = &mut self.get_agent_mut(host).arbiter;
+        let (sampled_at, latency) = client.shards[queue.shard].latency_sample;
+        let client = client.get_queue_mut(queue);
         let Some(batch) = client.batch.clone().filter(|batch| batch.id == batch_id) else { return };
         let expires_at = batch.sent_at + CALL_TIMEOUT;
         if expires_at <= now {
-            return self.finish_batch(host, batch_id, None);
+            return self.finish_batch(host, queue, batch_id, None);
         }
-        let (sampled_at, latency) = client.latency_sample;
         let latency = if now - sampled_at < LATENCY_SAMPLE_LIFETIME { latency } else { 0 };
         let delay = MIN_RESEND_DELAY.max(3 * latency)
             << client.resend_count.saturating_sub(FAST_RESEND_COUNT);
         client.resend_count += 1;
         let resend_at = expires_at.min(now + delay.min(MAX_RESEND_DELAY));
-        self.schedule_work(resend_at, host, Work::ArbiterTimeout { batch_id });
+        self.schedule_work(resend_at, host, Work::ArbiterTimeout { queue, batch_id });
         self.hosts[host].arbiter_request_count += 1;
         let is_slow = self.has_defect(Defect::SlowArbiter)
             && (batch.calls.iter())
@@ -179,19 +303,21 @@ impl World {
     pub fn execute_batch(&mut self, batch: &Batch, sent_at: Time) {
         let answers: Vec<_> =
             batch.calls.iter().map(|call| self.execute_call(batch, call)).collect();
-        let count_operations = |answer: &Answer| match answer {
-            Answer::Hosts(..) | Answer::Liveness(_) => self.hosts.len() as u64,
-            _ => 1,
+        let compute_cost = |call: &Call| match call {
+            Call::ListHosts { .. } | Call::ListLiveness => OPERATION_COST * self.hosts.len() as u64,
+            Call::SwapRecord { .. } | Call::PublishStatus => WRITE_COST,
+            _ => OPERATION_COST,
         };
-        let cost =
-            REQUEST_COST + OPERATION_COST * answers.iter().map(count_operations).sum::<u64>();
-        self.arbiter.busy_until = self.arbiter.busy_until.max(self.now) + cost;
-        let replied_at = self.arbiter.busy_until + COMMIT_LATENCY;
+        let cost = REQUEST_COST + batch.calls.iter().map(compute_cost).sum::<Time>();
+        let cost = if self.arbiter.has_service_time { cost } else { 0 };
+        let shard = &mut self.arbiter.shards[batch.queue.shard];
+        shard.busy_until = shard.busy_until.max(self.now) + cost;
+        let replied_at = shard.busy_until + COMMIT_LATENCY;
         let (host, agent) = (batch.host, Some(batch.agent));
         if let Some(at) =
             self.network.route_packet(replied_at, Node::Arbiter, Node::Host(host)).next()
         {
-            let work = Work::ArbiterReply { batch_id: batch.id, sent_at, answers };
+            let work = Work::ArbiterReply { queue: batch.queue, batch_id: batch.id, sent_at, answers };
             self.queue.push_event(at, Event::Host { host, agent, work });
         }
     }
@@ -204,7 +330,7 @@ impl World {
                 self.slots[*slot].match_index
             }
             Call::Locate { request, .. } => request.match_id.0 as usize,
-            Call::PublishStatus | Call::Probe => return Answer::Done,
+            Call::PublishStatus | Call::Probe { .. } => return Answer::Done,
             Call::RegisterHost(record) => {
                 // The client fences a delayed write, so it never undoes that of a later agent.
                 let agent = self.hosts[batch.host].agent.as_ref();
@@ -245,6 +371,7 @@ impl World {
         );
         let result = self.check_claim(match_index, record);
         self.record_result(result);
+        self.log_record(match_index, record);
         self.arbiter.revision += 1;
         self.arbiter.records[match_index] =
             Some((Box::new(record.clone()), Revision(self.arbiter.revision)));
@@ -256,17 +383,31 @@ impl World {
         }
     }
 
+    fn log_record(&mut self, match_index: usize, record: &MatchRecord) {
+        let members = self.find_members(record);
+        let previous = self.arbiter.get_record(match_index).map(|it| self.find_members(it));
+        let replaced = previous.into_iter().flatten().find(|slot| !members.contains(slot));
+        self.stored_records.push(StoredRecord {
+            stored_at: self.now,
+            member_hosts: members.map(|slot| self.slots[slot].host),
+            replaced_host: replaced.map(|slot| self.slots[slot].host),
+            cause: record.cause,
+            outcome: record.end.as_ref().map(|end| end.outcome.clone()),
+        });
+    }
+
     /// Gives the callers their answers. `reply` also has the time of the answered attempt, and is
     /// absent after a timeout.
-    pub fn finish_batch(&mut self, host: usize, batch_id: u64, reply: Option<(Time, Vec<Answer>)>) {
+    pub fn finish_batch(&mut self, host: usize, queue: QueueId, batch_id: u64, reply: Option<(Time, Vec<Answer>)>) {
         let now = self.now;
         let client = &mut self.get_agent_mut(host).arbiter;
-        let Some(batch) = client.batch.take_if(|batch| batch.id == batch_id) else { return };
+        let batch = client.get_queue_mut(queue).batch.take_if(|batch| batch.id == batch_id);
+        let Some(batch) = batch else { return };
         let (sent_at, answers) = reply.unzip();
         if let Some(sent_at) = sent_at {
-            client.latency_sample = (now, now - sent_at);
+            client.shards[queue.shard].latency_sample = (now, now - sent_at);
         }
-        self.call_arbiter(host, []);
+        self.flush_queue(host, queue);
         let mut answers = answers.into_iter().flatten();
         for call in &batch.calls {
             match (call, answers.next()) {

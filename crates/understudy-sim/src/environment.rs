@@ -58,8 +58,8 @@ impl Environment for SlotEnvironment<'_> {
         self.agent.is_draining(agent)
     }
 
-    fn is_arbiter_answering(&self, _: &MatchDescriptor) -> bool {
-        self.agent.arbiter.is_answering(self.now)
+    fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {
+        self.agent.arbiter.is_answering(self.now, descriptor.arbiter_shard.into())
     }
 
     fn choose_host(&mut self, request: &PlacementRequest) -> Option<HostIdentity> {
@@ -156,9 +156,9 @@ impl World {
             Action::ExportFiles => {}
             Action::ReportReconfiguration(_) => {
                 self.reach_stage(slot, Stage::Resumed);
-                self.call_arbiter(host, [Call::PublishStatus]);
+                self.delay_status(host, slot);
             }
-            Action::PublishStatus => self.call_arbiter(host, [Call::PublishStatus]),
+            Action::PublishStatus => self.delay_status(host, slot),
         }
     }
 }

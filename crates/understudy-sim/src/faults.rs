@@ -126,10 +126,7 @@ impl World {
                 }
                 self.queue.push_event(ends_at, Event::Recovery(Recovery::Restart(host)));
             }
-            (Fault::Pause, _) => {
-                let agent = self.get_agent_mut(host);
-                agent.paused_until = agent.paused_until.max(ends_at);
-            }
+            (Fault::Pause, _) => self.pause_host(host, ends_at),
             (Fault::KillProcess, Some(slot)) => {
                 self.kill_process(slot);
                 is_lasting = false;
@@ -144,7 +141,7 @@ impl World {
             (Fault::GlobalNetwork(impairment), _) => {
                 self.add_rule(Selector::All, Selector::All, impairment, ends_at)
             }
-            (Fault::ArbiterOutage, _) => self.stop_arbiter(ends_at),
+            (Fault::ArbiterOutage, _) => self.add_rule(Selector::All, Selector::One(Node::Arbiter), Impairment::PARTITION, ends_at),
             (Fault::Drift, Some(slot)) => {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
                 is_lasting = false;
@@ -240,8 +237,9 @@ impl World {
         }
     }
 
-    pub fn stop_arbiter(&mut self, ends_at: Time) {
-        self.add_rule(Selector::All, Selector::One(Node::Arbiter), Impairment::PARTITION, ends_at);
+    pub fn pause_host(&mut self, host: usize, ends_at: Time) {
+        let agent = self.get_agent_mut(host);
+        agent.paused_until = agent.paused_until.max(ends_at);
     }
 
     fn impair_host(

@@ -26,6 +26,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         // A grant outlasts its lease by 1%, which must cover the errors of two clocks.
         max_clock_rate_error: choose_item(random, [0.000_1, 0.004_9]),
         failure_timeout: DEFAULT_FAILURE_TIMEOUT * choose_item(random, [1, 1, 1, 2]),
+        ..Cluster::default()
     };
     let mut matches = vec![generate_match(random)];
     if random.u8(..6) == 0 {

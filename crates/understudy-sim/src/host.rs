@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_core::detector::{Detector, POLL_INTERVAL};
+use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
 use understudy_core::replica::{ReplicaContext, Role};
 use understudy_core::transfer::ProcessPool;
@@ -23,7 +23,7 @@ use crate::world::{Work, World, trace_event};
 /// The time over which the work that a pause has held back is spread.
 pub(crate) const RESUMPTION_TIME: Time = 500 * MICROSECOND;
 
-/// The interval at which the agent probes an arbiter that has no other request from it.
+/// The interval at which the agent refreshes its load and its partners.
 const REFRESH_INTERVAL: Time = 200 * MILLISECOND;
 
 /// The intervals of the agent for reads of the host list.
@@ -198,12 +198,16 @@ impl World {
             slots: Vec::new(),
             pool: ProcessPool::default(),
             transfers: TransferScheduler::default(),
-            arbiter: ArbiterClient::default(),
+            arbiter: ArbiterClient::new(self.arbiter.shards.len()),
         }));
         let first_poll_at = self.now + self.random.u64(..20 * MILLISECOND);
         self.wake_detector(host, first_poll_at);
         let first_refresh_at = self.now + self.random.u64(..MIN_POLL_INTERVAL);
         self.schedule_work(first_refresh_at, host, Work::RefreshMembership);
+        for shard in 0..self.arbiter.shards.len() {
+            let first_probe_at = self.now + self.random.u64(..REFRESH_INTERVAL);
+            self.schedule_work(first_probe_at, host, Work::ProbeShard(shard));
+        }
     }
 
     /// Registers the agent of `host`, and reads the host list.
@@ -239,7 +243,7 @@ impl World {
         let host_time = agent.synchronize_placement(now);
         agent.pool.remove_expired(host_time, now < agent.cordoned_until);
         agent.is_load_stale = true;
-        let mut calls = Vec::from_iter(agent.arbiter.needs_probe(now).then_some(Call::Probe));
+        let mut calls = Vec::new();
         if agent.next_renewal_at <= now {
             agent.next_renewal_at = now + get_renewal_interval();
             calls.push(Call::RenewLiveness(agent.get_liveness()));
@@ -297,6 +301,8 @@ impl World {
         self.heartbeat_buffer = outgoing;
         if !health_changes.is_empty() {
             trace_event!(self, "host {host} judges {health_changes:?}");
+            let failures = health_changes.iter().filter(|(_, health)| **health == PeerHealth::Failed);
+            self.failure_verdicts.extend(failures.map(|(agent, _)| (now, *agent)));
             for slot in self.get_agent(host).slots.clone() {
                 self.schedule_advance(slot);
             }

@@ -23,4 +23,4 @@ mod world;
 
 pub use self::checker::{Property, Violation};
 pub use self::generator::generate_scenario;
-pub use self::runner::{Campaign, Outcome, run_scenario, run_seeds};
+pub use self::runner::{Campaign, Outcome, PageBytes, StoredRecord, run_scenario, run_seeds};

@@ -4,8 +4,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use understudy_sim::fleet::{FleetOptions, simulate_rack_loss};
-use understudy_sim::time::{MILLISECOND, SECOND, Time};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use understudy_sim::fleet::{FleetOptions, format_freezes, simulate_rack_losses};
+use understudy_sim::time::{SECOND, Time};
 use understudy_sim::{generate_scenario, run_scenario, run_seeds};
 
 /// Simulates clusters of Understudy under faults, on the production state machines.
@@ -31,7 +33,7 @@ enum Command {
         #[arg(short, long)]
         verbose: bool,
     },
-    /// Stops one rack of a large fleet, and prints the freeze and the load on each host.
+    /// Stops racks of a large fleet, and prints the freeze and the load on each host.
     Fleet(FleetOptions),
 }
 
@@ -83,7 +85,10 @@ fn replay_seed(seed: u64, is_verbose: bool) -> bool {
 }
 
 fn run_fleet(options: &FleetOptions) -> bool {
-    let report = match simulate_rack_loss(options) {
+    let subscriber = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
+    let progress_filter = Targets::new().with_target("understudy_sim::fleet", tracing::Level::INFO);
+    subscriber.without_time().with_target(false).with_level(false).finish().with(progress_filter).init();
+    let report = match simulate_rack_losses(options) {
         Ok(report) => report,
         Err(violation) => {
             println!("{violation}");
@@ -91,32 +96,25 @@ fn run_fleet(options: &FleetOptions) -> bool {
         }
     };
     println!("Simulated: {} matches, {options:?}", report.match_count);
-    print_freezes("affected", &report.affected_freezes);
-    print_freezes("sampled unaffected", &report.unaffected_freezes);
-    println!("reconfigurations: {}", report.reconfiguration_count);
-    println!("all matches staged after {:.1} s", report.restaging_time as f64 / SECOND as f64);
+    let convert_to_seconds = |time: Time| time as f64 / SECOND as f64;
+    for loss in &report.losses {
+        println!("affected: freeze {}", format_freezes(&loss.affected_freezes));
+        println!("sampled unaffected: freeze {}", format_freezes(&loss.unaffected_freezes));
+        match loss.restaging_time.map(convert_to_seconds) {
+            Some(seconds) => println!("every match had a spare after {seconds:.1} s"),
+            None => println!("some matches had no spare before the next loss"),
+        }
+    }
+    println!("in {:.1} s: {} migrations", convert_to_seconds(report.duration), report.migration_count);
+    println!("failure verdicts: {:?}", report.verdicts);
+    println!("replaced members: {:?}", report.repairs);
     let partner_counts = &report.partner_counts;
     println!(
-        "per host: {} to {} partners, {:.0} heartbeats/s, {:.2} arbiter requests/s, {:.1} arbiter \
-         requests during the repair",
+        "per host: {} to {} partners, {:.0} heartbeats/s, {:.2} arbiter requests/s",
         partner_counts[0],
         partner_counts[partner_counts.len() - 1],
         report.heartbeat_rate,
         report.arbiter_request_rate,
-        report.repair_request_count
     );
     true
-}
-
-/// `freezes` is in increasing order.
-fn print_freezes(kind: &str, freezes: &[Time]) {
-    let percentiles = [50, 90, 99, 100].map(|percent| {
-        let index = (freezes.len() * percent).div_ceil(100).saturating_sub(1);
-        freezes.get(index).map_or(0, |freeze| freeze / MILLISECOND)
-    });
-    let [p50, p90, p99, max] = percentiles;
-    let match_count = freezes.len();
-    println!(
-        "freeze of {match_count} {kind} matches, ms: p50 {p50}, p90 {p90}, p99 {p99}, max {max}"
-    );
 }

@@ -21,8 +21,9 @@ pub(crate) const PORT: Port = Port { transport: Transport::Udp, number: 27_960 }
 /// Ends the program.
 pub(crate) const TERMINATION_SIGNAL: u8 = 15;
 
-/// Starts or stops the ticks.
-pub(crate) const TICK_SIGNAL: u8 = 10;
+/// Start and stop the ticks. A repeated one has no effect.
+pub(crate) const START_TICKS_SIGNAL: u8 = 10;
+pub(crate) const STOP_TICKS_SIGNAL: u8 = 12;
 
 const TICKS_PER_CONSOLE_LINE: u32 = 8;
 
@@ -116,6 +117,10 @@ impl Program {
         let (_, duration) = plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1)?;
         (Some(Record::decode_bytes(encoded_record).ok()?.header.time) == self.next_tick_at)
             .then_some(duration)
+    }
+
+    pub fn is_ticking(&self) -> bool {
+        self.next_tick_at.is_some()
     }
 
     pub fn find_session(&self, player: usize) -> Option<&Session> {
@@ -217,9 +222,8 @@ impl Program {
                 self.get_session_mut(player).close_reason =
                     Some(if is_altered { CloseReason::IdleTimeout } else { reason });
             }
-            Event::Signal(TICK_SIGNAL) => {
-                self.next_tick_at = self.next_tick_at.xor(Some(first_tick_at))
-            }
+            Event::Signal(START_TICKS_SIGNAL) => _ = self.next_tick_at.get_or_insert(first_tick_at),
+            Event::Signal(STOP_TICKS_SIGNAL) => self.next_tick_at = None,
             Event::Signal(signal) => self.exit_status = Some(ExitStatus::Signaled(signal)),
             Event::FileResult(FileResult::Content(content))
                 if !(context.has_content)(content.hash) =>

@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use understudy_protocol::records::{MatchOutcome, ReconfigurationCause};
+
 use crate::checker::{Property, Violation};
 use crate::generator::generate_scenario;
 use crate::scenario::Scenario;
@@ -32,6 +34,32 @@ const OBSERVATION_TIME: Time = 300 * MILLISECOND;
 /// Several times the events that a check interval of the busiest scenario needs.
 const MAX_EVENTS_PER_INTERVAL: u64 = 20_000;
 
+/// Counts of the bytes of pages that transfers have sent.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PageBytes {
+    /// All of them.
+    pub total: u64,
+    /// Those after the start of the first fault.
+    pub since_first_fault: u64,
+    /// Those that players have waited for.
+    pub foreground: u64,
+}
+
+/// A record that the arbiter has stored.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StoredRecord {
+    /// The true time of the write.
+    pub stored_at: Time,
+    /// The hosts of the primary and the backup.
+    pub member_hosts: [usize; 2],
+    /// The host of the member of the preceding record that this one omits.
+    pub replaced_host: Option<usize>,
+    /// The cause in the record.
+    pub cause: ReconfigurationCause,
+    /// How the match has ended, if it has.
+    pub outcome: Option<MatchOutcome>,
+}
+
 /// The summary of a run that has passed all checks.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outcome {
@@ -47,8 +75,12 @@ pub struct Outcome {
     pub reconfiguration_count: u64,
     /// The number of updates that players have received.
     pub update_count: u64,
-    /// The bytes of pages that seeding and staging have sent.
-    pub transferred_bytes: u64,
+    /// The bytes of pages that transfers have sent.
+    pub page_bytes: PageBytes,
+    /// The records that the arbiter has stored, in order.
+    pub records: Vec<StoredRecord>,
+    /// The host of the last ready spare of the first match, or of a later transfer for one.
+    pub spare_host: Option<usize>,
     /// The longest time between two updates of a player.
     pub longest_gap: Time,
     /// The longest time for which a replica has outlived its membership.
@@ -90,7 +122,9 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         fault_count: world.disturbances.injected_count as u64,
         reconfiguration_count: world.count_reconfigurations(),
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
-        transferred_bytes: world.transferred_bytes,
+        page_bytes: world.page_bytes,
+        records: world.stored_records.clone(),
+        spare_host: world.matches[0].latest_spare_host,
         longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())

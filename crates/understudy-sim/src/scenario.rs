@@ -50,6 +50,8 @@ pub struct Cluster {
     pub max_clock_rate_error: f64,
     /// The failure timeout of every agent.
     pub failure_timeout: Duration,
+    /// The number of etcd clusters.
+    pub arbiter_shard_count: usize,
 }
 
 impl Default for Cluster {
@@ -62,6 +64,7 @@ impl Default for Cluster {
             link_bytes_per_second: 100 * MEBIBYTE,
             max_clock_rate_error: 0.000_1,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
+            arbiter_shard_count: 1,
         }
     }
 }

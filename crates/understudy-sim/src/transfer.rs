@@ -477,7 +477,13 @@ impl World {
         let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
         transfer.remaining_bytes -= byte_count;
         transfer.sent_bytes += byte_count;
-        self.transferred_bytes += byte_count;
+        self.page_bytes.total += byte_count;
+        if self.disturbances.ends_at.is_some() {
+            self.page_bytes.since_first_fault += byte_count;
+        }
+        if request.kind == TransferKind::Foreground {
+            self.page_bytes.foreground += byte_count;
+        }
         let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;
         *sending_until = now.max(*sending_until) + duration;
         let mut arrival = *sending_until;

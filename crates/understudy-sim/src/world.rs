@@ -13,7 +13,7 @@ use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::ClusterKey;
 
-use crate::arbiter::{Answer, Arbiter, Batch};
+use crate::arbiter::{Answer, Arbiter, Batch, QueueId};
 use crate::checker::{MatchHistory, Property, Violation};
 use crate::environment::Effect;
 use crate::faults::{Disturbances, Recovery};
@@ -22,6 +22,7 @@ use crate::network::Network;
 use crate::player::Player;
 use crate::program::{PORT, Program};
 use crate::queue::EventQueue;
+use crate::runner::{PageBytes, StoredRecord};
 use crate::scenario::{Defect, MatchPlan, Scenario};
 use crate::slot::Slot;
 use crate::time::Time;
@@ -74,13 +75,19 @@ pub(crate) enum Work {
     /// The process in this slot has run its oldest record.
     FinishStep(usize),
     ArbiterReply {
+        queue: QueueId,
         sent_at: Time,
         batch_id: u64,
         answers: Vec<Answer>,
     },
     ArbiterTimeout {
+        queue: QueueId,
         batch_id: u64,
     },
+    FlushArbiterQueue(QueueId),
+    ProbeShard(usize),
+    /// The status of the replica in this slot is due.
+    PublishStatus(usize),
     Transfer(Box<Transfer>),
     CloseLink(IncomingTransfer),
     DropPages(MatchId, Epoch),
@@ -118,7 +125,10 @@ pub(crate) struct World {
     pub disturbances: Disturbances,
     pub violation: Option<Violation>,
     pub event_count: u64,
-    pub transferred_bytes: u64,
+    pub page_bytes: PageBytes,
+    pub stored_records: Vec<StoredRecord>,
+    /// Each time that a detector has judged an agent as failed.
+    pub failure_verdicts: Vec<(Time, AgentId)>,
     /// A hash of the times of all events.
     pub trace_digest: u64,
     pub effects: Vec<Effect>,
@@ -154,7 +164,9 @@ impl World {
             disturbances: Disturbances::default(),
             violation: None,
             event_count: 0,
-            transferred_bytes: 0,
+            page_bytes: PageBytes::default(),
+            stored_records: Vec::new(),
+            failure_verdicts: Vec::new(),
             trace_digest: 0,
             effects: Vec::new(),
             output_buffer: Vec::new(),
@@ -226,10 +238,13 @@ impl World {
             Work::ReplicaEvent(slot, event) => self.deliver_event(slot, *event),
             Work::UpdateMigration(slot) => self.update_migration(slot),
             Work::FinishStep(slot) => self.finish_step(slot),
-            Work::ArbiterReply { batch_id, sent_at, answers } => {
-                self.finish_batch(host, batch_id, Some((sent_at, answers)))
+            Work::ArbiterReply { queue, batch_id, sent_at, answers } => {
+                self.finish_batch(host, queue, batch_id, Some((sent_at, answers)))
             }
-            Work::ArbiterTimeout { batch_id } => self.resend_batch(host, batch_id),
+            Work::ArbiterTimeout { queue, batch_id } => self.resend_batch(host, queue, batch_id),
+            Work::FlushArbiterQueue(queue) => self.flush_queue(host, queue),
+            Work::ProbeShard(shard) => self.probe_shard(host, shard),
+            Work::PublishStatus(slot) => self.publish_status(host, slot),
             Work::Transfer(transfer) => self.advance_transfer(transfer),
             Work::CloseLink(transfer) => {
                 let now = agent.clock.get_host_time(self.now);
@@ -284,7 +299,7 @@ impl World {
             is_recorded: false,
             is_pinned: false,
             created_at: wall_time,
-            arbiter_shard: 0,
+            arbiter_shard: self.choose_arbiter_shard(host),
             destinations: Vec::new(),
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());

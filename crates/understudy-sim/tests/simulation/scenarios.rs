@@ -150,7 +150,7 @@ fn whole_pass_is_cancelled_when_a_former_host_returns() {
         let faults = [plan_fault(LARGE_START, target, Fault::Pause, 2_000)];
         // The start sends 512 MiB, and the link takes 90 MiB during the pause.
         let outcomes = run_variants(6, &faults, configure_slow_transfer);
-        assert!(outcomes.iter().all(|it| it.transferred_bytes < 610 * MEBIBYTE), "{outcomes:?}");
+        assert!(outcomes.iter().all(|it| it.page_bytes.total < 610 * MEBIBYTE), "{outcomes:?}");
     }
 }
 
@@ -223,7 +223,7 @@ fn race_of_both_members_sends_only_changed_pages() {
         assert_reconfigurations(&outcomes, 1);
         // The start sends 512 MiB. Up to two refreshes, one seeding and one pass follow.
         let max_bytes = 513 * MEBIBYTE + 4 * changing_bytes;
-        assert!(outcomes.iter().all(|it| it.transferred_bytes <= max_bytes), "{outcomes:?}");
+        assert!(outcomes.iter().all(|it| it.page_bytes.total <= max_bytes), "{outcomes:?}");
     }
 }
 

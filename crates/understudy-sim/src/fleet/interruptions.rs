@@ -1,0 +1,135 @@
+//! Injects the crashes, pauses and scheduling stalls of a fleet, and tells which verdicts they explain.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use understudy_protocol::ids::AgentId;
+
+use crate::checker::Violation;
+use crate::time::{MILLISECOND, SECOND, Time};
+use crate::world::World;
+
+/// The length of a pause, and the interval between pauses in the fleet.
+const PAUSE_DURATION: Time = 2 * SECOND;
+
+/// The length of a stall is exponential. At one stall in 8 s, twelve hosts have about 15 a minute that
+/// cause a silence of 40 ms, as in the worst minute that was measured on loaded virtual machines.
+const MEAN_STALL_DURATION: Time = 20 * MILLISECOND;
+const MAX_STALL_DURATION: Time = 100 * MILLISECOND;
+
+/// A shorter stall explains no verdict.
+const MIN_RECORDED_STALL_DURATION: Time = 30 * MILLISECOND;
+
+/// Counts of events, by the state of the host that each was about.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct HostStateCounts {
+    /// The host had crashed.
+    pub crashed: usize,
+    /// It was in a pause of 2 s.
+    pub paused: usize,
+    /// It was in a scheduling stall of 30 to 100 ms, so the verdict was false.
+    pub stalled: usize,
+    /// It was running, so the verdict was false.
+    pub healthy: usize,
+}
+
+#[derive(Clone, Default)]
+struct HostLog {
+    crashed_at: Option<Time>,
+    pauses: Vec<Range<Time>>,
+    stalls: Vec<Range<Time>>,
+}
+
+pub(super) struct Interruptions {
+    hosts_by_agent: HashMap<AgentId, usize>,
+    logs: Vec<HostLog>,
+    next_pause_at: Time,
+    next_stall_at: Time,
+    /// The mean time between stalls of any host.
+    fleet_stall_interval: Time,
+}
+
+impl Interruptions {
+    pub fn new(world: &World) -> Self {
+        let hosts = 0..world.hosts.len();
+        Self {
+            hosts_by_agent: hosts.map(|host| (world.get_agent(host).identity.agent, host)).collect(),
+            logs: vec![HostLog::default(); world.hosts.len()],
+            next_pause_at: Time::MAX,
+            next_stall_at: Time::MAX,
+            fleet_stall_interval: 0,
+        }
+    }
+
+    /// Starts the pauses and the stalls. `stall_interval` is the mean for each host.
+    pub fn start_schedule(&mut self, now: Time, has_pauses: bool, stall_interval: Option<Time>) {
+        if has_pauses {
+            self.next_pause_at = now;
+        }
+        if let Some(interval) = stall_interval {
+            self.next_stall_at = now;
+            self.fleet_stall_interval = interval / self.logs.len() as Time;
+        }
+    }
+
+    /// Runs `world` up to `limit`, with the pauses and stalls that are due.
+    pub fn run_until(&mut self, world: &mut World, limit: Time) -> Result<(), Violation> {
+        while let now = self.next_pause_at.min(self.next_stall_at)
+            && now <= limit
+        {
+            world.run_until(now)?;
+            let host = world.random.usize(..self.logs.len());
+            let log = &mut self.logs[host];
+            if log.crashed_at.is_some() {
+                continue;
+            }
+            let duration = if now == self.next_pause_at {
+                self.next_pause_at += PAUSE_DURATION;
+                log.pauses.push(now..now + PAUSE_DURATION);
+                PAUSE_DURATION
+            } else {
+                self.next_stall_at += sample_exponential(world, self.fleet_stall_interval);
+                let duration = sample_exponential(world, MEAN_STALL_DURATION).min(MAX_STALL_DURATION);
+                log.stalls.extend((duration >= MIN_RECORDED_STALL_DURATION).then_some(now..now + duration));
+                duration
+            };
+            world.pause_host(host, now + duration);
+            world.note_disturbance(now + duration);
+        }
+        world.run_until(limit)
+    }
+
+    pub fn crash_host(&mut self, world: &mut World, host: usize) {
+        self.logs[host].crashed_at = Some(world.now);
+        world.crash_host(host);
+        world.note_disturbance(world.now);
+    }
+
+    pub fn get_host(&self, agent: AgentId) -> usize {
+        self.hosts_by_agent[&agent]
+    }
+
+    /// Counts `events`, each a time and a host. An interruption explains those up to `max_delay` after its end.
+    pub fn count_states(&self, events: impl Iterator<Item = (Time, usize)>, max_delay: Time) -> HostStateCounts {
+        let mut counts = HostStateCounts::default();
+        for (time, host) in events {
+            let log = &self.logs[host];
+            let contains_event = |range: &Range<Time>| (range.start..range.end + max_delay).contains(&time);
+            let count = if log.crashed_at.is_some_and(|crashed_at| crashed_at <= time) {
+                &mut counts.crashed
+            } else if log.pauses.iter().any(contains_event) {
+                &mut counts.paused
+            } else if log.stalls.iter().any(contains_event) {
+                &mut counts.stalled
+            } else {
+                &mut counts.healthy
+            };
+            *count += 1;
+        }
+        counts
+    }
+}
+
+fn sample_exponential(world: &mut World, mean: Time) -> Time {
+    (-(1.0 - world.random.f64()).ln() * mean as f64) as Time
+}
