@@ -203,10 +203,16 @@ impl World {
             descriptor.map_or(0, |descriptor| usize::from(descriptor.arbiter_shard))
         };
         let (shard, kind) = match call {
-            Call::SwapRecord { slot, .. } => (get_shard(self.slots[*slot].match_index), QueueKind::Claims),
-            Call::ReadRecord { slot } => (get_shard(self.slots[*slot].match_index), QueueKind::Reads),
+            Call::SwapRecord { slot, .. } => {
+                (get_shard(self.slots[*slot].match_index), QueueKind::Claims)
+            }
+            Call::ReadRecord { slot } => {
+                (get_shard(self.slots[*slot].match_index), QueueKind::Reads)
+            }
             Call::Probe { shard } => (*shard, QueueKind::Reads),
-            Call::Locate { request, .. } => (get_shard(request.match_id.0 as usize), QueueKind::Advisory),
+            Call::Locate { request, .. } => {
+                (get_shard(request.match_id.0 as usize), QueueKind::Advisory)
+            }
             _ => (0, QueueKind::Advisory),
         };
         QueueId { shard, kind }
@@ -261,8 +267,11 @@ impl World {
 
     /// Writes the status of the replica in `slot` after the delay that lets the claims of a rack pass.
     pub fn delay_status(&mut self, host: usize, slot: usize) {
-        let delay = (STATUS_DELAY_PER_HOST * self.hosts.len() as u64).clamp(MIN_STATUS_DELAY, MAX_STATUS_DELAY);
-        if self.arbiter.has_service_time && self.get_agent_mut(host).arbiter.delayed_statuses.insert(slot) {
+        let delay = (STATUS_DELAY_PER_HOST * self.hosts.len() as u64)
+            .clamp(MIN_STATUS_DELAY, MAX_STATUS_DELAY);
+        if self.arbiter.has_service_time
+            && self.get_agent_mut(host).arbiter.delayed_statuses.insert(slot)
+        {
             self.schedule_work(self.now + delay, host, Work::PublishStatus(slot));
         }
     }
@@ -317,7 +326,8 @@ impl World {
         if let Some(at) =
             self.network.route_packet(replied_at, Node::Arbiter, Node::Host(host)).next()
         {
-            let work = Work::ArbiterReply { queue: batch.queue, batch_id: batch.id, sent_at, answers };
+            let work =
+                Work::ArbiterReply { queue: batch.queue, batch_id: batch.id, sent_at, answers };
             self.queue.push_event(at, Event::Host { host, agent, work });
         }
     }
@@ -398,7 +408,13 @@ impl World {
 
     /// Gives the callers their answers. `reply` also has the time of the answered attempt, and is
     /// absent after a timeout.
-    pub fn finish_batch(&mut self, host: usize, queue: QueueId, batch_id: u64, reply: Option<(Time, Vec<Answer>)>) {
+    pub fn finish_batch(
+        &mut self,
+        host: usize,
+        queue: QueueId,
+        batch_id: u64,
+        reply: Option<(Time, Vec<Answer>)>,
+    ) {
         let now = self.now;
         let client = &mut self.get_agent_mut(host).arbiter;
         let batch = client.get_queue_mut(queue).batch.take_if(|batch| batch.id == batch_id);

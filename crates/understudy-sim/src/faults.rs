@@ -24,6 +24,8 @@ const STOPPED_SPARE_TIME: Time = 5 * SECOND;
 pub(crate) enum Recovery {
     Restart(usize),
     Uncordon(usize),
+    /// The gateway with this player index.
+    ResumeGateway(usize),
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +41,8 @@ pub(crate) struct Disturbances {
     pub ends_at: Option<Time>,
     /// The time until which a condition of P5 may not hold for any host.
     pub excused_until: Time,
+    /// The sum of the times for which paths to or from players and gateways are impaired.
+    pub player_impairment_time: Time,
 }
 
 impl Disturbances {
@@ -141,7 +145,12 @@ impl World {
             (Fault::GlobalNetwork(impairment), _) => {
                 self.add_rule(Selector::All, Selector::All, impairment, ends_at)
             }
-            (Fault::ArbiterOutage, _) => self.add_rule(Selector::All, Selector::One(Node::Arbiter), Impairment::PARTITION, ends_at),
+            (Fault::ArbiterOutage, _) => self.add_rule(
+                Selector::All,
+                Selector::One(Node::Arbiter),
+                Impairment::PARTITION,
+                ends_at,
+            ),
             (Fault::Drift, Some(slot)) => {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
                 is_lasting = false;
@@ -176,13 +185,22 @@ impl World {
                     SignalCommand { number: TERMINATION_SIGNAL, ..SignalCommand::TERMINATE };
                 return self.schedule_event(now, slot, ReplicaEvent::Signal(command));
             }
+            (Fault::Abort, Some(slot)) => {
+                self.schedule_work(now, host, Work::RequestAbort(slot));
+                is_lasting = false;
+            }
+            (Fault::CrashGateway, _) => {
+                self.silence_gateways(match_index, None);
+                is_lasting = false;
+            }
+            (Fault::PauseGateway, _) => self.silence_gateways(match_index, Some(ends_at)),
             (Fault::Join, _) => return self.add_player(match_index),
             (Fault::Leave, _) => {
-                let player = self.random.choice(&self.matches[match_index].players).copied();
+                let player = self.choose_player(match_index);
                 return player.into_iter().for_each(|player| self.close_player(player));
             }
             (Fault::StopReading, _) => {
-                let player = self.random.choice(&self.matches[match_index].players).copied();
+                let player = self.choose_player(match_index);
                 return player
                     .into_iter()
                     .for_each(|player| self.players[player].has_stopped_reading = true);
@@ -285,6 +303,9 @@ impl World {
     ) {
         self.network.rules.push(Rule { source, destination, impairment, ends_at });
         let drained_at = ends_at + impairment.delay + impairment.jitter;
+        if source.contains_node(Node::Players) || destination.contains_node(Node::Players) {
+            self.disturbances.player_impairment_time += drained_at - self.now;
+        }
         self.disturbances.excused_until = self.disturbances.excused_until.max(drained_at);
         self.note_disturbance(drained_at);
     }
@@ -307,6 +328,7 @@ impl World {
                 self.join_cluster(host);
             }
             Recovery::Uncordon(host) => self.update_cordon(host),
+            Recovery::ResumeGateway(player) => self.drive_player(player),
         }
     }
 }

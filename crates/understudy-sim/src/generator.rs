@@ -10,7 +10,7 @@ use crate::scenario::{
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The number of kinds in `generate_fault`.
-const FAULT_KIND_COUNT: u32 = 29;
+const FAULT_KIND_COUNT: u32 = 32;
 
 /// Returns the scenario of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
@@ -69,6 +69,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     for _ in faults.iter().filter(|planned| planned.fault == Fault::StartMatch).take(2) {
         matches.push(MatchPlan { start_at: None, ..generate_match(random) });
     }
+    for planned in &faults {
+        matches[planned.match_index].has_gateway |=
+            matches!(planned.fault, Fault::CrashGateway | Fault::PauseGateway);
+    }
     if random.u8(..24) == 0 {
         faults.extend(generate_missed_close(random));
     }
@@ -113,6 +117,7 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         memory_bytes,
         changing_bytes: memory_bytes / 16,
         spare_mode: choose_item(random, [SpareMode::Replay, SpareMode::Replay, SpareMode::Pages]),
+        has_gateway: random.u8(..8) == 0,
     }
 }
 
@@ -257,6 +262,9 @@ fn generate_fault(random: &mut Rng, kind: u32, host_count: usize) -> (Fault, Tim
         25 => Fault::Join,
         26 => Fault::Leave,
         27 => Fault::StallTransfers,
+        28 => Fault::Abort,
+        29 => Fault::CrashGateway,
+        30 => Fault::PauseGateway,
         _ => Fault::StartMatch,
     };
     (fault, sample_logarithmic(random, 20 * MILLISECOND, 5 * SECOND))

@@ -301,7 +301,8 @@ impl World {
         self.heartbeat_buffer = outgoing;
         if !health_changes.is_empty() {
             trace_event!(self, "host {host} judges {health_changes:?}");
-            let failures = health_changes.iter().filter(|(_, health)| **health == PeerHealth::Failed);
+            let failures =
+                health_changes.iter().filter(|(_, health)| **health == PeerHealth::Failed);
             self.failure_verdicts.extend(failures.map(|(agent, _)| (now, *agent)));
             for slot in self.get_agent(host).slots.clone() {
                 self.schedule_advance(slot);

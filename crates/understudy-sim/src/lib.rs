@@ -8,6 +8,7 @@ mod defects;
 mod environment;
 mod faults;
 pub mod fleet;
+mod gateway;
 mod generator;
 mod host;
 mod network;

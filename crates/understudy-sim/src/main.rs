@@ -87,7 +87,13 @@ fn replay_seed(seed: u64, is_verbose: bool) -> bool {
 fn run_fleet(options: &FleetOptions) -> bool {
     let subscriber = tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false);
     let progress_filter = Targets::new().with_target("understudy_sim::fleet", tracing::Level::INFO);
-    subscriber.without_time().with_target(false).with_level(false).finish().with(progress_filter).init();
+    subscriber
+        .without_time()
+        .with_target(false)
+        .with_level(false)
+        .finish()
+        .with(progress_filter)
+        .init();
     let report = match simulate_rack_losses(options) {
         Ok(report) => report,
         Err(violation) => {
@@ -105,7 +111,11 @@ fn run_fleet(options: &FleetOptions) -> bool {
             None => println!("some matches had no spare before the next loss"),
         }
     }
-    println!("in {:.1} s: {} migrations", convert_to_seconds(report.duration), report.migration_count);
+    println!(
+        "in {:.1} s: {} migrations",
+        convert_to_seconds(report.duration),
+        report.migration_count
+    );
     println!("failure verdicts: {:?}", report.verdicts);
     println!("replaced members: {:?}", report.repairs);
     let partner_counts = &report.partner_counts;

@@ -45,7 +45,7 @@ pub(crate) enum Selector {
 }
 
 impl Selector {
-    fn contains_node(self, node: Node) -> bool {
+    pub fn contains_node(self, node: Node) -> bool {
         match self {
             Self::All => true,
             Self::Hosts => matches!(node, Node::Host(_)),

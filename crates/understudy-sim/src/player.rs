@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 
 use understudy_client::{ConnectOptions, Connection, Event as ClientEvent, MAX_PACKET_BYTES};
+use understudy_protocol::gateway::GATEWAY_CLAIMS;
 use understudy_protocol::player::packet::SessionKey;
 use understudy_protocol::time::{HostTime, WallTime};
-use understudy_protocol::token::{TokenClaims, issue_token};
+use understudy_protocol::token::{ConnectToken, TokenClaims, issue_token};
 
 use crate::checker::PlayerHistory;
 use crate::network::{Node, PLAYER_PORT, get_address_index, get_host_address, get_player_address};
@@ -25,12 +26,24 @@ pub(crate) struct Player {
     /// The key of the session, with which the checkers read its packets.
     pub key: SessionKey,
     pub input_count: u32,
+    pub is_gateway: bool,
+    /// Until when this gateway does not run, and the sum of its silences. Both are `Time::MAX` after a crash.
+    pub silent_until: Time,
+    pub total_silence: Time,
     pub is_leaving: bool,
     /// Whether the player takes no events until its session has ended.
     pub has_stopped_reading: bool,
     pub history: PlayerHistory,
     next_input_at: Time,
     timer: Timer,
+}
+
+impl Player {
+    /// Returns whether this is a gateway that has crashed or been disconnected, so that another must serve.
+    pub fn is_former_gateway(&self) -> bool {
+        self.is_gateway
+            && (self.silent_until == Time::MAX || self.connection.get_disconnect_reason().is_some())
+    }
 }
 
 impl World {
@@ -47,16 +60,35 @@ impl World {
         let agents = (0..self.hosts.len().min(TOKEN_AGENT_COUNT))
             .map(|index| get_host_address((first_host + index) % self.hosts.len(), PLAYER_PORT));
         let token = issue_token(&self.cluster_key, &record.descriptor, claims, agents.collect());
+        self.connect_player(match_index, token, &ConnectOptions::default());
+    }
+
+    /// Returns a random player of a match, other than a gateway.
+    pub fn choose_player(&mut self, match_index: usize) -> Option<usize> {
+        let mut players = self.matches[match_index].players.clone();
+        players.retain(|player| !self.players[*player].is_gateway);
+        self.random.choice(players)
+    }
+
+    pub fn connect_player(
+        &mut self,
+        match_index: usize,
+        token: ConnectToken,
+        options: &ConnectOptions,
+    ) {
+        let (player, is_gateway) = (self.players.len(), token.claims == GATEWAY_CLAIMS);
         let salt = (player as u128).to_le_bytes();
         let key = SessionKey::derive_key(&token.secret, &salt);
-        let connection =
-            Connection::new(HostTime(self.now), token, &ConnectOptions::default(), salt)
-                .expect("the token has a port and agents");
+        let connection = Connection::new(HostTime(self.now), token, options, salt)
+            .expect("the token has a port and agents");
         self.players.push(Player {
             match_index,
             connection,
             key,
             input_count: 0,
+            is_gateway,
+            silent_until: 0,
+            total_silence: 0,
             is_leaving: false,
             has_stopped_reading: false,
             history: PlayerHistory::new(self.now),
@@ -83,6 +115,9 @@ impl World {
     }
 
     pub fn deliver_to_player(&mut self, player: usize, source: SocketAddr, packet: &mut [u8]) {
+        if self.now < self.players[player].silent_until {
+            return;
+        }
         self.players[player].connection.handle_packet(HostTime(self.now), source, packet);
         self.drive_player(player);
     }
@@ -95,8 +130,11 @@ impl World {
         }
     }
 
-    fn drive_player(&mut self, player: usize) {
+    pub fn drive_player(&mut self, player: usize) {
         let (now, state) = (self.now, &mut self.players[player]);
+        if now < state.silent_until {
+            return;
+        }
         let (mut result, mut disconnect_reason) = (Ok(()), None);
         let is_reading =
             !state.has_stopped_reading || state.connection.get_disconnect_reason().is_some();

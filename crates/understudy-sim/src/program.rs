@@ -18,6 +18,9 @@ use crate::time::Time;
 
 pub(crate) const PORT: Port = Port { transport: Transport::Udp, number: 27_960 };
 
+/// The backend of a match with a gateway.
+pub(crate) const DESTINATION: &str = "backend:443";
+
 /// Ends the program.
 pub(crate) const TERMINATION_SIGNAL: u8 = 15;
 
@@ -67,6 +70,7 @@ pub(crate) struct Session {
     /// The index of the player in the simulation.
     player: usize,
     index: PlayerIndex,
+    is_gateway: bool,
     has_left: bool,
     /// The logged reason for the end of the session.
     pub close_reason: Option<CloseReason>,
@@ -153,7 +157,15 @@ impl Program {
                 let event = event.expect("the core submits valid events");
                 self.apply_event(event, header.time, context, &mut status)?;
             }
-            if status.file_request.is_none() && !std::mem::replace(&mut self.is_listening, true) {
+            if plan.has_gateway && self.step == Step(1) {
+                encode_into(&Output::GatewayNeeded, &mut outputs);
+            }
+            let is_configured = !plan.has_gateway
+                || self.sessions.iter().any(|it| it.is_gateway && it.input_count > 0);
+            if is_configured
+                && status.file_request.is_none()
+                && !std::mem::replace(&mut self.is_listening, true)
+            {
                 encode_into(&Output::Listening(PORT), &mut outputs);
             }
             let is_tick = self.next_tick_at == Some(header.time);
@@ -191,15 +203,23 @@ impl Program {
             Event::Join { player: index, identity, .. } => {
                 let identity =
                     SessionIdentity::decode_bytes(identity).expect("joins carry an identity");
-                let player = identity.claims.player_id as usize;
+                let player = u128::from_le_bytes(identity.salt) as usize;
                 if self.find_session(player).is_some() {
                     return Err(
                         Property::P2.create_violation(format!("player {player} joined twice"))
                     );
                 }
+                if identity.is_gateway()
+                    && self.sessions.iter().any(|it| it.is_gateway && !it.has_left)
+                {
+                    return Err(Property::OrderedLog.create_violation(format!(
+                        "gateway {player} joined before its predecessor had left"
+                    )));
+                }
                 self.sessions.push(Session {
                     player,
                     index,
+                    is_gateway: identity.is_gateway(),
                     has_left: false,
                     close_reason: None,
                     unread_inputs: Vec::new(),

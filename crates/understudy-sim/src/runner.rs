@@ -41,7 +41,7 @@ pub struct PageBytes {
     pub total: u64,
     /// Those after the start of the first fault.
     pub since_first_fault: u64,
-    /// Those that players have waited for.
+    /// Those that players have waited for, which a member of the current epoch has sent.
     pub foreground: u64,
 }
 
@@ -81,7 +81,9 @@ pub struct Outcome {
     pub records: Vec<StoredRecord>,
     /// The host of the last ready spare of the first match, or of a later transfer for one.
     pub spare_host: Option<usize>,
-    /// The longest time between two updates of a player.
+    /// The number of gateways that have received a frame.
+    pub gateway_count: usize,
+    /// The longest time between two updates of a player, or of a gateway that has not been paused.
     pub longest_gap: Time,
     /// The longest time for which a replica has outlived its membership.
     pub longest_retirement_delay: Time,
@@ -125,7 +127,15 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         page_bytes: world.page_bytes,
         records: world.stored_records.clone(),
         spare_host: world.matches[0].latest_spare_host,
-        longest_gap: histories().map(|history| history.longest_gap).max().unwrap_or(0),
+        gateway_count: world
+            .players
+            .iter()
+            .filter(|it| it.is_gateway && it.history.update_count > 0)
+            .count(),
+        longest_gap: (world.players.iter().filter(|player| player.total_silence == 0))
+            .map(|player| player.history.longest_gap)
+            .max()
+            .unwrap_or(0),
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())
             .max()

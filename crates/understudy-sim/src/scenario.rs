@@ -100,6 +100,8 @@ pub struct MatchPlan {
     pub changing_bytes: u64,
     /// What the spare holds.
     pub spare_mode: SpareMode,
+    /// Whether the program exchanges frames with a gateway, and listens only once it has read the first.
+    pub has_gateway: bool,
 }
 
 impl Default for MatchPlan {
@@ -119,6 +121,7 @@ impl Default for MatchPlan {
             memory_bytes: 4 * MEBIBYTE,
             changing_bytes: MEBIBYTE / 2,
             spare_mode: SpareMode::Replay,
+            has_gateway: false,
         }
     }
 }
@@ -310,6 +313,12 @@ pub enum Fault {
     Cordon,
     /// The program gets SIGTERM, and exits.
     Terminate,
+    /// The replica is asked to record the end of the match, as in a stop of a frozen match.
+    Abort,
+    /// The gateway of the match stops silently.
+    CrashGateway,
+    /// The gateway of the match does not run.
+    PauseGateway,
     /// A player joins.
     Join,
     /// A player leaves.

@@ -54,6 +54,8 @@ pub(crate) struct Slot {
     /// The end and the destination of the latest request to migrate.
     pub migration: Option<(Time, Option<String>)>,
     pub history: ReplicaHistory,
+    /// Present while the replica lacks a gateway.
+    pub next_invitation_at: Option<Time>,
     watched_agents: [Option<AgentId>; WATCHED_HOST_COUNT],
     timer: Timer,
     overdue_count: u32,
@@ -91,6 +93,7 @@ impl World {
             transfer: None,
             migration: None,
             history: ReplicaHistory::default(),
+            next_invitation_at: None,
             watched_agents: [None; WATCHED_HOST_COUNT],
             timer: Timer::default(),
             overdue_count: 0,
@@ -124,6 +127,16 @@ impl World {
     pub fn schedule_event(&mut self, time: Time, slot: usize, event: ReplicaEvent) {
         if self.slots[slot].replica.is_some() {
             self.schedule_work(time, self.slots[slot].host, Work::ReplicaEvent(slot, event.into()));
+        }
+    }
+
+    /// Asks the replica in `slot` to end its match, if it is or may become a member.
+    pub fn request_abort(&mut self, slot: usize) {
+        let state = &mut self.slots[slot];
+        if state.replica.as_ref().is_some_and(|it| it.get_peer().is_some() || it.is_candidate()) {
+            state.history.is_abort_requested = true;
+            self.matches[state.match_index].history.is_abort_requested = true;
+            self.visit_replica(slot, |replica, _| replica.request_abort());
         }
     }
 
@@ -319,6 +332,7 @@ impl World {
             self.get_agent_mut(host).is_load_stale = true;
         }
         self.observe_replica(slot);
+        self.start_gateway_search(slot);
         for effect in effects.drain(..) {
             self.apply_effect(slot, effect);
         }

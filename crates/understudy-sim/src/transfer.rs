@@ -481,7 +481,10 @@ impl World {
         if self.disturbances.ends_at.is_some() {
             self.page_bytes.since_first_fault += byte_count;
         }
-        if request.kind == TransferKind::Foreground {
+        let record = self.arbiter.get_record(transfer.match_index);
+        if request.kind == TransferKind::Foreground
+            && record.is_some_and(|it| it.epoch == request.epoch)
+        {
             self.page_bytes.foreground += byte_count;
         }
         let sending_until = &mut self.get_agent_mut(source).transfers.sending_until;

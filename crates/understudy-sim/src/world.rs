@@ -20,7 +20,7 @@ use crate::faults::{Disturbances, Recovery};
 use crate::host::Host;
 use crate::network::Network;
 use crate::player::Player;
-use crate::program::{PORT, Program};
+use crate::program::{DESTINATION, PORT, Program};
 use crate::queue::EventQueue;
 use crate::runner::{PageBytes, StoredRecord};
 use crate::scenario::{Defect, MatchPlan, Scenario};
@@ -72,6 +72,8 @@ pub(crate) enum Work {
     ReplicaEvent(usize, Box<ReplicaEvent>),
     /// Tells the replica in this slot whether it should migrate.
     UpdateMigration(usize),
+    RequestAbort(usize),
+    InviteGateway(usize),
     /// The process in this slot has run its oldest record.
     FinishStep(usize),
     ArbiterReply {
@@ -237,6 +239,8 @@ impl World {
             Work::ReplicaTimer(slot) => self.handle_replica_timer(slot),
             Work::ReplicaEvent(slot, event) => self.deliver_event(slot, *event),
             Work::UpdateMigration(slot) => self.update_migration(slot),
+            Work::RequestAbort(slot) => self.request_abort(slot),
+            Work::InviteGateway(slot) => self.invite_gateway(slot),
             Work::FinishStep(slot) => self.finish_step(slot),
             Work::ArbiterReply { queue, batch_id, sent_at, answers } => {
                 self.finish_batch(host, queue, batch_id, Some((sent_at, answers)))
@@ -289,6 +293,7 @@ impl World {
         };
         let (now, wall_time) =
             (agent.clock.get_host_time(self.now), agent.clock.get_wall_time(self.now));
+        let has_gateway = self.matches[match_index].plan.has_gateway;
         let descriptor = MatchDescriptor {
             id: MatchId(match_index as u64),
             name: format!("match-{match_index}"),
@@ -300,7 +305,9 @@ impl World {
             is_pinned: false,
             created_at: wall_time,
             arbiter_shard: self.choose_arbiter_shard(host),
-            destinations: Vec::new(),
+            destinations: Vec::from_iter(
+                has_gateway.then(|| DESTINATION.parse().expect("it has a host and a port")),
+            ),
         };
         self.matches[match_index].descriptor = Some(descriptor.clone());
         let program = ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/game", Vec::new()) };

@@ -65,7 +65,8 @@ impl World {
                 && self.is_host_usable(slot.host)
         });
         let history = &self.matches[match_index].history;
-        self.disturbances.excused_until <= self.now
+        record.end.is_none()
+            && self.disturbances.excused_until <= self.now
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
             && survivor.is_some_and(|slot| has_other_host(slot.host))
@@ -92,7 +93,8 @@ impl World {
             check!(
                 player.is_leaving
                     || player.has_stopped_reading
-                    || is_timely(player.history.updated_at),
+                    || player.is_former_gateway()
+                    || is_timely(player.history.updated_at.max(player.silent_until.min(self.now))),
                 P5,
                 "player {index} has received no update since {} ns",
                 player.history.updated_at
@@ -122,7 +124,8 @@ impl World {
         check!(!is_claiming, Recovery, "a claim for match {match_index} has no outcome");
         if record.end.is_some() {
             check!(state.slots.is_empty(), NoLeak, "slots {:?} outlive the match", state.slots);
-            for player in &state.players {
+            for player in state.players.iter().filter(|it| !self.players[**it].is_former_gateway())
+            {
                 let is_told = self.players[*player].connection.get_disconnect_reason().is_some();
                 check!(is_told, Recovery, "player {player} has not learned of the end");
             }
@@ -135,6 +138,8 @@ impl World {
             check!(!can_record_loss, Recovery, "the loss of match {match_index} is not recorded");
             return Ok(());
         }
+        let is_aborting = members.iter().any(|slot| self.slots[*slot].history.is_abort_requested);
+        check!(!is_aborting, Recovery, "the abort of match {match_index} is not recorded");
         for (slot, role) in members.into_iter().zip([Role::Primary, Role::Backup]) {
             let is_protected = self.slots[slot].replica.as_ref().is_some_and(|replica| {
                 (replica.get_role(), replica.get_epoch()) == (role, record.epoch)
@@ -168,7 +173,15 @@ impl World {
             Recovery,
             "nothing has been committed"
         );
-        for (index, player) in state.players.iter().map(|index| (index, &self.players[*index])) {
+        let players = state.players.iter().map(|index| (index, &self.players[*index]));
+        let players = players.filter(|(_, player)| !player.is_former_gateway());
+        let gateway_count = players.clone().filter(|(_, player)| player.is_gateway).count();
+        check!(
+            gateway_count == usize::from(state.plan.has_gateway),
+            Recovery,
+            "match {match_index} has {gateway_count} gateways"
+        );
+        for (index, player) in players {
             let acknowledged_count = player.connection.get_acknowledged_input_count() as u32;
             let is_served = player.history.updated_at > calm_since
                 && Some(acknowledged_count) >= player.history.input_count_at_calm;

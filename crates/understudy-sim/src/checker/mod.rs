@@ -86,6 +86,8 @@ pub(crate) struct MatchHistory {
     /// Whether the match has recovered from all faults.
     is_settled: bool,
     pub reconfiguration_count: u64,
+    /// Whether any replica has been asked to abort the match.
+    pub is_abort_requested: bool,
 }
 
 #[derive(Debug, Default)]
@@ -98,6 +100,7 @@ pub(crate) struct ReplicaHistory {
     omitted_at: Option<Time>,
     /// Whether the replica has sent a claim, and has not read its outcome.
     pub is_claiming: bool,
+    pub is_abort_requested: bool,
     /// The latest epoch in which the replica has promised to send no more.
     pub surrendered_epoch: Option<Epoch>,
     /// The true time at which the lease from each follower ends.

@@ -7,12 +7,16 @@ use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::player::message::{Close, decode_server_data};
 use understudy_protocol::player::packet::{PacketHeader, PacketType};
 use understudy_protocol::player::stream::Frame;
+use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchOutcome, MatchRecord, ReconfigurationCause};
 
 use super::{PlayerHistory, Violation, check};
 use crate::program::Update;
-use crate::time::Time;
+use crate::time::{SECOND, Time};
 use crate::world::World;
+
+/// A gateway that is silent for less than this keeps its session.
+const MAX_GATEWAY_PAUSE: Time = 4 * SECOND;
 
 impl PlayerHistory {
     /// Checks an update that the client library has delivered.
@@ -135,8 +139,13 @@ impl World {
             // No record follows the exit, so a later end is not logged.
             let is_after_exit =
                 program.exit_status.is_some() && *reason != CloseReason::UnknownSession;
+            let is_refused_gateway = self.players[player].is_gateway
+                && *reason == CloseReason::SessionLimit
+                && program.find_session(player).is_none();
             check!(
-                logged_reason.map_or(is_after_exit, |logged_reason| logged_reason == reason),
+                logged_reason
+                    .map_or(is_after_exit || is_refused_gateway, |logged_reason| logged_reason
+                        == reason),
                 TrueCloseReason,
                 "player {player} is told {reason:?}, but slot {member} has logged {logged_reason:?}"
             );
@@ -221,6 +230,12 @@ impl World {
         );
         let record = self.arbiter.get_record(match_index);
         check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
+        // After an abort nothing can be rolled back, so the backup also writes what only it has run.
+        let is_aborted = self.matches[match_index].history.is_abort_requested;
+        let is_final = |record: &&MatchRecord| {
+            is_aborted && record.end.is_some() && self.find_members(record)[1] == slot
+        };
+        let record = record.filter(|record| !is_final(record));
         let mut members = record.into_iter().flat_map(|record| self.find_members(record));
         members.try_for_each(|member| self.check_member_console(member))
     }
@@ -268,6 +283,9 @@ impl World {
                     NoLoss,
                     "the match is recorded as lost, but slot {member} was not destroyed"
                 ),
+                Some(MatchOutcome::Ended(status))
+                    if self.matches[match_index].history.is_abort_requested
+                        && matches!(status, ExitStatus::Aborted(_)) => {}
                 Some(MatchOutcome::Ended(status)) => check!(
                     self.slots[member].process.program.exit_status.as_ref() == Some(status),
                     P1,
@@ -346,7 +364,20 @@ impl World {
         let members = self.find_members(record).map(|slot| &self.slots[slot]);
         let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some());
         let is_lost = members.iter().all(|slot| slot.history.is_destroyed);
+        let silence = state.total_silence.saturating_add(self.disturbances.player_impairment_time);
         let is_justified = match reason {
+            DisconnectReason::Closed(CloseReason::SessionLimit) => {
+                state.is_gateway && state.history.update_count == 0
+            }
+            DisconnectReason::Closed(CloseReason::IdleTimeout) => {
+                state.is_gateway && silence >= MAX_GATEWAY_PAUSE
+            }
+            DisconnectReason::Closed(CloseReason::MatchEnded(status @ ExitStatus::Aborted(_))) => {
+                record
+                    .end
+                    .as_ref()
+                    .is_some_and(|end| end.outcome == MatchOutcome::Ended(status.clone()))
+            }
             DisconnectReason::Closed(CloseReason::Left) => state.is_leaving,
             DisconnectReason::Closed(CloseReason::TooSlow) => state.has_stopped_reading,
             DisconnectReason::Closed(CloseReason::MatchEnded(_)) => has_exited,

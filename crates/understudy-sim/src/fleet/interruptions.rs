@@ -53,7 +53,9 @@ impl Interruptions {
     pub fn new(world: &World) -> Self {
         let hosts = 0..world.hosts.len();
         Self {
-            hosts_by_agent: hosts.map(|host| (world.get_agent(host).identity.agent, host)).collect(),
+            hosts_by_agent: hosts
+                .map(|host| (world.get_agent(host).identity.agent, host))
+                .collect(),
             logs: vec![HostLog::default(); world.hosts.len()],
             next_pause_at: Time::MAX,
             next_stall_at: Time::MAX,
@@ -89,8 +91,11 @@ impl Interruptions {
                 PAUSE_DURATION
             } else {
                 self.next_stall_at += sample_exponential(world, self.fleet_stall_interval);
-                let duration = sample_exponential(world, MEAN_STALL_DURATION).min(MAX_STALL_DURATION);
-                log.stalls.extend((duration >= MIN_RECORDED_STALL_DURATION).then_some(now..now + duration));
+                let duration =
+                    sample_exponential(world, MEAN_STALL_DURATION).min(MAX_STALL_DURATION);
+                log.stalls.extend(
+                    (duration >= MIN_RECORDED_STALL_DURATION).then_some(now..now + duration),
+                );
                 duration
             };
             world.pause_host(host, now + duration);
@@ -110,11 +115,16 @@ impl Interruptions {
     }
 
     /// Counts `events`, each a time and a host. An interruption explains those up to `max_delay` after its end.
-    pub fn count_states(&self, events: impl Iterator<Item = (Time, usize)>, max_delay: Time) -> HostStateCounts {
+    pub fn count_states(
+        &self,
+        events: impl Iterator<Item = (Time, usize)>,
+        max_delay: Time,
+    ) -> HostStateCounts {
         let mut counts = HostStateCounts::default();
         for (time, host) in events {
             let log = &self.logs[host];
-            let contains_event = |range: &Range<Time>| (range.start..range.end + max_delay).contains(&time);
+            let contains_event =
+                |range: &Range<Time>| (range.start..range.end + max_delay).contains(&time);
             let count = if log.crashed_at.is_some_and(|crashed_at| crashed_at <= time) {
                 &mut counts.crashed
             } else if log.pauses.iter().any(contains_event) {

@@ -162,7 +162,8 @@ pub fn simulate_rack_losses(options: &FleetOptions) -> Result<FleetReport, Viola
     let racks = 0..usize::from(options.loss_count);
     let losses = racks.map(|rack| fleet.measure_loss(rack)).collect::<Result<_, _>>()?;
     let Fleet { world, interruptions, .. } = fleet;
-    let verdicts = world.failure_verdicts.iter().map(|(time, agent)| (*time, interruptions.get_host(*agent)));
+    let verdicts =
+        world.failure_verdicts.iter().map(|(time, agent)| (*time, interruptions.get_host(*agent)));
     let (migrations, repairs): (Vec<_>, Vec<_>) =
         world.stored_records.iter().partition(|it| it.cause == ReconfigurationCause::Migration);
     let repairs = repairs.iter().filter_map(|it| Some((it.stored_at, it.replaced_host?)));
@@ -186,12 +187,17 @@ impl Fleet<'_> {
     }
 
     fn measure_loss(&mut self, rack: usize) -> Result<LossReport, Violation> {
-        let (match_count, rack_count) = (self.world.matches.len(), self.world.scenario.cluster.rack_count);
+        let (match_count, rack_count) =
+            (self.world.matches.len(), self.world.scenario.cluster.rack_count);
         let is_affected = |world: &World, index: usize| {
-            get_members(world, index).iter().any(|slot| world.slots[*slot].host % rack_count == rack)
+            get_members(world, index)
+                .iter()
+                .any(|slot| world.slots[*slot].host % rack_count == rack)
         };
         let measured: Vec<_> = (0..match_count)
-            .filter(|index| index.is_multiple_of(UNAFFECTED_SAMPLE_INTERVAL) || is_affected(&self.world, *index))
+            .filter(|index| {
+                index.is_multiple_of(UNAFFECTED_SAMPLE_INTERVAL) || is_affected(&self.world, *index)
+            })
             .collect();
         measured.iter().for_each(|index| self.world.add_player(*index));
         self.wait_for_matches(measured.clone(), |world, index| {
@@ -211,7 +217,8 @@ impl Fleet<'_> {
             self.interruptions.crash_host(&mut self.world, host);
         }
         if self.options.loses_arbiter_leader {
-            self.world.arbiter.shards[0].elected_at = failed_at + self.world.random.u64(ELECTION_DURATIONS);
+            self.world.arbiter.shards[0].elected_at =
+                failed_at + self.world.random.u64(ELECTION_DURATIONS);
         }
         self.wait_for_matches(measured.clone(), |world, index| {
             get_player_history(world, index).updated_at > failed_at + POLL_INTERVAL / 2
@@ -246,9 +253,14 @@ impl Fleet<'_> {
         loop {
             matches.retain(|index| !condition(&mut self.world, *index));
             let Some(first_index) = matches.first() else { return Ok(()) };
-            tracing::info!("at {} ms, {} matches are pending, such as {first_index}", self.world.now / MILLISECOND, matches.len());
+            tracing::info!(
+                "at {} ms, {} matches are pending, such as {first_index}",
+                self.world.now / MILLISECOND,
+                matches.len()
+            );
             if self.world.now >= deadline {
-                let message = format!("{} matches are overdue, such as {first_index}", matches.len());
+                let message =
+                    format!("{} matches are overdue, such as {first_index}", matches.len());
                 self.world.report_violation(Property::Recovery, message);
             }
             self.run_for(POLL_INTERVAL)?;
@@ -338,7 +350,8 @@ fn has_spare(world: &World, match_index: usize) -> bool {
         replica.is_protected()
             && replica.is_spare_settled()
             && replica.get_spare().is_some_and(|spare| {
-                spare.is_ready && world.hosts[get_address_index(spare.host.peer_address)].agent.is_some()
+                spare.is_ready
+                    && world.hosts[get_address_index(spare.host.peer_address)].agent.is_some()
             })
     })
 }

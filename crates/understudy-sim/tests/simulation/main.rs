@@ -1,9 +1,13 @@
 //! Runs the production core under generated faults and known races, and verifies the checkers.
 
+mod aborts;
 mod defects;
 mod fleet;
+mod gateways;
 mod plans;
 mod scenarios;
+mod spares;
+mod variants;
 
 use understudy_sim::{generate_scenario, run_scenario, run_seeds};
 

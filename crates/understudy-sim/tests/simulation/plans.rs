@@ -10,6 +10,10 @@ pub const START: u64 = 500;
 
 pub const ISOLATION: Fault = Fault::Network(Remote::All, Direction::Both, Impairment::PARTITION);
 
+/// Separates the target from the backup.
+pub const PAIR_PARTITION: Fault =
+    Fault::Network(Remote::Host(Target::Backup), Direction::Both, Impairment::PARTITION);
+
 pub fn plan_fault(time: u64, target: Target, fault: Fault, duration: u64) -> PlannedFault {
     let (trigger, duration) = (Trigger::At(time * MILLISECOND), duration * MILLISECOND);
     PlannedFault { trigger, match_index: 0, target, fault, duration }

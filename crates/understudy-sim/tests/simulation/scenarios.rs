@@ -1,62 +1,21 @@
 //! Known races, each under many schedules. The checkers make most of the assertions.
 
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
+use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
 use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, SpareMode,
     Stage, Trigger,
 };
 use understudy_sim::time::{MILLISECOND, SECOND};
-use understudy_sim::{Outcome, run_scenario};
 
-use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
-
-const SEED_COUNT: u64 = 10;
+use crate::plans::{ISOLATION, PAIR_PARTITION, START, aim_fault, plan_fault};
+use crate::variants::{
+    SEED_COUNT, assert_freeze, assert_reconfigurations, run_faults, run_variants,
+};
 
 /// The failure timeout of the scenarios, in milliseconds.
 const FAILURE_TIMEOUT: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
-
-/// Runs `faults` on `host_count` hosts with each kind of spare, after `configure`, and checks that each fault has happened.
-#[track_caller]
-fn run_variants(
-    host_count: usize,
-    faults: &[PlannedFault],
-    configure: impl Fn(&mut Scenario),
-) -> Vec<Outcome> {
-    let mut outcomes = Vec::new();
-    for seed in 0..2 * SEED_COUNT {
-        let mut scenario = Scenario::new(seed / 2, host_count, faults.to_vec());
-        scenario.matches[0].spare_mode = [SpareMode::Replay, SpareMode::Pages][seed as usize % 2];
-        configure(&mut scenario);
-        match run_scenario(scenario) {
-            Ok(outcome) => outcomes.push(outcome),
-            Err(violation) => panic!("seed {seed} with {faults:?}: {violation}"),
-        }
-    }
-    assert!(
-        outcomes.iter().all(|outcome| outcome.fault_count == faults.len() as u64),
-        "{faults:?}"
-    );
-    outcomes
-}
-
-#[track_caller]
-fn run_faults(host_count: usize, faults: &[PlannedFault]) -> Vec<Outcome> {
-    run_variants(host_count, faults, |_| {})
-}
-
-#[track_caller]
-fn assert_reconfigurations(outcomes: &[Outcome], expected_count: u64) {
-    assert!(outcomes.iter().all(|it| it.reconfiguration_count == expected_count), "{outcomes:?}");
-}
-
-#[track_caller]
-fn assert_freeze(outcomes: &[Outcome], max_milliseconds: u64) {
-    assert!(
-        outcomes.iter().all(|it| it.longest_gap <= max_milliseconds * MILLISECOND),
-        "{outcomes:?}"
-    );
-}
 
 #[test]
 fn crash_of_either_member_freezes_the_match_for_less_than_300_ms() {
@@ -208,9 +167,6 @@ fn host_of_the_spare_that_keeps_failing_cancels_only_one_whole_snapshot() {
     });
     assert_freeze(&outcomes, 1_500);
 }
-
-const PAIR_PARTITION: Fault =
-    Fault::Network(Remote::Host(Backup), Direction::Both, Impairment::PARTITION);
 
 #[test]
 fn race_of_both_members_sends_only_changed_pages() {

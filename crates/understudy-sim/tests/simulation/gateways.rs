@@ -1,0 +1,54 @@
+//! The session of a gateway through faults. The checks of P1 to P3 cover its frames.
+
+use understudy_sim::Outcome;
+use understudy_sim::scenario::Target::{Backup, Primary};
+use understudy_sim::scenario::{Fault, PlannedFault};
+
+use crate::plans::{ISOLATION, START, plan_fault};
+use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
+
+#[track_caller]
+fn run_with_gateway(faults: &[PlannedFault], expected_gateway_count: usize) -> Vec<Outcome> {
+    let outcomes = run_variants(4, faults, |scenario| scenario.matches[0].has_gateway = true);
+    assert_each(&outcomes, |it| it.gateway_count == expected_gateway_count);
+    outcomes
+}
+
+#[test]
+fn gateway_keeps_its_session_through_failovers_and_migrations() {
+    for target in [Primary, Backup] {
+        for fault in [Fault::Crash, Fault::Pause, ISOLATION, Fault::Migrate { destination: None }] {
+            let outcomes = run_with_gateway(&[plan_fault(START, target, fault, 2_000)], 1);
+            assert_reconfigurations(&outcomes, 1);
+            assert_freeze(&outcomes, 150);
+        }
+    }
+}
+
+#[test]
+fn gateway_keeps_its_session_through_a_pause_of_less_than_4_s() {
+    let outcomes = run_with_gateway(&[plan_fault(START, Primary, Fault::PauseGateway, 3_900)], 1);
+    assert_reconfigurations(&outcomes, 0);
+    assert_freeze(&outcomes, 50);
+}
+
+#[test]
+fn silent_gateway_is_replaced_and_players_do_not_notice() {
+    for fault in [Fault::CrashGateway, Fault::PauseGateway] {
+        let outcomes = run_with_gateway(&[plan_fault(START, Primary, fault, 8_000)], 2);
+        assert_reconfigurations(&outcomes, 0);
+        assert_freeze(&outcomes, 50);
+    }
+}
+
+#[test]
+fn crashed_gateway_is_replaced_once_although_the_primary_crashes_too() {
+    // The match ends the session 5 to 6 s after the first fault.
+    for delay in [0, 3_000].into_iter().chain((5_000..6_200).step_by(200)) {
+        let faults = [
+            plan_fault(START, Primary, Fault::CrashGateway, 0),
+            plan_fault(START + delay, Primary, Fault::Crash, 0),
+        ];
+        assert_freeze(&run_with_gateway(&faults, 2), 150);
+    }
+}

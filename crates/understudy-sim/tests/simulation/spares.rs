@@ -1,0 +1,231 @@
+//! The freeze and the pages that each use of a replaying spare costs.
+
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_sim::scenario::Target::{Backup, Candidate, Primary, Seeder, Spare};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
+};
+use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, run_scenario};
+
+use crate::plans::{ISOLATION, PAIR_PARTITION, aim_fault, plan_fault};
+use crate::variants::{
+    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_variants,
+};
+
+const MEMORY_BYTES: u64 = 32 * MEBIBYTE;
+const CHANGING_BYTES: u64 = 2 * MEBIBYTE;
+
+/// A time between two ticks at which the match of `configure_match` has a spare.
+const START: u64 = 1_510;
+
+/// An absence that ends before a copy for another spare starts.
+const SHORT_ABSENCE: u64 = 250;
+
+/// Makes a whole snapshot take 320 ms, and the changed pages 20 ms.
+fn configure_match(scenario: &mut Scenario) {
+    let plan = &mut scenario.matches[0];
+    (plan.memory_bytes, plan.changing_bytes) = (MEMORY_BYTES, CHANGING_BYTES);
+    plan.spare_mode = SpareMode::Replay;
+}
+
+#[track_caller]
+fn run_with_replay(faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_variants(6, faults, configure_match)
+}
+
+#[track_caller]
+fn assert_no_foreground_pages(outcomes: &[Outcome]) {
+    assert_each(outcomes, |it| it.page_bytes.foreground == 0);
+}
+
+/// Asserts that the member that the first reconfiguration has replaced is the spare at the end.
+#[track_caller]
+fn assert_replaced_member_is_spare(outcomes: &[Outcome]) {
+    assert_reconfigurations(outcomes, 1);
+    assert_each(outcomes, |it| it.spare_host == it.records[1].replaced_host);
+}
+
+#[test]
+fn failover_sends_no_pages() {
+    for target in [Primary, Backup] {
+        for fault in [Fault::Crash, Fault::KillProcess, Fault::Pause, ISOLATION] {
+            let outcomes = run_with_replay(&[plan_fault(START, target, fault, 2_000)]);
+            assert_reconfigurations(&outcomes, 1);
+            assert_no_foreground_pages(&outcomes);
+            assert_freeze(&outcomes, 120);
+        }
+    }
+}
+
+#[test]
+fn paused_member_whose_log_is_a_prefix_becomes_the_spare_without_a_copy() {
+    for target in [Primary, Backup] {
+        let outcomes = run_with_replay(&[plan_fault(START, target, Fault::Pause, SHORT_ABSENCE)]);
+        assert_replaced_member_is_spare(&outcomes);
+        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
+    }
+}
+
+#[test]
+fn paused_spare_continues_without_a_copy() {
+    let outcomes = run_with_replay(&[plan_fault(START, Spare, Fault::Pause, SHORT_ABSENCE)]);
+    assert_reconfigurations(&outcomes, 0);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 0);
+    assert_freeze(&outcomes, 50);
+}
+
+#[test]
+fn primary_that_ran_ahead_becomes_the_spare_with_its_changed_pages() {
+    let outcomes = run_with_replay(&[plan_fault(START, Primary, ISOLATION, SHORT_ABSENCE)]);
+    assert_replaced_member_is_spare(&outcomes);
+    assert_no_foreground_pages(&outcomes);
+    // One pass precedes the snapshot.
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+}
+
+#[test]
+fn paused_follower_that_has_drifted_becomes_the_spare_with_its_changed_pages() {
+    for target in [Backup, Spare] {
+        let outcomes = run_with_replay(&[
+            plan_fault(START, target, Fault::Pause, SHORT_ABSENCE),
+            plan_fault(START + 1, target, Fault::Drift, 0),
+        ]);
+        assert_no_foreground_pages(&outcomes);
+        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+    }
+}
+
+#[test]
+fn members_that_race_name_the_same_spare() {
+    let expected_hosts = run_with_replay(&[]).into_iter().map(|it| it.spare_host);
+    // Both members seal, and both claims are in flight together.
+    let delay = Impairment { delay: 30 * MILLISECOND, ..Impairment::default() };
+    let slow_claims = Fault::Network(Remote::Arbiter, Direction::Outbound, delay);
+    let outcomes = run_with_replay(&[
+        plan_fault(START, Primary, slow_claims, 300),
+        plan_fault(START, Backup, slow_claims, 300),
+        plan_fault(START, Primary, PAIR_PARTITION, 300),
+    ]);
+    assert_reconfigurations(&outcomes, 1);
+    assert_no_foreground_pages(&outcomes);
+    assert_freeze(&outcomes, 200);
+    assert!(outcomes.iter().map(|it| Some(it.records[1].member_hosts[1])).eq(expected_hosts));
+}
+
+#[test]
+fn spare_that_lags_catches_up_from_the_log_of_the_survivor() {
+    let partition = Fault::Network(Remote::Host(Spare), Direction::Outbound, Impairment::PARTITION);
+    for (target, fault) in [(Spare, Fault::StopProcess), (Primary, partition)] {
+        let outcomes = run_with_replay(&[
+            plan_fault(START, target, fault, 300),
+            plan_fault(START + 290, Primary, Fault::Crash, 0),
+        ]);
+        assert_no_foreground_pages(&outcomes);
+        assert_freeze(&outcomes, 120);
+    }
+}
+
+#[test]
+fn spare_that_drifts_just_before_a_crash_needs_only_its_changed_pages() {
+    for target in [Primary, Backup] {
+        let outcomes = run_with_replay(&[
+            plan_fault(START - 1, Spare, Fault::Drift, 0),
+            plan_fault(START, target, Fault::Crash, 0),
+        ]);
+        assert_each(&outcomes, |it| it.page_bytes.foreground == CHANGING_BYTES);
+        assert_freeze(&outcomes, 200);
+    }
+}
+
+#[test]
+fn spare_fetches_from_the_backup_a_file_of_the_crashed_primary() {
+    for delay in (0..100).step_by(25) {
+        let outcomes =
+            run_variants(6, &[plan_fault(START + delay, Primary, Fault::Crash, 0)], |it| {
+                configure_match(it);
+                it.matches[0].ticks_per_file = Some(2);
+            });
+        assert_reconfigurations(&outcomes, 1);
+        assert_no_foreground_pages(&outcomes);
+        assert_freeze(&outcomes, 300);
+    }
+}
+
+#[test]
+fn backup_that_does_not_know_of_its_claim_is_never_used_as_a_spare() {
+    let partition = |remote| Fault::Network(remote, Direction::Inbound, Impairment::PARTITION);
+    // The new primary has no third host, so it must seed the host of the backup that it has just named.
+    for duration in [30, 100, 300, 1_000] {
+        let faults = [
+            plan_fault(START, Primary, Fault::Crash, 0),
+            aim_fault(Stage::ClaimSent, Candidate, partition(Remote::Arbiter), 2_000),
+            aim_fault(Stage::ClaimSent, Candidate, partition(Remote::Host(Seeder)), duration),
+        ];
+        let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+        assert_freeze(&outcomes, duration + 600);
+    }
+}
+
+#[test]
+fn target_whose_transfers_stall_costs_at_most_500_ms() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START - 1, Spare, Fault::StallTransfers, 5_000),
+            plan_fault(START, target, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(6, &faults, |it| {
+            it.matches[0].spare_mode = SpareMode::Pages;
+            it.cluster.link_bytes_per_second = 1_192 * MEBIBYTE;
+        });
+        assert_each(&outcomes, |it| it.longest_gap > 350 * MILLISECOND);
+        assert_freeze(&outcomes, 500);
+    }
+}
+
+#[test]
+fn migration_to_the_host_of_the_spare_copies_nothing() {
+    for seed in 0..SEED_COUNT {
+        let run_faults = |faults| {
+            let mut scenario = Scenario::new(seed, 6, faults);
+            configure_match(&mut scenario);
+            run_scenario(scenario).unwrap()
+        };
+        let destination = run_faults(Vec::new()).spare_host;
+        for target in [Primary, Backup] {
+            let outcome =
+                run_faults(vec![plan_fault(START, target, Fault::Migrate { destination }, 500)]);
+            assert_eq!(Some(outcome.records[1].member_hosts[1]), destination);
+            assert_eq!(outcome.page_bytes.since_first_fault, 0, "{outcome:?}");
+            assert_freeze(&[outcome], 70);
+        }
+    }
+}
+
+#[test]
+fn members_that_share_a_rack_after_a_repair_are_separated() {
+    const RACK_COUNT: usize = 2;
+    let outcomes = [Primary, Backup].map(|target| {
+        run_variants(6, &[plan_fault(START, target, Fault::Crash, 0)], |scenario| {
+            configure_match(scenario);
+            scenario.cluster.rack_count = RACK_COUNT;
+        })
+    });
+    let outcomes = outcomes.concat();
+    let is_in_one_rack =
+        |[primary, backup]: [usize; 2]| primary % RACK_COUNT == backup % RACK_COUNT;
+    // The spare shares its rack with one of the two members.
+    let shared_count =
+        outcomes.iter().filter(|it| is_in_one_rack(it.records[1].member_hosts)).count();
+    assert_eq!(shared_count, outcomes.len() / 2);
+    assert_each(&outcomes, |it| match &it.records[1..] {
+        [repair] => !is_in_one_rack(repair.member_hosts),
+        [_, migration] => {
+            migration.cause == ReconfigurationCause::Migration
+                && !is_in_one_rack(migration.member_hosts)
+        }
+        _ => false,
+    });
+    assert_no_foreground_pages(&outcomes);
+    assert_freeze(&outcomes, 120);
+}
