@@ -242,6 +242,9 @@ def check_outcome(outcome: Outcome) -> Iterator[Violation]:
         yield Violation("end.state", f"state is {outcome.state!r}, expected {expected_state!r}")
     elif outcome.state == "ended" and outcome.exit_status != json.dumps({"exited": GAME_EXIT_CODE}):
         yield Violation("end.status", f"exit_status is {outcome.exit_status}")
+    if outcome.received_signal_count != outcome.sent_signal_count:
+        detail = f"{outcome.received_signal_count} of {outcome.sent_signal_count} signals arrived"
+        yield Violation("signal.once", detail)
     if outcome.is_drift_allowed:
         return
     if (outcome.drift_count > 0) != outcome.is_drift_expected:

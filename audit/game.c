@@ -54,7 +54,7 @@ static uint64_t world_digest, *arena, *page_sums;
 static uint64_t *scratch, scratch_values[SCRATCH_PAGES];
 static int udp_socket;
 static const char *fixed_loop;  // The value of GAME_LOOP, or NULL.
-static volatile sig_atomic_t is_exiting;
+static volatile sig_atomic_t is_exiting, signal_count;
 // A scenario finds this page by its marker, and changes `value` in one replica.
 static volatile struct {
     uint64_t marker[2], value;
@@ -250,6 +250,15 @@ static int bind_socket(int type) {
 
 static void request_exit(int signal_number) { is_exiting = signal_number; }
 
+static void count_signal(int signal_number) { signal_count += signal_number == SIGUSR1; }
+
+static void write_signal_count(void) {
+    FILE *file = fopen("signal_count", "w");
+    require_success(file != NULL, "fopen signal_count");
+    fprintf(file, "%d\n", signal_count);
+    fclose(file);
+}
+
 static void allocate_arena(size_t mebibytes) {
     page_count = mebibytes * 256;
     arena = malloc(mebibytes << 20);
@@ -319,6 +328,7 @@ int main(int argument_count, char **arguments) {
     drift_source.marker[0] = mix_hash(1, 2);
     drift_source.marker[1] = mix_hash(3, 4);
     signal(SIGTERM, request_exit);
+    signal(SIGUSR1, count_signal);
     FILE *tick_file = fopen("ticks.log", "w");
     require_success(tick_file != NULL, "fopen ticks.log");
     udp_socket = bind_socket(SOCK_DGRAM);
@@ -326,5 +336,6 @@ int main(int argument_count, char **arguments) {
     (fixed_loop ? run_fixed_loop : run_replying_loop)(drift_interval, tick_file);
     run_tick(KIND_FINAL, 0, tick_file);
     drain_outputs();
+    write_signal_count();
     return EXIT_CODE;
 }

@@ -1,6 +1,6 @@
 // The outbound traffic of game.c. GAME_BACKEND_PORT names a TCP and UDP port on 127.0.0.1.
 //
-// Each channel numbers its requests and never repeats one. backend.py decodes them.
+// Each channel numbers its requests and never repeats one. recording_backend.py decodes them.
 #include <arpa/inet.h>
 
 // One lasting TCP connection, one TCP connection for each request, and one UDP socket.

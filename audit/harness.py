@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from backend import BACKEND_PORT, Backend
 from local_cluster import Cluster, wait_until
 from player_process import PlayerGroup, PlayerProcess, wait_for_closes, wait_for_inputs
 from players import Player, Recorder
 from protocol_player import ProtocolPlayer
 from record import GAME_PORT, Interval, Members, Outcome, Record
+from recording_backend import BACKEND_PORT, Backend
 
 # The arena in MiB and the inputs per second of each player, in rotation over the matches.
 MATCH_PROFILES = ((8, 125), (1, 20), (32, 30), (2, 20), (1, 10), (4, 10))
@@ -278,3 +278,6 @@ class Harness:
         output_directory = self.directory / f"{name}-files"
         self.cluster.run_command("match", "files", name, "--output-dir", str(output_directory))
         outcome.tick_logs["files"] = (output_directory / "home/match/ticks.log").read_text()
+        outcome.received_signal_count = int(
+            (output_directory / "home/match/signal_count").read_text()
+        )

@@ -93,6 +93,7 @@ def list_player_mutations(record: Record, session: Session) -> list[Mutation]:
         ("end.state", lambda: setattr(outcome, "state", "lost")),
         ("end.status", lambda: setattr(outcome, "exit_status", "null")),
         ("end.status", lambda: setattr(outcome, "exit_status", '{"exited": 137}')),
+        ("signal.once", lambda: setattr(outcome, "received_signal_count", 1)),
         ("drift.memory", lambda: setattr(outcome, "memory_drift_step", 1)),
         ("drift.count", lambda: setattr(outcome, "drift_count", 1)),
         ("logs.content", lambda: outcome.tick_logs.update(logs="".join(log_lines[1:]))),

@@ -157,6 +157,8 @@ class Outcome:
     is_drift_expected: bool = False
     is_drift_allowed: bool = False  # The scenario changed the memory of a replica.
     loss_time: float | None = None  # When the scenario killed both members.
+    sent_signal_count: int = 0
+    received_signal_count: int = 0
     has_exited_early: bool = False
     # What `match logs` printed, or a host had stored for it, while the match ran.
     log_prefixes: list[str] = field(default_factory=list)

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import threading
 import time
 from collections.abc import Callable
 from functools import partial
@@ -1251,3 +1252,42 @@ def fail_hosts_before_join_acceptance(harness: Harness) -> None:
         cluster.stop_hosts(host)
         cluster.heal_network()
         fail_and_restart(harness, host)
+
+
+@register_scenario
+def send_signals_during_random_faults(harness: Harness) -> None:
+    """Each `match signal` is repeated with its key until it succeeds, and then once more."""
+    cluster = harness.start_fleet(4, match_count=3)
+    is_finished = threading.Event()
+
+    def send_signals(name: str) -> None:
+        outcome = harness.record.outcomes[name]
+        while not is_finished.wait(0.05):
+            command = ["match", "signal", name, str(signal.SIGUSR1.value)]
+            command += ["--idempotency-key", f"key-{outcome.sent_signal_count}"]
+            if not any(cluster.try_command(*command).returncode == 0 for _ in range(20)):
+                raise RuntimeError(f"`{' '.join(command)}` failed 20 times")
+            outcome.sent_signal_count += 1
+            cluster.try_command(*command)
+
+    senders = [harness.pool.submit(send_signals, name) for name in harness.list_live_matches()]
+    try:
+        for _ in range(6):
+            inject_random_faults(harness, 16, harness.random.randrange(4, 16))
+    finally:
+        is_finished.set()
+    for sender in senders:
+        sender.result()
+    print(f"  sent {sum(o.sent_signal_count for o in harness.record.outcomes.values())} signals")
+
+
+@register_scenario
+def pause_hosts_constantly(harness: Harness) -> None:
+    """Each pause starts within 0.3 s of the end of the previous one, before the spares are back."""
+    cluster = harness.start_fleet(5, match_count=12)
+    for duration in (2, 0.3, 3.5, 0.1) * 6:
+        cluster.stop_hosts(host := harness.random.choice(cluster.hosts))
+        time.sleep(duration)
+        cluster.resume_hosts(host)
+        time.sleep(harness.random.uniform(0, 0.3))
+    harness.wait_for_protection()

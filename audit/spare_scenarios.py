@@ -116,6 +116,7 @@ def fail_members_with_drifted_spares(harness: Harness) -> None:
         if offset > 0:
             wait_for_next_tick(harness)
             time.sleep(offset)
+            harness.record_stored_console(MATCH, hosts["spare"])
         fail_both_members_in_turn(harness, hosts, role)
         # Only a spare that has run no tick since the change may confirm the seal.
         drift_count = cluster.list_matches()[MATCH]["drift_count"]

@@ -170,3 +170,60 @@ The second whole run had 16 cores, as in the second audit, and the same checks a
 The author of that commit ran the unchanged audit once, on 16 cores at a load average of 10 to 17. `fail_racks_with_default_etcd_timeouts` failed with 3.48 s, and the other 60 passed.
 The logs of etcd show the cause: both survivors became candidates in terms 4 and 5, and only term 6 had a leader. Each round takes 1 to 2 s with the default timeouts, so overload
 is not needed for this miss. No claim can be decided meanwhile. The run was not repeated.
+
+## Fourth audit: the replaying spare and outbound connections
+
+A model that wrote none of the product ran the audit on the changes since `39055b7`, and added 21 scenarios. The verdicts are model-written.
+All runs used the dev profile on a 32-core VM that other builds and tests shared, so the times are provisional.
+
+The 61 existing scenarios passed unchanged on `34ef154`, in 389 s at load averages of 48 to 106, with 2,483 changes of epoch. None had to be replaced.
+Two premises had aged without causing a failure. Fault offsets straddled a timeout of 100 ms, so three schedules gained offsets of 20 to 70 ms and
+kept the old ones. And by default these light matches no longer use page staging, so six scenarios now also run with `--spare pages`.
+
+### Findings
+
+| | Finding on `34ef154` | Scenario |
+|---|---|---|
+| 1 | A silently dead gateway was not replaced while the match failed over every 3 s. No request reached the backend for 25 s, until the pauses ended, although a second gateway ran. Each new primary counted the 5 s of silence from zero | `fail_gateway_during_host_pauses` |
+| 2 | For the same reason, one failover 5 s after the loss of a gateway delayed requests for up to 11.1 s, and one after 2.5 s for 8.5 s. The docs said 5 to 6 s until the reset, and at most 7.4 s until the next connection. A primary also invited the gateway that had just timed out, which cost 1.5 s | `fail_gateways` |
+| 3 | A paused primary received changed pages in 2 of 2 returns, 0.5 and 3.4 MB. A former backup followed the log without pages in 4 of 4. The design allows both | `return_deposed_members` |
+| 4 | A gateway that resumes after its replacement still writes the requests in its buffers. They arrived up to 3 s after later requests on the new connection. Each arrived once, as promised | `fail_gateways` |
+
+The limit of 8 s for a gateway was chosen from the docs before the first run, and has not changed.
+
+### Sensitivity of the new scenarios
+
+One build had two planted defects, and each was reported. No defect was planted in the gateway, so its rules rest on 14 violations planted in a record.
+
+| Defect | Report |
+|---|---|
+| A spare is confirmed by its step number, without its digest | `spare.digest` and `logs.content` in `fail_members_with_drifted_spares` |
+| A deposed member continues from its step number, without the hash chain | `logs.content` in `return_deposed_members` |
+
+The first version of the drift scenario allowed any drift, and would have missed the first defect at the players: the backup's own verification
+replaces a drifted replica. It now allows drift only if the spare has run no tick since its memory changed.
+
+### The rack with etcd's default timeouts
+
+In 24 losses on `34ef154`, at load averages of 48 to 87, all matches ran again after 1.09 to 2.84 s. Counted from the quorum, the longest freeze was 0.34 s.
+With the recommended settings, 23 of 24 losses took 0.32 to 0.52 s, and one 1.07 s. These times include the audit's own probes of etcd, so they are no measure of the target.
+
+The failure at `fc7c93d` broke no promise. P5 counts from when a quorum exists, and two split votes took the 3 s. The product cannot shorten an election,
+and a claim without a quorum would break P4. The failure can recur with any split vote. Exempting the election would make `rack.freeze` a copy of `P5.resume`,
+so the scenario and its limit stay, and the manual says how to read such a failure.
+
+### Review of replaced tests
+
+| Test | As strict as before? |
+|---|---|
+| `detection.rs` | At 100 ms, yes. But that is no longer the default, and only a clean death was tested at 50 ms. In a trial at 50 ms, the tests of loss and isolation had no false verdict. `tolerates_stalls_of_fifty_milliseconds` failed, which T8 allows |
+| `takeover_takes_the_timeout_the_claim_and_one_step` | No. Its limit rose from 60 to 92 ms beyond the timeout, it no longer requires that the first step overlaps the claim, and it omits page staging |
+| `spare_that_returns_during_a_whole_snapshot_becomes_the_backup` | Its limit fell from 1,500 to 700 ms, but it lost the crash of the first target |
+| The other simulator scenarios | Their limits are unchanged, and they run with both kinds of spare. Second faults 120 to 250 ms after the first now follow the end of a failover to a replaying spare |
+| The simulator's check of P5 | For the old faults, yes. The new `StallTransfers` suspends it even if a replaying spare needs no transfer |
+| Its checks of leaks and of false reconfigurations, and `ForgedDismissal` | Yes. The exceptions are the one ready spare, and one migration that separates the racks after a repair |
+| `untrusted_input` | For replay, yes. It no longer runs a match with page staging |
+| `link.rs` | Yes. The function that changed the mark of an open link is gone, and both marks are still checked |
+| 133 matches on each of four hosts, instead of 150 | Yes. The old load cannot be repaired in every order, and a new test repairs 1,500 random full fleets. The bound on admission is weaker: 80% of the ideal, where it was equality |
+| `refills_a_restarted_host_and_then_stops` | No. It allows 330 copies and 500 changes of role, where 449 moves were allowed, and no longer requires 10 s without a move |
+| The fault `corrupt-spare` | With page staging, yes. With replay it excuses one drift, in the next epoch on that host, and requires the repair. That follows a weaker property of the product: staged pages are verified in the failover, and the memory of a replaying spare is not. The fault waits for the repair, so no test has a second failure before it |
