@@ -402,6 +402,7 @@ impl World {
             member_hosts: members.map(|slot| self.slots[slot].host),
             replaced_host: replaced.map(|slot| self.slots[slot].host),
             cause: record.cause,
+            page_bytes: self.page_bytes,
             outcome: record.end.as_ref().map(|end| end.outcome.clone()),
         });
     }

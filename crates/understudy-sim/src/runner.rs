@@ -56,6 +56,8 @@ pub struct StoredRecord {
     pub replaced_host: Option<usize>,
     /// The cause in the record.
     pub cause: ReconfigurationCause,
+    /// The pages that had been sent by then.
+    pub page_bytes: PageBytes,
     /// How the match has ended, if it has.
     pub outcome: Option<MatchOutcome>,
 }

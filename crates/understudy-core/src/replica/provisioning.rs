@@ -31,6 +31,9 @@ pub(super) struct Provisioning {
     pub abandoned_count: u32,
     /// The number of those that stalled.
     pub stall_count: u32,
+    /// The latest replica that a transfer was to replace, with its host. A stalled candidate outlives
+    /// that transfer, and the next one must not wait for it again.
+    pub replaced_replica: Option<(AgentId, ReplicaId)>,
     /// An estimate of the size of the match.
     pub largest_pass_bytes: u64,
     /// Whether the latest placement found no host for a spare.

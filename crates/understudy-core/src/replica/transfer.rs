@@ -124,11 +124,16 @@ impl Replica {
         let mut spare = self.spares.find_by_host(host.agent);
         spare.iter_mut().for_each(|spare| spare.keep_only_pages());
         let spare = spare.as_deref();
+        let replaced_replica = &mut self.provisioning.replaced_replica;
+        if let Some(replica) = spare.and_then(Spare::get_replica) {
+            *replaced_replica = Some((host.agent, replica));
+        }
+        let replaced = replaced_replica.filter(|(agent, _)| *agent == host.agent);
         let request = TransferRequest {
             replica: ReplicaId(self.random.u64(..)),
             target: host,
             kind,
-            replaced: spare.and_then(Spare::get_replica),
+            replaced: replaced.map(|(_, replica)| replica),
             is_incremental: spare.is_some_and(Spare::has_most_pages),
             prerequisites: self.execution.facts.get_prerequisites(),
         };

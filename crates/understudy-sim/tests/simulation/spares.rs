@@ -3,7 +3,8 @@
 use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::scenario::Target::{Backup, Candidate, Primary, Seeder, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, SpareMode,
+    Stage, Trigger,
 };
 use understudy_sim::time::MILLISECOND;
 use understudy_sim::{Outcome, run_scenario};
@@ -168,6 +169,36 @@ fn backup_that_does_not_know_of_its_claim_is_never_used_as_a_spare() {
 }
 
 #[test]
+fn stalled_spare_is_not_awaited_again_after_a_failed_transfer_to_its_host() {
+    // After the slow tick, the spare counts as stalled only once it has been silent for 3 s.
+    let trigger =
+        Trigger::Stage { stage: Stage::SnapshotOrdered, not_before: 5_000 * MILLISECOND, delay: 0 };
+    let stop = Fault::DamageSpare(SpareDamage::Stopped);
+    let faults = [
+        plan_fault(START, Primary, Fault::Crash, 0),
+        plan_fault(3_400, Spare, stop, 0),
+        PlannedFault { trigger, ..plan_fault(0, Spare, stop, 0) },
+    ];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        scenario.matches[0].spare_mode = SpareMode::Replay;
+        scenario.matches[0].slow_tick = Some((8, 2_600 * MILLISECOND));
+    });
+    assert_freeze(&outcomes, 7_500);
+}
+
+#[test]
+fn stalled_transfers_do_not_delay_a_failover_to_a_replaying_spare() {
+    for (lost, survivor) in [(Primary, Backup), (Backup, Primary)] {
+        let outcomes = run_with_replay(&[
+            plan_fault(START - 1, Spare, Fault::StallTransfers, 5_000),
+            plan_fault(START - 1, survivor, Fault::StallTransfers, 5_000),
+            plan_fault(START, lost, Fault::Crash, 0),
+        ]);
+        assert_freeze(&outcomes, 120);
+    }
+}
+
+#[test]
 fn target_whose_transfers_stall_costs_at_most_500_ms() {
     for target in [Primary, Backup] {
         let faults = [
@@ -196,7 +227,10 @@ fn migration_to_the_host_of_the_spare_copies_nothing() {
             let outcome =
                 run_faults(vec![plan_fault(START, target, Fault::Migrate { destination }, 500)]);
             assert_eq!(Some(outcome.records[1].member_hosts[1]), destination);
-            assert_eq!(outcome.page_bytes.since_first_fault, 0, "{outcome:?}");
+            assert_eq!(outcome.records[1].page_bytes.since_first_fault, 0, "{outcome:?}");
+            // A primary that has run a tick during the claim becomes the spare with its changed pages.
+            let max_bytes = if target == Primary { 2 * CHANGING_BYTES } else { 0 };
+            assert!(outcome.page_bytes.since_first_fault <= max_bytes, "{outcome:?}");
             assert_freeze(&[outcome], 70);
         }
     }
