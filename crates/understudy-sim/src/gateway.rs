@@ -34,11 +34,11 @@ impl World {
     }
 
     pub fn invite_gateway(&mut self, slot: usize) {
+        let agents = self.choose_token_agents();
         let state = &self.slots[slot];
         let is_due = state.next_invitation_at.is_some_and(|time| time <= self.now);
         let Some(replica) = state.replica.as_ref().filter(|_| is_due) else { return };
         let Some(route) = replica.find_gateway_route() else { return };
-        let agents = [route.primary, route.backup].into_iter().chain(route.spare).collect();
         let token =
             issue_token(&self.cluster_key, replica.get_descriptor(), GATEWAY_CLAIMS, agents);
         let token = ConnectToken { ports: vec![GATEWAY_PORT], ..token };

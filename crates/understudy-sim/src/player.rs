@@ -56,11 +56,18 @@ impl World {
             expires_at: WallTime(u64::MAX),
             session_limit: 1,
         };
-        let first_host = self.random.usize(..self.hosts.len());
-        let agents = (0..self.hosts.len().min(TOKEN_AGENT_COUNT))
-            .map(|index| get_host_address((first_host + index) % self.hosts.len(), PLAYER_PORT));
-        let token = issue_token(&self.cluster_key, &record.descriptor, claims, agents.collect());
+        let descriptor = record.descriptor.clone();
+        let agents = self.choose_token_agents();
+        let token = issue_token(&self.cluster_key, &descriptor, claims, agents);
         self.connect_player(match_index, token, &ConnectOptions::default());
+    }
+
+    /// Returns the agents that the holder of a token asks when it has lost its match.
+    pub fn choose_token_agents(&mut self) -> Vec<SocketAddr> {
+        let first_host = self.random.usize(..self.hosts.len());
+        (0..self.hosts.len().min(TOKEN_AGENT_COUNT))
+            .map(|index| get_host_address((first_host + index) % self.hosts.len(), PLAYER_PORT))
+            .collect()
     }
 
     /// Returns a random player of a match, other than a gateway.

@@ -5,6 +5,7 @@ use understudy_core::replica::Role;
 use super::{Violation, check};
 use crate::network::get_address_index;
 use crate::scenario::SpareMode;
+use crate::slot::Slot;
 use crate::time::{SECOND, Time};
 use crate::world::World;
 
@@ -46,6 +47,24 @@ impl World {
         })
     }
 
+    /// Returns whether `survivor` knows a ready spare that needs neither pages nor file content.
+    fn has_usable_spare(&self, survivor: &Slot, members: [&Slot; 2]) -> bool {
+        let location = survivor.replica.as_ref().and_then(|replica| replica.get_spare());
+        let Some(id) = location.filter(|it| it.is_ready).and_then(|it| it.replica) else {
+            return false;
+        };
+        let spare = &self.slots[self.slots_by_replica[&id]];
+        let get_contents = |slot: &Slot| &self.hosts[slot.host].disk.contents;
+        spare.replica.is_some()
+            && !spare.history.is_destroyed
+            && spare.process.stopped_until <= self.now
+            && self.is_host_usable(spare.host)
+            && members
+                .iter()
+                .all(|it| it.process.program.noise_hash == spare.process.program.noise_hash)
+            && get_contents(survivor).is_subset(get_contents(spare))
+    }
+
     /// Returns whether a running member can reach the arbiter and another host with room.
     fn is_resumption_promised(&self, match_index: usize) -> bool {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
@@ -69,7 +88,9 @@ impl World {
             && self.disturbances.excused_until <= self.now
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
-            && survivor.is_some_and(|slot| has_other_host(slot.host))
+            && survivor.is_some_and(|slot| {
+                has_other_host(slot.host) || self.has_usable_spare(slot, members)
+            })
     }
 
     /// Checks P5 for a match. The 3 s count from the latest fault.

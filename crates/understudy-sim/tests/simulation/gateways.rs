@@ -1,10 +1,10 @@
 //! The session of a gateway through faults. The checks of P1 to P3 cover its frames.
 
 use understudy_sim::Outcome;
-use understudy_sim::scenario::Target::{Backup, Primary};
-use understudy_sim::scenario::{Fault, PlannedFault};
+use understudy_sim::scenario::Target::{Backup, Primary, Seeder, Spare};
+use understudy_sim::scenario::{Fault, PlannedFault, Stage};
 
-use crate::plans::{ISOLATION, START, plan_fault};
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
 
 #[track_caller]
@@ -51,4 +51,16 @@ fn crashed_gateway_is_replaced_once_although_the_primary_crashes_too() {
         ];
         assert_freeze(&run_with_gateway(&faults, 2), 150);
     }
+}
+
+#[test]
+fn gateway_finds_the_match_after_all_hosts_of_its_route_have_crashed() {
+    let faults = [
+        plan_fault(START, Spare, Fault::Crash, 0),
+        plan_fault(START, Primary, Fault::Crash, 0),
+        aim_fault(Stage::ClaimStored, Seeder, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(6, &faults, |scenario| scenario.matches[0].has_gateway = true);
+    assert_each(&outcomes, |it| it.gateway_count == 1);
+    assert_freeze(&outcomes, 3_000);
 }

@@ -35,16 +35,20 @@ fn takeover_takes_the_timeout_the_claim_and_one_step() {
         plan_fault(START - 1, Backup, slow_arbiter, 1_000),
         plan_fault(START + 12, Primary, Fault::Crash, 0),
     ];
-    let slow_down_steps = |scenario: &mut Scenario| {
-        scenario.matches[0].step_duration = 20 * MILLISECOND;
-        scenario.matches[0].spare_mode = SpareMode::Replay
-    };
-    let outcomes = run_variants(4, &faults, slow_down_steps);
-    // Beside the timeout, the freeze has about 20 ms before the crash, 42 ms for the claim and 20 ms
-    // for the step, which both new members run at once. Any further step would add 20 ms.
-    let mean_freeze =
-        outcomes.iter().map(|outcome| outcome.longest_gap).sum::<u64>() / outcomes.len() as u64;
-    assert!(mean_freeze < (FAILURE_TIMEOUT + 92) * MILLISECOND, "{outcomes:?}");
+    // Beside the timeout, the freeze has about 18 ms before the crash, 42 ms for the claim and 20 ms for
+    // the step, which both new members run at once. A spare that holds pages first needs 10 ms for them.
+    for (spare_mode, max_milliseconds) in [(SpareMode::Replay, 83), (SpareMode::Pages, 93)] {
+        let outcomes = run_variants(4, &faults, |scenario| {
+            scenario.matches[0].step_duration = 20 * MILLISECOND;
+            scenario.matches[0].spare_mode = spare_mode;
+        });
+        let mean_freeze =
+            outcomes.iter().map(|outcome| outcome.longest_gap).sum::<u64>() / outcomes.len() as u64;
+        assert!(
+            mean_freeze < (FAILURE_TIMEOUT + max_milliseconds) * MILLISECOND,
+            "{spare_mode:?}: {mean_freeze} ns"
+        );
+    }
 }
 
 #[test]
@@ -123,13 +127,26 @@ fn spare_that_returns_during_a_whole_snapshot_becomes_the_backup() {
 }
 
 #[test]
+fn seeding_whose_first_target_crashes_prefers_a_former_host() {
+    // The crash is noticed before or after the host of the spare returns.
+    for crashed_at in [600, 800, 990] {
+        let faults = [
+            plan_fault(LARGE_START, Spare, Fault::Pause, 1_000),
+            plan_fault(LARGE_START + 500, Backup, Fault::Crash, 0),
+            plan_fault(LARGE_START + crashed_at, Candidate, Fault::Crash, 0),
+        ];
+        assert_freeze(&run_variants(9, &faults, configure_slow_transfer), 700);
+    }
+}
+
+#[test]
 fn seeding_that_advances_continues_without_the_heartbeats_of_its_sender() {
     let impairment = Impairment { drops_heartbeats: true, ..Impairment::default() };
     let fault = Fault::Network(Remote::Host(Candidate), Direction::Outbound, impairment);
     for target in [Primary, Backup] {
         let faults = [
             plan_fault(LARGE_START, target, Fault::Crash, 0),
-            plan_fault(LARGE_START + 120, Seeder, fault, 500),
+            plan_fault(LARGE_START + FAILURE_TIMEOUT + 20, Seeder, fault, 500),
         ];
         let outcomes = run_variants(6, &faults, |scenario| {
             configure_slow_transfer(scenario);
@@ -158,8 +175,9 @@ fn whole_snapshot_is_cancelled_when_the_host_of_the_spare_returns() {
 #[test]
 fn host_of_the_spare_that_keeps_failing_cancels_only_one_whole_snapshot() {
     // The host runs for 100 ms at a time, and the changed pages take 320 ms.
-    let pauses =
-        (0..10).map(|index| plan_fault(LARGE_START + 120 + 400 * index, Spare, Fault::Pause, 300));
+    let pauses = (0..10).map(|index| {
+        plan_fault(LARGE_START + FAILURE_TIMEOUT + 20 + 400 * index, Spare, Fault::Pause, 300)
+    });
     let crash = plan_fault(LARGE_START, Primary, Fault::Crash, 0);
     let outcomes = run_variants(6, &pauses.chain([crash]).collect::<Vec<_>>(), |scenario| {
         scenario.matches[0].memory_bytes = 64 * MEBIBYTE;
@@ -188,7 +206,7 @@ fn member_keeps_the_spare_if_the_other_crashes_during_their_race() {
     for target in [Primary, Backup] {
         let faults = [
             plan_fault(LARGE_START, Primary, PAIR_PARTITION, 200),
-            plan_fault(LARGE_START + 150, target, Fault::Crash, 0),
+            plan_fault(LARGE_START + FAILURE_TIMEOUT + 50, target, Fault::Crash, 0),
         ];
         let outcomes = run_variants(6, &faults, |scenario| {
             configure_slow_transfer(scenario);
@@ -203,8 +221,8 @@ fn displaced_member_seeds_the_spare_again() {
     // The backup takes the spare from the paused primary, and crashes before it has a candidate.
     let faults = [
         plan_fault(LARGE_START, Primary, PAIR_PARTITION, 800),
-        plan_fault(LARGE_START + 250, Primary, Fault::Pause, 600),
-        plan_fault(LARGE_START + 750, Backup, Fault::Crash, 0),
+        plan_fault(LARGE_START + FAILURE_TIMEOUT + 150, Primary, Fault::Pause, 600),
+        plan_fault(LARGE_START + FAILURE_TIMEOUT + 650, Backup, Fault::Crash, 0),
     ];
     let outcomes = run_variants(6, &faults, |scenario| {
         configure_slow_transfer(scenario);
