@@ -12,10 +12,11 @@ use understudy_arbiter::{ArbiterError, ListOptions};
 use understudy_core::replica::Replica;
 use understudy_network::link::Priority;
 use understudy_protocol::gateway::{
-    GATEWAY_CLAIMS, GATEWAY_PORT, GatewayRecord, Invitation, InvitationReply,
+    GATEWAY_PORT, GatewayRecord, Invitation, InvitationReply, create_gateway_claims,
 };
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::HostIdentity;
+use understudy_protocol::player::Route;
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::token::{ConnectToken, issue_token};
 
 use crate::host::Host;
@@ -27,8 +28,8 @@ const MAX_EMPTY_LIST_AGE: Duration = Duration::from_millis(200);
 /// The time in which a gateway must join, before another is invited.
 const INVITATION_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// For this long after a failed invitation, all matches of the host prefer other gateways. A dead one
-/// stays registered for less.
+/// For this long after a failed invitation or a timeout, all matches of the host prefer other gateways.
+/// A dead one stays registered for less.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(15);
 
 /// The bounds of the delay between invitations. It doubles each time.
@@ -42,6 +43,12 @@ pub(crate) struct GatewayDirectory {
     list: tokio::sync::Mutex<GatewayList>,
     /// Entries older than `AVOIDANCE_TIME` are removed on each choice.
     failure_times: Mutex<HashMap<AgentId, Instant>>,
+}
+
+impl GatewayDirectory {
+    fn record_failure(&self, gateway: AgentId) {
+        self.failure_times.lock().insert(gateway, Instant::now());
+    }
 }
 
 #[derive(Default)]
@@ -95,11 +102,20 @@ impl Host {
         gateway.ok_or_else(|| anyhow!("no gateway is registered"))
     }
 
-    async fn invite_gateway(&self, invitation: &Invitation) -> Result<()> {
+    async fn invite_gateway(&self, descriptor: &MatchDescriptor, route: Route) -> Result<()> {
         let gateway = self.choose_gateway().await?;
+        // The gateway learns later hosts of the match from its routes, as a player does.
+        let agents = [route.primary, route.backup].into_iter().chain(route.spare);
+        let claims = create_gateway_claims(gateway.agent);
+        let token = issue_token(&self.cluster_key, descriptor, claims, agents.collect());
+        let invitation = Invitation {
+            token: ConnectToken { ports: vec![GATEWAY_PORT], ..token },
+            route,
+            destinations: descriptor.destinations.clone(),
+        };
         let exchange = async {
             let mut link = self.links.open_link(&gateway, Priority::Seeding).await?;
-            link.send_message(invitation).await?;
+            link.send_message(&invitation).await?;
             let reply: InvitationReply = link.receive_message().await?;
             self.links.release_link(link);
             reply.map_err(|reason| anyhow!(reason))
@@ -107,7 +123,7 @@ impl Host {
         let result = (timeout(INVITATION_TIMEOUT, exchange).await)
             .unwrap_or_else(|_| Err(anyhow!("no answer within {INVITATION_TIMEOUT:?}")));
         result.map_err(|error| {
-            self.gateways.failure_times.lock().insert(gateway.agent, Instant::now());
+            self.gateways.record_failure(gateway.agent);
             error.context(format!("gateway {}", gateway.name))
         })
     }
@@ -122,29 +138,23 @@ impl GatewaySearch {
     pub fn follow_replica(&mut self, host: &Arc<Host>, replica: &Replica) {
         let Some(route) = replica.find_gateway_route() else { return self.0 = None };
         self.0.get_or_insert_with(|| {
-            let descriptor = replica.get_descriptor();
-            // The gateway learns later hosts of the match from its routes, as a player does.
-            let agents = [route.primary, route.backup].into_iter().chain(route.spare);
-            let token =
-                issue_token(&host.cluster_key, descriptor, GATEWAY_CLAIMS, agents.collect());
-            let invitation = Invitation {
-                token: ConnectToken { ports: vec![GATEWAY_PORT], ..token },
-                route,
-                destinations: descriptor.destinations.clone(),
-            };
-            AbortOnDropHandle::new(host.runtime.spawn(invite_gateways(host.clone(), invitation)))
+            if let Some(gateway) = replica.get_unresponsive_gateway() {
+                host.gateways.record_failure(gateway);
+            }
+            let search = invite_gateways(host.clone(), replica.get_descriptor().clone(), route);
+            AbortOnDropHandle::new(host.runtime.spawn(search))
         });
     }
 }
 
-async fn invite_gateways(host: Arc<Host>, invitation: Invitation) {
+async fn invite_gateways(host: Arc<Host>, descriptor: MatchDescriptor, route: Route) {
     let mut delay = MIN_RETRY_DELAY;
     loop {
         // Only the first failures are logged, since a fleet without gateways repeats them every second.
-        if let Err(error) = host.invite_gateway(&invitation).await
+        if let Err(error) = host.invite_gateway(&descriptor, route).await
             && delay < MAX_RETRY_DELAY
         {
-            tracing::warn!(name = invitation.token.match_name, "no gateway has joined: {error:#}");
+            tracing::warn!(name = descriptor.name, "no gateway has joined: {error:#}");
         }
         sleep(delay).await;
         delay = MAX_RETRY_DELAY.min(2 * delay);

@@ -1,7 +1,7 @@
 //! The protocol between a match and its gateway, which holds the real sockets of its outbound
 //! connections.
 //!
-//! A gateway joins a match as a player does, with [`GATEWAY_CLAIMS`] on [`GATEWAY_PORT`]. Each update of
+//! A gateway joins a match as a player does, with [`create_gateway_claims`] on [`GATEWAY_PORT`]. Each update of
 //! that session is one [`MatchFrame`] from the virtual kernel, and each input one [`GatewayFrame`], so
 //! frames are delivered exactly once and only after their commit. Recordings store both kinds, so a new
 //! variant goes last.
@@ -22,14 +22,26 @@ use crate::token::{ConnectToken, TokenClaims};
 /// The port that a gateway joins. No match can declare it.
 pub const GATEWAY_PORT: Port = Port { transport: Transport::Tcp, number: 0 };
 
-/// The claims of a gateway. The operator API issues no token with a session limit of 0.
+/// What the claims of all gateways share. The operator API issues no token with a session limit of 0.
 pub const GATEWAY_CLAIMS: TokenClaims =
     TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 0 };
+
+/// Returns the claims of `gateway`.
+pub fn create_gateway_claims(gateway: AgentId) -> TokenClaims {
+    TokenClaims { player_id: gateway.0, ..GATEWAY_CLAIMS }
+}
+
+impl TokenClaims {
+    /// Returns the gateway that has these claims, or `None` for those of a player.
+    pub fn get_gateway(&self) -> Option<AgentId> {
+        Some(AgentId(self.player_id)).filter(|&gateway| *self == create_gateway_claims(gateway))
+    }
+}
 
 impl SessionIdentity {
     /// Returns whether this is the session of a gateway.
     pub fn is_gateway(&self) -> bool {
-        self.claims == GATEWAY_CLAIMS
+        self.claims.get_gateway().is_some()
     }
 }
 
@@ -115,7 +127,7 @@ pub enum GatewayFrame<'a> {
 /// The request of a primary's agent that a gateway join its match.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Invitation {
-    /// A token with [`GATEWAY_CLAIMS`].
+    /// A token with the claims from [`create_gateway_claims`].
     pub token: ConnectToken,
     /// The hosts of the match, so that the join does not depend on the arbiter.
     pub route: Route,

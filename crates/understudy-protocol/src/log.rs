@@ -123,6 +123,16 @@ pub enum Event<'a> {
     MachineVersion(MachineVersion),
     /// What the primary has measured of the computation of the preceding steps.
     CostUpdate(Box<CostUpdate>),
+    /// The numbers of consecutive checks that a session has failed, from which a later primary
+    /// continues. The match process ignores it.
+    FailedChecks {
+        /// The session.
+        player: PlayerIndex,
+        /// The checks without a packet from the player.
+        idle_count: u8,
+        /// The checks in which the player has not kept up with its updates.
+        stalled_count: u8,
+    },
 }
 
 /// A borrowed, encoded record with its decoded header.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::destination::FailureCause;
-use understudy_protocol::ids::Epoch;
+use understudy_protocol::ids::{AgentId, Epoch};
 
 use super::lifecycle::LISTEN_TIMEOUT;
 use super::turn::Turn;
@@ -70,6 +70,11 @@ impl Replica {
         {
             self.request_signal(turn.now, SignalCommand::KILL);
         }
+    }
+
+    /// Returns the previous gateway of the match, if any primary has ended its session for a timeout.
+    pub fn get_unresponsive_gateway(&self) -> Option<AgentId> {
+        self.sessions.get_unresponsive_gateway()
     }
 
     /// Returns the route by which a gateway joins, if this primary lacks one and could admit it now.

@@ -9,7 +9,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
-use understudy_protocol::gateway::{GATEWAY_CLAIMS, GATEWAY_PORT};
+use understudy_protocol::gateway::GATEWAY_PORT;
 use understudy_protocol::ids::{Epoch, MatchId};
 use understudy_protocol::player::message::{Challenge, Close, JoinCookie};
 use understudy_protocol::player::packet::{SessionIdentity, SessionKey};
@@ -128,7 +128,7 @@ impl Admission {
         claims: &TokenClaims,
         port: Port,
     ) -> Option<CloseReason> {
-        if *claims == GATEWAY_CLAIMS && port == GATEWAY_PORT {
+        if claims.get_gateway().is_some() && port == GATEWAY_PORT {
             return self.has_gateway.then_some(CloseReason::SessionLimit);
         }
         let session_count = self.session_counts_by_player_id.get(&claims.player_id);

@@ -1,4 +1,4 @@
-//! The joins, inputs, acknowledgements and leaves that wait to be logged.
+//! The joins, inputs, acknowledgements, failed checks and leaves that wait to be logged.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use understudy_protocol::time::HostTime;
 
 use super::PlayerSessions;
 use super::link::Link;
+use super::replicated::FailedChecks;
 use super::schedule::round_deadline;
 
 /// Acknowledgements are collected for this long. A longer time makes the log smaller, and the
@@ -56,6 +57,8 @@ pub(super) struct PendingEvents {
     acknowledgement_deadline: Option<HostTime>,
     /// `None` while the acknowledgements are being collected.
     acknowledgement_urgency: Option<Urgency>,
+    /// The players whose counts of failed checks differ from the logged ones.
+    checked_players: Vec<PlayerIndex>,
     leaving_players: Vec<(PlayerIndex, CloseReason)>,
 }
 
@@ -76,6 +79,11 @@ impl PendingEvents {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
             self.has_gateway_input |= link.identity.is_gateway();
+        }
+        if link.get_failed_checks() != link.logged_failed_checks
+            && !std::mem::replace(&mut link.queues.has_failed_checks, true)
+        {
+            self.checked_players.push(player);
         }
         let received_offset = link.updates.get_received_offset();
         if received_offset > link.examined_update_offset {
@@ -115,7 +123,8 @@ impl PlayerSessions {
             return Some(Urgency::Immediate);
         }
         let input_urgency = (!events.input_players.is_empty()).then_some(Urgency::Input);
-        input_urgency.max(events.acknowledgement_urgency)
+        let check_urgency = (!events.checked_players.is_empty()).then_some(Urgency::Lazy);
+        input_urgency.max(events.acknowledgement_urgency).max(check_urgency)
     }
 
     /// Appends at most 1 MiB of waiting events to a record. That record must then be executed.
@@ -128,6 +137,7 @@ impl PlayerSessions {
         if self.events.acknowledgement_urgency.take().is_some() {
             self.write_acknowledgements(writer);
         }
+        self.write_failed_checks(writer);
         for (player, reason) in self.events.leaving_players.drain(..) {
             writer.write_event(&Event::SessionEnd { player, reason });
             writer.write_event(&Event::Leave { player });
@@ -155,6 +165,18 @@ impl PlayerSessions {
                 link.charge_rate_limit(self.now);
             }
             self.events.update_link(self.now, player, link);
+        }
+    }
+
+    fn write_failed_checks(&mut self, writer: &mut RecordWriter<'_>) {
+        for player in self.events.checked_players.drain(..) {
+            // The leave of this player may be in an earlier record.
+            let link = self.links.get_mut(player).filter(|link| link.leave_reason.is_none());
+            let Some(link) = link else { continue };
+            link.queues.has_failed_checks = false;
+            link.logged_failed_checks = link.get_failed_checks();
+            let FailedChecks { idle_count, stalled_count } = link.logged_failed_checks;
+            writer.write_event(&Event::FailedChecks { player, idle_count, stalled_count });
         }
     }
 

@@ -13,7 +13,7 @@ use understudy_protocol::time::HostTime;
 
 use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
-use super::replicated::{PlayerState, Progress, UpdatePrefix};
+use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 
 /// Further inputs of a player stay in its receive buffer while this many are logged but their
 /// consumption is not committed. It is 2 s of the inputs of a whole match.
@@ -24,24 +24,24 @@ pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
 const MAX_UNACKNOWLEDGED_UPDATE_BYTES: u64 =
     understudy_protocol::output::MAX_STEP_OUTPUT_BYTES as u64;
 
-/// The period of the check for idle and slow players. A failed check sends a ping, and the next
-/// check waits until the ping has left. So time without a lease counts against no player.
+/// The period of the check for idle and slow players. A failed check or a takeover sends a ping, and
+/// the next period starts when the ping has left. So time without a lease counts against no player.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Checks are at the nearest multiple of this, so that they share wake-ups.
 const CHECK_GRANULARITY: Duration = Duration::from_millis(200);
 
 /// A player is disconnected after this many consecutive checks without a packet from it.
-const MAX_IDLE_CHECK_COUNT: u32 = 30;
+const MAX_IDLE_CHECK_COUNT: u8 = 30;
 
 /// The same for a gateway. It outlasts a pause of the gateway's host, which would otherwise reset all
 /// its connections, and new connections wait this long for the successor of a dead one.
-const MAX_GATEWAY_IDLE_CHECK_COUNT: u32 = 5;
+const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 5;
 
 /// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
 /// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
 /// back-pressure, until the match has ended.
-const MAX_STALLED_CHECK_COUNT: u32 = 15;
+const MAX_STALLED_CHECK_COUNT: u8 = 15;
 
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
 const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
@@ -83,6 +83,7 @@ impl ReplayWindow {
 pub(super) struct QueueMembership {
     pub(super) has_inputs: bool,
     pub(super) has_acknowledgement: bool,
+    pub(super) has_failed_checks: bool,
     pub(super) has_leave: bool,
     pub(super) is_ready: bool,
 }
@@ -126,8 +127,11 @@ pub(super) struct Link {
     /// Why the session ends now. The player learns it when the leave is committed.
     pub(super) leave_reason: Option<CloseReason>,
     next_check_at: HostTime,
-    pub(super) idle_check_count: u32,
-    stalled_check_count: u32,
+    /// Whether the checks are suspended until a ping has left.
+    has_unsent_ping: bool,
+    pub(super) idle_check_count: u8,
+    stalled_check_count: u8,
+    pub(super) logged_failed_checks: FailedChecks,
     checked_consumed_offset: u64,
     pub(super) queues: QueueMembership,
 }
@@ -161,14 +165,16 @@ impl Link {
             closing_reason: None,
             leave_reason: None,
             next_check_at: compute_next_check(now),
+            has_unsent_ping: false,
             idle_check_count: 0,
             stalled_check_count: 0,
+            logged_failed_checks: FailedChecks::default(),
             checked_consumed_offset: 0,
             queues: QueueMembership::default(),
         }
     }
 
-    /// Continues both streams from the replicated `state` and the player's reported position.
+    /// Continues the streams and the checks from the replicated `state` and the player's reported position.
     pub(super) fn take_over(&mut self, now: HostTime, state: &PlayerState) {
         let held_range = state.updates.get_start_offset()..state.updates.get_end_offset();
         let received_offset =
@@ -182,6 +188,12 @@ impl Link {
             inputs: StreamReceiver::new(state.compute_logged_input_offset()),
             logged_input_count: state.get_logged_input_count(),
             is_input_ended: state.is_input_ended,
+            has_unsent_ping: true,
+            // The takeover starts a period, as a check does.
+            idle_check_count: state.failed_checks.idle_count.max(1),
+            stalled_check_count: state.failed_checks.stalled_count,
+            logged_failed_checks: state.failed_checks,
+            checked_consumed_offset: consumed_offset,
             ..Self::new(now, self.identity, self.key.clone(), self.transport)
         };
     }
@@ -197,7 +209,9 @@ impl Link {
 
     /// Makes `progress`, which is committed, visible to the player.
     pub(super) fn release_progress(&mut self, now: HostTime, progress: Progress) {
-        self.is_accepted = true;
+        if !std::mem::replace(&mut self.is_accepted, true) && self.has_unsent_ping {
+            self.inputs.schedule_acknowledgement(now);
+        }
         if progress.consumed_offset > self.committed.consumed_offset {
             self.inputs.set_consumed_offset(now, progress.consumed_offset);
             self.inputs.schedule_acknowledgement(now + ACKNOWLEDGEMENT_DELAY);
@@ -278,12 +292,29 @@ impl Link {
             .fold(self.next_check_at, HostTime::min)
     }
 
+    /// Returns the counts to replicate. A healthy player reaches a count of 1, so that is not logged.
+    pub(super) fn get_failed_checks(&self) -> FailedChecks {
+        let [idle_count, stalled_count] = [self.idle_check_count, self.stalled_check_count]
+            .map(|count| if count > 1 { count } else { 0 });
+        FailedChecks { idle_count, stalled_count }
+    }
+
+    /// Notes that a lease has let the link send at `now`.
+    pub(super) fn resume_checks(&mut self, now: HostTime) {
+        if self.is_accepted && std::mem::take(&mut self.has_unsent_ping) {
+            self.next_check_at = compute_next_check(now);
+        }
+    }
+
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
         self.updates.handle_timeout(now);
         if now < self.next_check_at {
             return;
         }
         self.next_check_at = compute_next_check(now);
+        if self.has_unsent_ping {
+            return;
+        }
         let consumed_offset = self.updates.get_consumed_offset();
         let is_gateway = self.identity.is_gateway();
         let must_read = self.transport == Transport::Udp
@@ -297,10 +328,10 @@ impl Link {
             };
         self.checked_consumed_offset = consumed_offset;
         // A player that sends nothing is idle, which has a longer timeout.
-        let increment = u32::from(self.idle_check_count == 0);
+        let increment = u8::from(self.idle_check_count == 0);
         self.stalled_check_count =
-            if is_stalled { self.stalled_check_count + increment } else { 0 };
-        self.idle_check_count += 1;
+            if is_stalled { self.stalled_check_count.saturating_add(increment) } else { 0 };
+        self.idle_check_count = self.idle_check_count.saturating_add(1);
         let max_idle_check_count =
             if is_gateway { MAX_GATEWAY_IDLE_CHECK_COUNT } else { MAX_IDLE_CHECK_COUNT };
         if self.idle_check_count > max_idle_check_count {
@@ -308,6 +339,7 @@ impl Link {
         } else if self.stalled_check_count >= MAX_STALLED_CHECK_COUNT {
             self.request_leave(CloseReason::TooSlow);
         } else if is_stalled || self.idle_check_count > 1 {
+            self.has_unsent_ping = true;
             self.inputs.schedule_acknowledgement(now);
         }
     }

@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use understudy_protocol::codec::DecodeError;
-use understudy_protocol::ids::{Epoch, PlayerIndex, Step};
+use understudy_protocol::ids::{AgentId, Epoch, PlayerIndex, Step};
 use understudy_protocol::log::Record;
 use understudy_protocol::output::StepOutput;
 pub use understudy_protocol::player::Route;
@@ -261,6 +261,11 @@ impl PlayerSessions {
     /// Returns whether a gateway has a session, or is joining.
     pub fn has_gateway(&self) -> bool {
         self.admission.has_gateway
+    }
+
+    /// Returns the latest gateway whose session has ended, if it was idle or too slow.
+    pub fn get_unresponsive_gateway(&self) -> Option<AgentId> {
+        self.replicated.unresponsive_gateway
     }
 
     /// Returns the addresses that players learn.

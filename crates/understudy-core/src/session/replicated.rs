@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
-use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::ids::{AgentId, PlayerIndex};
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{Output, StepOutput};
-use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::player::stream::{
     FRAME_PREFIX_BYTES, Frame, StreamBuffer, WINDOW_UPDATE_BYTES,
 };
+use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES};
 use understudy_protocol::program::Transport;
 
 use super::ended::EndedSessions;
@@ -19,7 +19,7 @@ use super::link::MAX_UNCONSUMED_INPUT_COUNT;
 use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
 
-const STATE_FORMAT_VERSION: u8 = 3;
+const STATE_FORMAT_VERSION: u8 = 4;
 
 /// No real offset or count reaches this, and sums of smaller values cannot overflow.
 const MAX_COUNTER: u64 = 1 << 55;
@@ -78,6 +78,13 @@ fn sum_frame_lengths(payload_lengths: impl Iterator<Item = u16>) -> u64 {
     payload_lengths.map(|length| FRAME_PREFIX_BYTES + u64::from(length)).sum()
 }
 
+/// The content of the latest [`Event::FailedChecks`] of a session.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FailedChecks {
+    pub(super) idle_count: u8,
+    pub(super) stalled_count: u8,
+}
+
 /// The replicated state of one session.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PlayerState {
@@ -96,6 +103,7 @@ pub(super) struct PlayerState {
     acknowledged_byte_count: u64,
     is_update_ended: bool,
     is_closed: bool,
+    pub(super) failed_checks: FailedChecks,
 }
 
 impl PlayerState {
@@ -112,6 +120,7 @@ impl PlayerState {
             acknowledged_byte_count: 0,
             is_update_ended: false,
             is_closed: false,
+            failed_checks: FailedChecks::default(),
         }
     }
 
@@ -221,6 +230,8 @@ pub(super) struct ReplicatedState {
     players: PlayerTable<PlayerState>,
     /// The one of `players` that is the gateway.
     gateway: Option<PlayerIndex>,
+    /// The latest gateway whose session has ended, if it was idle or too slow.
+    pub(super) unresponsive_gateway: Option<AgentId>,
     ended_sessions: EndedSessions,
 }
 
@@ -360,12 +371,20 @@ impl ReplicatedState {
                     *self.get_joined_player(player)?;
                 let close = Close { consumed_offset, reason };
                 self.players.remove(player);
-                self.gateway.take_if(|gateway| *gateway == player);
+                if self.gateway.take_if(|gateway| *gateway == player).is_some() {
+                    self.unresponsive_gateway = identity.claims.get_gateway().filter(|_| {
+                        matches!(close.reason, CloseReason::IdleTimeout | CloseReason::TooSlow)
+                    });
+                }
                 self.ended_sessions.add_session(identity, close.clone());
                 return Ok(Some((player, Change::End(Box::new(close)))));
             }
             Event::Input { player, payload } => {
                 self.get_joined_player(player)?.add_input(Frame::Message(payload));
+            }
+            Event::FailedChecks { player, idle_count, stalled_count } => {
+                self.get_joined_player(player)?.failed_checks =
+                    FailedChecks { idle_count, stalled_count };
             }
             Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
             Event::UpdatesAcknowledged { player, update_count, byte_count } => {

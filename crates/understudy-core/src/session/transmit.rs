@@ -174,6 +174,7 @@ impl PlayerSessions {
                 }
                 None => link.inputs.cancel_acknowledgement(),
             }
+            link.resume_checks(now);
             self.schedule.set_timer(player, link);
         }
         if is_broadcast {

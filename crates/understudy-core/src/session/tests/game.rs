@@ -156,7 +156,7 @@ impl Game {
                 self.players.get_mut(&player)?.acknowledged_bytes = byte_count;
             }
             Event::Leave { player } => drop(self.players.remove(&player)),
-            Event::SessionEnd { .. } => {}
+            Event::SessionEnd { .. } | Event::FailedChecks { .. } => {}
             _ => panic!("sessions logged the unexpected event {event:?}"),
         }
         None

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use understudy_client::CloseReason;
-use understudy_protocol::gateway::{GATEWAY_CLAIMS, GATEWAY_PORT};
+use understudy_protocol::gateway::{GATEWAY_PORT, create_gateway_claims};
+use understudy_protocol::ids::AgentId;
 use understudy_protocol::program::Port;
 use understudy_protocol::time::WallTime;
 use understudy_protocol::token::{ConnectToken, TokenClaims};
@@ -13,13 +14,15 @@ use super::lifecycle::expect_close;
 use super::network::Conditions;
 use super::world::{TCP_PORT, UDP_PORT, World};
 
+const GATEWAY: AgentId = AgentId(7);
+
 fn add_session(world: &mut World, claims: TokenClaims, port: Port) -> usize {
     let token = ConnectToken { ports: vec![port], ..world.issue_token(claims) };
     world.add_player_with_token(port, token)
 }
 
 fn connect_gateway(world: &mut World) -> usize {
-    let index = add_session(world, GATEWAY_CLAIMS, GATEWAY_PORT);
+    let index = add_session(world, create_gateway_claims(GATEWAY), GATEWAY_PORT);
     world
         .run_until(Duration::from_secs(20), |world| world.players[index].connection.is_connected());
     index
@@ -32,7 +35,7 @@ fn admits_one_gateway_on_its_own_port_and_no_player_there() {
         TokenClaims { player_id: 0, expires_at: WallTime(u64::MAX), session_limit: 1 };
     let index = add_session(&mut world, player_claims, GATEWAY_PORT);
     expect_close(&mut world, index, CloseReason::UnknownPort);
-    let index = add_session(&mut world, GATEWAY_CLAIMS, TCP_PORT);
+    let index = add_session(&mut world, create_gateway_claims(GATEWAY), TCP_PORT);
     expect_close(&mut world, index, CloseReason::SessionLimit);
 
     connect_gateway(&mut world);
@@ -40,7 +43,7 @@ fn admits_one_gateway_on_its_own_port_and_no_player_there() {
     world.run_until(Duration::from_secs(1), |world| world.players[index].connection.is_connected());
     world.crash_primary();
     world.take_over();
-    let index = add_session(&mut world, GATEWAY_CLAIMS, GATEWAY_PORT);
+    let index = add_session(&mut world, create_gateway_claims(GATEWAY), GATEWAY_PORT);
     expect_close(&mut world, index, CloseReason::SessionLimit);
     assert!(world.backup.sessions.has_gateway());
     assert_eq!(world.backup.sessions.get_player_count(), 1);
@@ -79,6 +82,106 @@ fn keeps_a_gateway_through_a_pause_and_replaces_a_dead_one() {
     world.players[0].is_running = false;
     world.run_until(Duration::from_secs(7), |world| !world.backup.sessions.has_gateway());
     connect_gateway(&mut world);
+}
+
+/// Runs until `condition` holds, with a failover after each `period`, and returns the time that it took.
+#[track_caller]
+fn run_failovers_until(
+    world: &mut World,
+    period: Duration,
+    condition: impl Fn(&World) -> bool,
+) -> Duration {
+    let start = world.now;
+    loop {
+        let failover_at = world.now + period;
+        world.run_until(period * 2, |world| condition(world) || world.now >= failover_at);
+        if condition(world) {
+            return world.now - start;
+        }
+        assert!(world.now - start < Duration::from_secs(60), "timeout with period={period:?}");
+        world.crash_primary();
+        world.take_over();
+    }
+}
+
+#[test]
+fn failovers_do_not_restart_the_timeout_of_a_dead_gateway() {
+    for period in [1300, 1900, 2500, 4000].map(Duration::from_millis) {
+        let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+        connect_gateway(&mut world);
+        world.players[0].is_running = false;
+        let delay =
+            run_failovers_until(&mut world, period, |world| !world.backup.sessions.has_gateway());
+        // Each failover repeats the current period of the check, which is at most 1 s.
+        let max_delay = 6.0 + delay.div_duration_f64(period).floor();
+        assert!((5.0..=max_delay).contains(&delay.as_secs_f64()), "{period:?}: {delay:?}");
+    }
+}
+
+#[test]
+fn failovers_do_not_restart_the_timeout_of_a_dead_player() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(UDP_PORT, 2);
+    world.players[0].is_running = false;
+    let delay = run_failovers_until(&mut world, Duration::from_millis(7500), |world| {
+        world.backup.sessions.get_player_count() < 2
+    });
+    assert!((30..35).contains(&delay.as_secs()), "{delay:?}");
+    assert!(world.players[1].connection.is_connected());
+}
+
+#[test]
+fn failovers_do_not_restart_the_timeout_of_a_gateway_that_does_not_read() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    connect_gateway(&mut world);
+    world.players[0].reads_updates = false;
+    world.players[0].send_input(Some(b"echoed".to_vec())).unwrap();
+    let delay = run_failovers_until(&mut world, Duration::from_millis(4500), |world| {
+        !world.backup.sessions.has_gateway()
+    });
+    assert!((14..20).contains(&delay.as_secs()), "{delay:?}");
+}
+
+#[test]
+fn a_failover_and_a_freeze_do_not_count_against_a_paused_gateway() {
+    for offset in (0..1000).step_by(100).map(Duration::from_millis) {
+        let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+        connect_gateway(&mut world);
+        // The pauses do not add up, since the gateway answers between them.
+        for _ in 0..3 {
+            world.run_for(Duration::from_secs(1) + offset);
+            world.players[0].is_running = false;
+            world.run_for(Duration::from_millis(3900));
+            world.crash_primary();
+            world.run_for(Duration::from_secs(3));
+            world.take_over();
+            world.is_backup_responsive = false;
+            world.run_for(Duration::from_secs(10));
+            world.is_backup_responsive = true;
+            world.run_for(Duration::from_millis(50));
+            world.players[0].is_running = true;
+        }
+        world.run_for(Duration::from_secs(8));
+        assert!(world.players[0].connection.is_connected(), "offset={offset:?}");
+    }
+}
+
+#[test]
+fn a_later_primary_knows_the_gateway_that_has_timed_out() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    connect_gateway(&mut world);
+    world.players[0].is_running = false;
+    world.run_until(Duration::from_secs(7), |world| !world.backup.sessions.has_gateway());
+    for _ in 0..2 {
+        world.crash_primary();
+        world.take_over();
+    }
+    assert_eq!(world.get_primary().sessions.get_unresponsive_gateway(), Some(GATEWAY));
+
+    let index = connect_gateway(&mut world);
+    world.players[index].close(world.now);
+    world.run_until(Duration::from_secs(1), |world| !world.backup.sessions.has_gateway());
+    assert_eq!(world.get_primary().sessions.get_unresponsive_gateway(), None);
 }
 
 #[test]
