@@ -436,3 +436,29 @@ fn slow_reader_learns_its_reason_from_the_successor_of_an_unreachable_primary() 
         }
     }
 }
+
+#[test]
+fn migration_does_not_seal_in_an_arbiter_outage_that_has_just_begun() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START + 1_000, Primary, Fault::ArbiterOutage, 5_000),
+            plan_fault(START + 1_010, target, Fault::Migrate { destination: None }, 2_000),
+        ];
+        assert_freeze(&run_faults(4, &faults), 100);
+    }
+}
+
+#[test]
+fn takeover_does_not_wait_for_a_stalled_spare_that_is_being_replaced() {
+    let faults = [
+        plan_fault(LARGE_START, Spare, Fault::StopProcess, 20_000),
+        plan_fault(LARGE_START + 1_500, Primary, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(5, &faults, |scenario| {
+        configure_slow_transfer(scenario);
+        scenario.matches[0].memory_bytes = 40 * MEBIBYTE;
+        scenario.matches[0].spare_mode = SpareMode::Replay;
+    });
+    // A whole snapshot takes 890 ms, and a stall is noticed after 350 ms.
+    assert_freeze(&outcomes, 600);
+}
