@@ -168,6 +168,11 @@ impl World {
                 let stalled_until = &mut self.hosts[host].transfers_stalled_until;
                 *stalled_until = ends_at.max(*stalled_until);
             }
+            (Fault::DropMessages, _) => {
+                let drops_until = &mut self.hosts[host].drops_messages_until;
+                *drops_until = ends_at.max(*drops_until);
+                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
+            }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
                 self.slots[slot].migration = Some((ends_at, name));

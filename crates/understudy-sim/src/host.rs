@@ -49,6 +49,7 @@ pub(crate) struct Host {
     pub disk: Disk,
     /// Until when the links to this host carry nothing, while its datagrams pass.
     pub transfers_stalled_until: Time,
+    pub drops_messages_until: Time,
     pub sent_heartbeat_count: u64,
     pub arbiter_request_count: u64,
 }

@@ -302,6 +302,8 @@ pub enum Fault {
     PersistentDrift,
     /// Links to the host carry nothing, while its datagrams pass.
     StallTransfers,
+    /// Replicas on the host receive no message, while heartbeats and links pass.
+    DropMessages,
     /// The spare on the host is damaged.
     DamageSpare(SpareDamage),
     /// The replica asks to be replaced, until the duration is over.

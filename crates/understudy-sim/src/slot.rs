@@ -162,6 +162,9 @@ impl World {
     }
 
     pub fn receive_datagram(&mut self, host: usize, source: usize, bytes: &[u8]) {
+        if self.now < self.hosts[host].drops_messages_until {
+            return;
+        }
         let mut message: PeerMessage<'_> = decode_value(bytes).expect("datagrams stay intact");
         let slot = (self.slots_by_replica.get(&message.receiver).copied())
             .filter(|slot| self.slots[*slot].replica.is_some());

@@ -345,6 +345,8 @@ impl World {
                 self.schedule_phase(transfer, Phase::BuildManifest, delay);
             }
             Err(refusal) => {
+                let result = self.check_refusal(&request, refusal);
+                self.record_result(result);
                 self.send_phase(transfer, Phase::Report(TransferProgress::Refused(refusal)), 0)
             }
         }

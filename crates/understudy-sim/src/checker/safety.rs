@@ -2,6 +2,7 @@
 
 use understudy_client::{CloseReason, DisconnectReason};
 use understudy_core::replica::{Completion, Role};
+use understudy_core::transfer::{IncomingTransfer, Refusal};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::player::message::{Close, decode_server_data};
@@ -322,6 +323,24 @@ impl World {
             "epoch {} of match {match_index} has the cause {:?}",
             record.epoch,
             record.cause
+        );
+        Ok(())
+    }
+
+    /// Checks that `refusal` does not offer a member of the epoch of `transfer` as a spare.
+    pub fn check_refusal(
+        &self,
+        transfer: &IncomingTransfer,
+        refusal: Refusal,
+    ) -> Result<(), Violation> {
+        let record = self.arbiter.get_record(transfer.match_id.0 as usize);
+        check!(
+            record
+                .is_none_or(|it| it.epoch != transfer.epoch
+                    || refusal != Refusal::HasSpare(it.backup.replica)),
+            NoLoss,
+            "the host of the backup of epoch {} has offered it as a spare",
+            transfer.epoch
         );
         Ok(())
     }

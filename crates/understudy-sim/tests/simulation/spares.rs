@@ -1,7 +1,7 @@
 //! The freeze and the pages that each use of a replaying spare costs.
 
 use understudy_protocol::records::ReconfigurationCause;
-use understudy_sim::scenario::Target::{Backup, Candidate, Primary, Seeder, Spare};
+use understudy_sim::scenario::Target::{Backup, Candidate, Primary, Spare};
 use understudy_sim::scenario::{
     Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareDamage, SpareMode,
     Stage, Trigger,
@@ -155,16 +155,17 @@ fn spare_fetches_from_the_backup_a_file_of_the_crashed_primary() {
 
 #[test]
 fn backup_that_does_not_know_of_its_claim_is_never_used_as_a_spare() {
-    let partition = |remote| Fault::Network(remote, Direction::Inbound, Impairment::PARTITION);
+    let partition = Fault::Network(Remote::Arbiter, Direction::Inbound, Impairment::PARTITION);
     // The new primary has no third host, so it must seed the host of the backup that it has just named.
-    for duration in [30, 100, 300, 1_000] {
+    for duration in [600, 1_500] {
         let faults = [
             plan_fault(START, Primary, Fault::Crash, 0),
-            aim_fault(Stage::ClaimSent, Candidate, partition(Remote::Arbiter), 2_000),
-            aim_fault(Stage::ClaimSent, Candidate, partition(Remote::Host(Seeder)), duration),
+            aim_fault(Stage::ClaimSent, Candidate, partition, 2_000),
+            aim_fault(Stage::ClaimSent, Candidate, Fault::DropMessages, duration),
         ];
         let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
-        assert_freeze(&outcomes, duration + 600);
+        assert_each(&outcomes, |it| it.page_bytes.foreground > 0);
+        assert_freeze(&outcomes, duration + 200);
     }
 }
 
