@@ -190,7 +190,8 @@ impl Replica {
         if reason.is_decided
             && (was_preempted || has_output_drift || cause == ReconfigurationCause::Preemption)
         {
-            timeline.min_snapshot_step.get_or_insert(self.execution.get_executed_step());
+            // The backup may report a step that the local process still runs.
+            timeline.min_snapshot_step.get_or_insert(self.execution.submitted_step);
         }
         self.stage = Stage::CatchingUp(timeline);
     }

@@ -11,7 +11,7 @@ use understudy_sim::time::{MILLISECOND, SECOND};
 
 use crate::plans::{ISOLATION, PAIR_PARTITION, START, aim_fault, plan_fault};
 use crate::variants::{
-    SEED_COUNT, assert_freeze, assert_reconfigurations, run_faults, run_variants,
+    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_faults, run_variants,
 };
 
 /// The failure timeout of the scenarios, in milliseconds.
@@ -338,6 +338,20 @@ fn preemption_during_the_first_seeding_is_not_drift() {
         scenario.matches[0].memory_bytes = 16 * MEBIBYTE;
     });
     assert_reconfigurations(&outcomes, 1);
+}
+
+#[test]
+fn preemption_that_the_backup_reports_first_needs_a_snapshot_of_that_step() {
+    // The snapshot of the spare is of the step before the first tick.
+    let outcomes = run_variants(3, &[], |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.player_count, plan.preemption_tick) = (0, Some(1));
+        (plan.tick_interval, plan.step_duration) = (200 * MILLISECOND, 20 * MILLISECOND);
+        (plan.memory_bytes, plan.changing_bytes) = (MEBIBYTE, MEBIBYTE / 16);
+        scenario.cluster.latency = MILLISECOND / 10;
+    });
+    assert_reconfigurations(&outcomes, 1);
+    assert_each(&outcomes, |it| it.records[1].stored_at < 350 * MILLISECOND);
 }
 
 #[test]
