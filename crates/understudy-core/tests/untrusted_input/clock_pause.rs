@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use understudy_client::{ConnectOptions, Connection};
+use understudy_protocol::spare::SpareMode;
 
 use crate::cluster::Cluster;
 use crate::mutator::{Mutator, Target};
-use crate::run_echo_step;
+use crate::{SPARE_MODES, run_echo_step};
 
 /// Returns the number of message rounds until the primary answers a new player.
-fn count_rounds_until_answer(has_clock_pause: bool) -> usize {
-    let mut cluster = Cluster::start_match(run_echo_step, Mutator::new(Target::Nothing, 0));
+fn count_rounds_until_answer(spare_mode: SpareMode, has_clock_pause: bool) -> usize {
+    let mut cluster =
+        Cluster::start_match(run_echo_step, spare_mode, Mutator::new(Target::Nothing, 0));
     cluster.run_for(Duration::from_millis(300));
     let options = ConnectOptions { route: cluster.player.get_route(), ..Default::default() };
     let token = cluster.player.get_token().clone();
@@ -27,7 +29,9 @@ fn count_rounds_until_answer(has_clock_pause: bool) -> usize {
 
 #[test]
 fn primary_sends_nothing_after_a_clock_pause_until_the_backup_grants_a_new_lease() {
-    assert_eq!(count_rounds_until_answer(false), 1);
-    let round_count = count_rounds_until_answer(true);
-    assert!((2..=4).contains(&round_count), "round_count={round_count}");
+    for spare_mode in SPARE_MODES {
+        assert_eq!(count_rounds_until_answer(spare_mode, false), 1);
+        let round_count = count_rounds_until_answer(spare_mode, true);
+        assert!((2..=4).contains(&round_count), "{spare_mode:?}: round_count={round_count}");
+    }
 }

@@ -9,7 +9,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
-    ReplicaEvent, Role, StartRequest, TransferProgress, answer_for_missing_replica,
+    ReplicaEvent, Role, StartRequest, TransferKind, TransferProgress, answer_for_missing_replica,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
@@ -126,6 +126,7 @@ pub struct Cluster {
     pub record: Option<Box<MatchRecord>>,
     pub completions: Vec<Completion>,
     pub player: Connection,
+    pub staging_pass_count: usize,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -134,7 +135,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start_match(program: Program, mutator: Mutator) -> Self {
+    pub fn start_match(program: Program, spare_mode: SpareMode, mutator: Mutator) -> Self {
         let (now, host, cluster_key) =
             (HostTime(1 << 40), create_host(0), ClusterKey::from_bytes([1; 32]));
         let descriptor = MatchDescriptor {
@@ -157,7 +158,7 @@ impl Cluster {
             program: ProgramSpec { ports: vec![PORT], ..ProgramSpec::new("/server", Vec::new()) },
             seed: [0; 32],
             backup_host: None,
-            spare_mode: SpareMode::Replay,
+            spare_mode,
         };
         let context = create_context(&host, &cluster_key, 1);
         let replica = Replica::start_match(now, WallTime(1 << 60), &context, request);
@@ -165,6 +166,7 @@ impl Cluster {
             mutator,
             record: None,
             completions: Vec::new(),
+            staging_pass_count: 0,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -278,6 +280,11 @@ impl Cluster {
             Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
             Action::FetchContent { content, .. } => {
                 ReplicaEvent::ContentFetched { hash: content.hash, is_present: false }
+            }
+            Action::StartTransfer(request) if request.kind == TransferKind::Staging => {
+                self.staging_pass_count += 1;
+                let progress = TransferProgress::Delivered { byte_count: 1 << 20 };
+                ReplicaEvent::Transfer(request.replica, progress)
             }
             Action::StartTransfer(request) => {
                 slot.transfer_target = Some(request.target);

@@ -16,10 +16,12 @@ use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::StoredRecord;
+use understudy_protocol::spare::SpareMode;
 
 use crate::cluster::{Cluster, PORT};
 use crate::mutator::{Mutator, Target};
 
+const SPARE_MODES: [SpareMode; 2] = [SpareMode::Replay, SpareMode::Pages];
 const SEED_COUNT: u64 = 1500;
 const TICK_DURATION: Duration = Duration::from_millis(10);
 const MIGRATION_COUNT: u8 = 6;
@@ -50,8 +52,8 @@ fn run_echo_step(record: &Record<'_>) -> Vec<u8> {
 }
 
 /// Plays through migrations of both members.
-fn run_migrations(target: Target, seed: u64) -> Cluster {
-    let mut cluster = Cluster::start_match(run_echo_step, Mutator::new(target, seed));
+fn run_migrations(spare_mode: SpareMode, target: Target, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_match(run_echo_step, spare_mode, Mutator::new(target, seed));
     cluster.run_for(Duration::from_millis(300));
     for number in 1..=MIGRATION_COUNT {
         // A player that an altered value has disconnected cannot send.
@@ -67,15 +69,18 @@ fn has_applied_all_inputs(cluster: &Cluster) -> bool {
 }
 
 /// Asserts that the mutations were strong enough to be noticed, and weak enough to let runs go on.
-fn fuzz_input(target: Target) {
+fn fuzz_input(spare_mode: SpareMode, target: Target) {
     let summarize_run = |cluster: Cluster| {
         (has_applied_all_inputs(&cluster), cluster.record.map(|record| record.epoch))
     };
-    let expected = summarize_run(run_migrations(Target::Nothing, 0));
+    let cluster = run_migrations(spare_mode, Target::Nothing, 0);
+    assert_eq!(cluster.staging_pass_count > 0, spare_mode == SpareMode::Pages);
+    let expected = summarize_run(cluster);
     assert!(expected.0 && expected.1.unwrap().0 == 1 + u64::from(MIGRATION_COUNT), "{expected:?}");
     let is_unaffected = |&seed: &u64| {
-        let result = std::panic::catch_unwind(|| summarize_run(run_migrations(target, seed)));
-        result.unwrap_or_else(|_| panic!("seed {seed} panics")) == expected
+        let result =
+            std::panic::catch_unwind(|| summarize_run(run_migrations(spare_mode, target, seed)));
+        result.unwrap_or_else(|_| panic!("{spare_mode:?}, seed {seed} panics")) == expected
     };
     let unaffected_count = (0..SEED_COUNT).filter(is_unaffected).count() as u64;
     assert!((1..SEED_COUNT).contains(&unaffected_count), "{unaffected_count}");
@@ -83,70 +88,93 @@ fn fuzz_input(target: Target) {
 
 #[test]
 fn mutated_peer_messages_never_panic_or_spin_a_replica() {
-    fuzz_input(Target::PeerMessage);
+    for spare_mode in SPARE_MODES {
+        fuzz_input(spare_mode, Target::PeerMessage);
+    }
 }
 
 #[test]
 fn mutated_seeds_never_panic_or_spin_a_replica() {
-    fuzz_input(Target::Seed);
+    for spare_mode in SPARE_MODES {
+        fuzz_input(spare_mode, Target::Seed);
+    }
 }
 
 #[test]
 fn mutated_step_outputs_never_panic_or_spin_a_replica() {
-    fuzz_input(Target::StepOutput);
+    for spare_mode in SPARE_MODES {
+        fuzz_input(spare_mode, Target::StepOutput);
+    }
 }
 
 #[test]
 fn replayed_peer_messages_change_no_outcome() {
-    for seed in 0..200 {
-        let cluster = run_migrations(Target::Replay, seed);
-        assert!(has_applied_all_inputs(&cluster), "seed {seed}");
-        let record = cluster.record.unwrap();
-        assert_eq!(
-            (record.epoch.0, record.end),
-            (1 + u64::from(MIGRATION_COUNT), None),
-            "seed {seed}"
-        );
+    for spare_mode in SPARE_MODES {
+        for seed in 0..200 {
+            let cluster = run_migrations(spare_mode, Target::Replay, seed);
+            assert!(has_applied_all_inputs(&cluster), "{spare_mode:?}, seed {seed}");
+            let record = cluster.record.unwrap();
+            assert_eq!(
+                (record.epoch.0, record.end),
+                (1 + u64::from(MIGRATION_COUNT), None),
+                "{spare_mode:?}, seed {seed}"
+            );
+        }
     }
 }
 
 #[test]
 fn a_long_abort_reason_fits_the_record_of_the_match() {
-    let run_step = |record: &Record<'_>| {
-        if record.header.step.0 < 20 {
-            return run_echo_step(record);
-        }
-        let exit_status = Some(ExitStatus::Aborted("€".repeat(1 << 20)));
-        encode_value(&StepStatus { exit_status, ..create_status(record) })
-    };
-    let mut cluster = Cluster::start_match(run_step, Mutator::new(Target::Nothing, 0));
-    cluster.run_for(Duration::from_secs(4));
-    let record = cluster.record.unwrap();
-    assert!(record.end.is_some());
-    assert!(record.encode_record().len() < 16 << 10);
+    for spare_mode in SPARE_MODES {
+        let run_step = |record: &Record<'_>| {
+            if record.header.step.0 < 20 {
+                return run_echo_step(record);
+            }
+            let exit_status = Some(ExitStatus::Aborted("€".repeat(1 << 20)));
+            encode_value(&StepStatus { exit_status, ..create_status(record) })
+        };
+        let mut cluster =
+            Cluster::start_match(run_step, spare_mode, Mutator::new(Target::Nothing, 0));
+        cluster.run_for(Duration::from_secs(4));
+        let record = cluster.record.unwrap();
+        assert!(record.end.is_some());
+        assert!(record.encode_record().len() < 16 << 10);
+    }
 }
 
 #[test]
 fn a_flood_of_steps_before_listening_fails_the_start() {
-    let run_step = |record: &Record<'_>| {
-        encode_value(&StepStatus { next_timer: Some(record.header.time), ..create_status(record) })
-    };
-    let mut cluster = Cluster::start_match(run_step, Mutator::new(Target::Nothing, 0));
-    (0..400_000).for_each(|_| cluster.run_round());
-    let completions = &cluster.completions[..];
-    assert!(matches!(completions, [Completion::StartFailed(StartFailure::NotListening { .. })]));
+    for spare_mode in SPARE_MODES {
+        let run_step = |record: &Record<'_>| {
+            encode_value(&StepStatus {
+                next_timer: Some(record.header.time),
+                ..create_status(record)
+            })
+        };
+        let mut cluster =
+            Cluster::start_match(run_step, spare_mode, Mutator::new(Target::Nothing, 0));
+        (0..400_000).for_each(|_| cluster.run_round());
+        let completions = &cluster.completions[..];
+        assert!(matches!(
+            completions,
+            [Completion::StartFailed(StartFailure::NotListening { .. })]
+        ));
+    }
 }
 
 #[test]
 fn a_process_that_ignores_its_send_buffer_loses_the_session() {
-    let run_step = |record: &Record<'_>| {
-        let mut bytes = run_echo_step(record);
-        let update = Output::Update { player: PlayerIndex(0), payload: &[0; 60_000] };
-        (0..20).for_each(|_| encode_into(&update, &mut bytes));
-        bytes
-    };
-    let mut cluster = Cluster::start_match(run_step, Mutator::new(Target::Nothing, 0));
-    cluster.run_for(Duration::from_secs(1));
-    let expected = DisconnectReason::Closed(CloseReason::TooSlow);
-    assert_eq!(cluster.player.get_disconnect_reason(), Some(&expected));
+    for spare_mode in SPARE_MODES {
+        let run_step = |record: &Record<'_>| {
+            let mut bytes = run_echo_step(record);
+            let update = Output::Update { player: PlayerIndex(0), payload: &[0; 60_000] };
+            (0..20).for_each(|_| encode_into(&update, &mut bytes));
+            bytes
+        };
+        let mut cluster =
+            Cluster::start_match(run_step, spare_mode, Mutator::new(Target::Nothing, 0));
+        cluster.run_for(Duration::from_secs(1));
+        let expected = DisconnectReason::Closed(CloseReason::TooSlow);
+        assert_eq!(cluster.player.get_disconnect_reason(), Some(&expected));
+    }
 }

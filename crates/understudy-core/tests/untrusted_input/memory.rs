@@ -5,11 +5,12 @@ use std::time::Duration;
 use understudy_protocol::codec::{encode_into, encode_value};
 use understudy_protocol::log::{Event, Record};
 use understudy_protocol::output::Output;
+use understudy_protocol::spare::SpareMode;
 use understudy_testing::CountingAllocator;
 
 use crate::cluster::{Cluster, PORT};
-use crate::create_status;
 use crate::mutator::{Mutator, Target};
+use crate::{SPARE_MODES, create_status};
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
@@ -30,7 +31,12 @@ fn run_reply_step(record: &Record<'_>) -> Vec<u8> {
 
 #[test]
 fn memory_returns_to_its_level_after_a_burst() {
-    let mut cluster = Cluster::start_match(run_reply_step, Mutator::new(Target::Nothing, 0));
+    SPARE_MODES.into_iter().for_each(check_memory_after_burst);
+}
+
+fn check_memory_after_burst(spare_mode: SpareMode) {
+    let mut cluster =
+        Cluster::start_match(run_reply_step, spare_mode, Mutator::new(Target::Nothing, 0));
     cluster.run_for(Duration::from_millis(300));
     let mut input_count = 0_u64;
     let mut measure_after_burst = |burst_length: usize| {
@@ -46,5 +52,5 @@ fn memory_returns_to_its_level_after_a_burst() {
     };
     let initial_bytes = measure_after_burst(1);
     let retained_bytes = measure_after_burst(2000) - initial_bytes;
-    assert!(retained_bytes < 4 << 10, "{retained_bytes} bytes stay allocated after the burst");
+    assert!(retained_bytes < 4 << 10, "{spare_mode:?}: {retained_bytes} bytes stay allocated");
 }
