@@ -20,6 +20,7 @@ use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::token::{ConnectToken, issue_token};
 
 use crate::host::Host;
+use crate::token_agents::choose_token_agents;
 
 /// The age up to which the list of gateways is used. A host reads it only while it needs a gateway.
 const MAX_LIST_AGE: Duration = Duration::from_secs(1);
@@ -104,10 +105,12 @@ impl Host {
 
     async fn invite_gateway(&self, descriptor: &MatchDescriptor, route: Route) -> Result<()> {
         let gateway = self.choose_gateway().await?;
-        // The gateway learns later hosts of the match from its routes, as a player does.
-        let agents = [route.primary, route.backup].into_iter().chain(route.spare);
+        // The hosts of the route may all fail before the gateway learns another route.
+        let replicas: Vec<_> =
+            [route.primary, route.backup].into_iter().chain(route.spare).collect();
+        let agents = choose_token_agents(&replicas, self.membership.list_hosts());
         let claims = create_gateway_claims(gateway.agent);
-        let token = issue_token(&self.cluster_key, descriptor, claims, agents.collect());
+        let token = issue_token(&self.cluster_key, descriptor, claims, agents);
         let invitation = Invitation {
             token: ConnectToken { ports: vec![GATEWAY_PORT], ..token },
             route,

@@ -20,4 +20,5 @@ pub mod service;
 mod shard;
 mod spare_pool;
 mod status_publisher;
+mod token_agents;
 mod transfer;

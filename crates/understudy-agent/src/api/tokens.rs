@@ -1,25 +1,21 @@
 //! The handler that issues connect tokens.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use understudy_core::detector::PeerHealth;
 use understudy_operator::api::{IssueTokensRequest, TokenList};
 use understudy_protocol::program::Port;
-use understudy_protocol::records::{MatchDescriptor, MatchRecord};
+use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{TokenClaims, generate_random_bytes, issue_token};
 
+use super::SharedState;
 use super::error::{ApiResult, RequestError};
 use super::extract::{JsonBody, PathName};
-use super::{ApiState, SharedState};
 use crate::clock::read_wall_time;
+use crate::token_agents::choose_token_agents;
 
 const MAX_TOKEN_COUNT: u32 = 10_000;
-/// The number of agents that a token lists. A player can find the match while any of them runs.
-const TOKEN_AGENT_COUNT: usize = 8;
 
 /// Issue connect tokens.
 #[utoipa::path(
@@ -46,7 +42,8 @@ pub(super) async fn issue_tokens(
 
     let record = view.get_record();
     let port_mask = compute_port_mask(&record.descriptor, &request)?;
-    let agents = choose_agents(&state, record);
+    let members = [&record.primary, &record.backup].map(|member| member.host.player_address);
+    let agents = choose_token_agents(&members, state.node.get_membership().list_hosts());
     let first_player_id = player_id.unwrap_or_else(|| u64::from_le_bytes(generate_random_bytes()));
     let expires_at = read_wall_time() + Duration::from_secs(lifetime_seconds.into());
     let create_token = |index: u32| {
@@ -71,20 +68,4 @@ fn compute_port_mask(
         *port_mask.get_or_insert(0) |= 1 << index;
     }
     Ok(port_mask)
-}
-
-/// Returns the members, then other hosts: running ones first, and of as many racks as possible.
-fn choose_agents(state: &ApiState, record: &MatchRecord) -> Vec<SocketAddr> {
-    let members = [&record.primary.host, &record.backup.host];
-    let mut hosts = state.node.get_membership().list_hosts();
-    hosts.retain(|host| {
-        members.iter().all(|member| member.player_address != host.record.identity.player_address)
-    });
-    fastrand::shuffle(&mut hosts);
-    let mut racks: BTreeSet<_> = members.iter().map(|member| member.rack.clone()).collect();
-    hosts.sort_by_cached_key(|host| {
-        host.health == PeerHealth::Failed || !racks.insert(host.record.identity.rack.clone())
-    });
-    let identities = members.into_iter().chain(hosts.iter().map(|host| &host.record.identity));
-    identities.take(TOKEN_AGENT_COUNT).map(|identity| identity.player_address).collect()
 }
