@@ -63,3 +63,42 @@ The players of the first two cases were never identified, so I looked for a way 
 The simulator now has a player that stops reading, in 1 of 24 seeds, and compares the reason in every close packet with the log of
 both members. With a successor that forgets the ended sessions, as before, 179 of 20,000 seeds fail that check. With the fix none do.
 Five runs of the reproduction command (seeds 2 and 3104 twice, and 3107) had no violation, which at the old rate is weak evidence by itself.
+
+## The spare that replays the log
+
+1,104 faults ran on one shared machine of 32 cores, whose load average was 50 to 100, so all times are provisional. Each run was
+`bench faults --fault-duration 3` with 8 `skewed` matches, unless the table says otherwise. All but seeds 5, 21, 22 and 53 had `--no-bad-players`.
+
+| Code | Seeds | Faults | Kinds and options |
+|---|---|---|---|
+| `7c031f5` | 1 to 4; 5 | 25 each; 6 | All but `cpu-saturation`, seed 4 with `--spare pages`; only `corrupt-spare`, with 6 matches |
+| `34ef154` with the changes of `10edc3f` and `84c9651` | 11 to 15, 21 to 24 | 50 each | All but `cpu-saturation`, with both spare modes from here on |
+| `cbc8865` with the changes up to `dea9cfb` | 31 to 34 | 52 each | The same |
+| The same | 35 | 48 | Six kinds, with `cpu-saturation` and `stalled-target`; 6 `small` matches on 4 cores |
+| The same | 41, 42 | 68 each | 17 kinds; 12 `small` matches, `--failure-timeout 0.04` |
+| `d72b139` | 51 to 53 | 52 each | All but `cpu-saturation`; 8 hosts in 4 racks |
+
+No run had a violation, a lost match or a leak. Seeds 1, 2, 3 and 5 failed on drift after `corrupt-spare`; see `corrupt-spare.md`. Each run had
+at most 3 reconfigurations without a fault. Outside the runs with bad players, the freezes above 300 ms had these causes:
+
+| Freeze | Cause | Action |
+|---|---|---|
+| 2.9 s, seed 15 | A rebalancing move sealed 116 ms into an etcd outage, on an answer from before it. The healthy match froze until etcd returned | Fixed in `dea9cfb`: a match that still plays reads the record just before its seal. A false verdict in the first 500 ms of an outage can still freeze a match |
+| 0.4 to 1.5 s after `stale-spare` | The backup waited 350 ms for a replaying spare that the primary was already replacing, and then sent a snapshot | Fixed in `dea9cfb`: the primary names the host of the replacement. The snapshot remains |
+| 0.3 to 1.7 s after `dead-spare`, a second death or drift | A whole snapshot of 32 to 256 MiB | None; the match has no spare |
+| 0.4 to 1.0 s after `stalled-transfers`, with `--spare pages` | The stall timeout of 350 ms, then a whole snapshot to another host. `small` matches stay below 490 ms, and those of 32 MiB miss 500 ms | None. A shorter timeout for the handshake might save 200 ms, but a busy host would then lose its staged pages. I did not try it |
+| 0.38 to 0.45 s after `replica-stop` | The stall timeout | None; within 500 ms |
+| 0.38 and 0.47 s in a pause storm | The spare's host had returned 315 and 72 ms earlier, and was still replaying 2 s of the heaviest match | None |
+| About 2 s after `player-partition`; the outage after `etcd-outage-takeover` | As designed | None |
+| Up to 0.7 s once, seed 3 | Not found. Two hosts got false verdicts in that second, and the bots ran up to 118 ms late, so probably the machine stalled | None |
+
+`storm --hosts 8 --matches 96 --profile small --shards 1 --duration 75 --rest 60 --control-duration 0` once had a freeze of 1,617 ms with page staging.
+Its longest freeze is now 112 ms with seed 1 and 101 ms with seed 2.
+
+`refuses_signals_beyond_the_limit_but_not_a_retry_or_a_stop` failed under load because a signal that a step had just delivered was in both the queue
+and the history, and counted twice. I found that by reading, and a unit test now covers it (`10edc3f`).
+
+### Two mechanisms separate members that share a rack
+
+Both stay, since each covers a case that the other does not. The primary acts at once, for all its matches and also for pinned ones, but only if its spare is
+in another rack. The rebalancer makes one move at a time and skips pinned matches, but it can copy a match whose three replicas share a rack.
