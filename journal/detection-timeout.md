@@ -40,3 +40,19 @@ others, the one with false takeovers included.
 100 ms stays. 50 ms shortens the median freeze by about 35 ms, and had false takeovers within 9 minutes.
 70 ms had none here and would gain up to 50 ms on `full`, but a 50 ms stall, which must not cause a takeover,
 already makes 75 ms of silence. These runs had no such stalls and no packet loss.
+
+## The limits of the 50 ms default
+
+The default became 50 ms with the replaying spare. These are seeds with a false verdict, of 200, in the simulated network of
+`crates/understudy-core/tests/membership`, with four hosts of which one is disturbed. At 100 ms, none of these had one.
+
+| Disturbance | Up to 40 ms | 45 ms | 50 ms | 60 ms |
+|---|---|---|---|---|
+| A lasting delay on all paths, each way | 0 | 180 | 200 | 200 |
+| An outage of all paths | 0 | 114 | 184 | 200 |
+| A pause | 0 | 45 | 141 | 200 |
+
+Ten minutes among 25 hosts had none with 5% loss and 10 ms of jitter, or with 20 ms of jitter alone.
+
+After a lasting delay of about the timeout, the delayed host also fails a healthy partner: in 16 seeds at 50 ms (delays of 50 to
+80 ms), and in 29 at 100 ms (100 and 120 ms). That is not fixed. Outages and pauses never had this effect.

@@ -13,8 +13,19 @@ use crate::network::{FAILURE_TIMEOUT, Network, PathConditions, Verdict};
 
 const SEED_COUNT: u64 = 20;
 
-/// The timeout, less the age of the last heartbeat, plus the polling delays.
-const PROMPT_DETECTION: RangeInclusive<u64> = 80..=112;
+const DEFAULT_TIMEOUT: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
+const LONG_TIMEOUT: u64 = FAILURE_TIMEOUT.as_millis() as u64;
+const TIMEOUTS: [u64; 2] = [DEFAULT_TIMEOUT, LONG_TIMEOUT];
+
+fn create_cell(timeout: u64, host_count: usize, rack_count: usize, seed: u64) -> Network {
+    let timeouts = vec![Duration::from_millis(timeout); host_count];
+    Network::create_cell_with_timeouts(&timeouts, rack_count, seed)
+}
+
+/// Returns the timeout, less the age of the last heartbeat, plus the polling delays.
+fn get_prompt_delays(timeout: u64) -> RangeInclusive<u64> {
+    timeout * 4 / 5..=timeout * 11 / 10 + 2
+}
 
 fn create_lossy_path(loss_probability: f64) -> PathConditions {
     PathConditions { loss_probability, ..PathConditions::default() }
@@ -37,33 +48,39 @@ fn assert_no_failure(network: &Network) {
 
 #[test]
 fn suspects_and_then_fails_a_dead_host() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(25, 20, seed);
-        network.kill_host(0);
-        network.run_for(300);
-        for observer in 1..25 {
-            assert!((40..=72).contains(&network.find_verdict(observer, 0, Suspected).unwrap()));
-            assert_failed(&network, observer, 0, PROMPT_DETECTION);
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 25, 20, seed);
+            network.kill_host(0);
+            network.run_for(300);
+            for observer in 1..25 {
+                assert!(
+                    (timeout * 2 / 5..=timeout * 7 / 10 + 2)
+                        .contains(&network.find_verdict(observer, 0, Suspected).unwrap())
+                );
+                assert_failed(&network, observer, 0, get_prompt_delays(timeout));
+            }
+            assert_eq!(network.verdicts.len(), 2 * 24, "timeout {timeout}, seed {seed}");
         }
-        assert_eq!(network.verdicts.len(), 2 * 24, "seed {seed}");
     }
 }
 
 #[test]
 fn detects_a_rack_loss_without_extending_the_timeout() {
-    for (host_count, rack_count) in [(40, 20), (24, 2)] {
-        let mut network = Network::create_cell(host_count, rack_count, 1);
-        (0..host_count).step_by(rack_count).for_each(|host| network.kill_host(host));
-        network.run_for(300);
-        for subject in (0..host_count).step_by(rack_count) {
-            assert_failed(&network, 1, subject, PROMPT_DETECTION);
+    for timeout in TIMEOUTS {
+        for (host_count, rack_count) in [(40, 20), (24, 2)] {
+            let mut network = create_cell(timeout, host_count, rack_count, 1);
+            (0..host_count).step_by(rack_count).for_each(|host| network.kill_host(host));
+            network.run_for(300);
+            for subject in (0..host_count).step_by(rack_count) {
+                assert_failed(&network, 1, subject, get_prompt_delays(timeout));
+            }
         }
     }
 }
 
-#[test]
-fn tolerates_ten_minutes_of_five_percent_loss() {
-    let mut network = Network::create_cell(25, 20, 1);
+fn check_ten_minutes_of_loss(timeout: u64) {
+    let mut network = create_cell(timeout, 25, 20, 1);
     let path = PathConditions { jitter_milliseconds: 10, ..create_lossy_path(0.05) };
     (0..25).for_each(|host| network.set_host_paths(host, path));
     network.run_for(600_000);
@@ -72,82 +89,138 @@ fn tolerates_ten_minutes_of_five_percent_loss() {
 }
 
 #[test]
-fn tolerates_stalls_of_fifty_milliseconds() {
-    for seed in 0..SEED_COUNT * 10 {
-        let delayed_path = PathConditions { delay_milliseconds: 50, ..PathConditions::default() };
-        for path in [delayed_path, create_lossy_path(1.0)] {
-            let mut network = Network::create_cell(4, 4, seed);
-            network.set_host_paths(0, path);
-            network.run_for(50);
-            assert_no_failure(&network);
-            if path.delay_milliseconds == 0 {
-                network.set_host_paths(0, PathConditions::default());
-            }
-            network.run_for(500);
-            assert_no_failure(&network);
+fn default_timeout_tolerates_ten_minutes_of_five_percent_loss() {
+    check_ten_minutes_of_loss(DEFAULT_TIMEOUT);
+}
+
+#[test]
+fn long_timeout_tolerates_ten_minutes_of_five_percent_loss() {
+    check_ten_minutes_of_loss(LONG_TIMEOUT);
+}
+
+/// Returns the failures from a delay, an outage and a pause of host 0, each of `milliseconds`.
+fn run_stalls(timeout: u64, milliseconds: u64, seed: u64) -> [Vec<Verdict>; 3] {
+    let delayed_path = PathConditions { delay_milliseconds: milliseconds, ..Default::default() };
+    [Some(delayed_path), Some(create_lossy_path(1.0)), None].map(|path| {
+        let mut network = create_cell(timeout, 4, 4, seed);
+        match path {
+            Some(path) => network.set_host_paths(0, path),
+            None => network.pause_host(0, milliseconds),
         }
-        let mut network = Network::create_cell(4, 4, seed);
-        network.pause_host(0, 50);
+        network.run_for(milliseconds);
+        let mut failures = network.list_failures();
+        if path.is_some_and(|path| path.delay_milliseconds == 0) {
+            network.set_host_paths(0, PathConditions::default());
+        }
         network.run_for(500);
-        assert_no_failure(&network);
+        failures.extend(network.list_failures());
+        failures
+    })
+}
+
+#[test]
+fn tolerates_stalls_well_below_the_timeout() {
+    for (timeout, milliseconds) in [(DEFAULT_TIMEOUT, 40), (LONG_TIMEOUT, 50)] {
+        for seed in 0..SEED_COUNT * 10 {
+            let failures = run_stalls(timeout, milliseconds, seed).concat();
+            assert!(failures.is_empty(), "timeout {timeout}, seed {seed}: {failures:?}");
+        }
+    }
+}
+
+#[test]
+fn stall_above_the_default_timeout_fails_the_stalled_host() {
+    for seed in 0..SEED_COUNT * 10 {
+        let [delay, outage, pause] = run_stalls(DEFAULT_TIMEOUT, 60, seed);
+        // A host whose paths stay delayed by more than the timeout may also fail a partner.
+        assert!(delay.iter().any(|verdict| verdict.subject == 0), "seed {seed}");
+        for failures in [outage, pause] {
+            assert!(!failures.is_empty(), "seed {seed}");
+            assert!(failures.iter().all(|it| it.subject == 0), "seed {seed}: {failures:?}");
+        }
     }
 }
 
 #[test]
 fn paused_host_fails_nobody_and_leaves_the_timeout_unchanged() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(4, 4, seed);
-        for _ in 0..3 {
-            network.pause_host(0, 2000);
-            network.run_for(2500);
-            assert_failed(&network, 1, 0, PROMPT_DETECTION);
-            assert!((2000..2030).contains(&network.find_verdict(1, 0, Alive).unwrap()));
-            assert!(network.verdicts.iter().all(|verdict| verdict.subject == 0), "seed {seed}");
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 4, 4, seed);
+            for _ in 0..3 {
+                network.pause_host(0, 2000);
+                network.run_for(2500);
+                assert_failed(&network, 1, 0, get_prompt_delays(timeout));
+                assert!((2000..2030).contains(&network.find_verdict(1, 0, Alive).unwrap()));
+                assert!(
+                    network.verdicts.iter().all(|verdict| verdict.subject == 0),
+                    "timeout {timeout}, seed {seed}"
+                );
+            }
+            network.kill_host(1);
+            network.run_for(300);
+            assert_failed(&network, 0, 1, get_prompt_delays(timeout));
         }
-        network.kill_host(1);
-        network.run_for(300);
-        assert_failed(&network, 0, 1, PROMPT_DETECTION);
     }
 }
 
 #[test]
 fn pause_of_all_hosts_fails_nobody() {
-    let mut network = Network::create_cell(25, 20, 1);
-    for host in 0..25 {
-        let milliseconds = network.random.u64(2000..2100);
-        network.pause_host(host, milliseconds);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 25, 20, 1);
+        for host in 0..25 {
+            let milliseconds = network.random.u64(2000..2100);
+            network.pause_host(host, milliseconds);
+        }
+        network.run_for(3000);
+        assert_no_failure(&network);
     }
-    network.run_for(3000);
-    assert_no_failure(&network);
 }
 
 #[test]
 fn noise_raises_the_timeout_until_it_decays() {
-    let mut network = Network::create_cell(4, 4, 1);
-    network.pause_host(0, 110);
-    network.run_for(1000);
-    assert!(network.find_verdict(1, 0, Failed).is_some());
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), FAILURE_TIMEOUT * 2);
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(2)), FAILURE_TIMEOUT);
-    network.pause_host(0, 110);
-    network.run_for(90_000);
-    assert_no_failure(&network);
-    assert_eq!(network.detectors[1].get_failure_timeout(AgentId(0)), FAILURE_TIMEOUT);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        network.pause_host(0, timeout * 11 / 10);
+        network.run_for(1000);
+        assert!(network.find_verdict(1, 0, Failed).is_some());
+        assert_eq!(
+            network.detectors[1].get_failure_timeout(AgentId(0)),
+            Duration::from_millis(timeout) * 2
+        );
+        assert_eq!(
+            network.detectors[1].get_failure_timeout(AgentId(2)),
+            Duration::from_millis(timeout)
+        );
+        network.pause_host(0, timeout * 11 / 10);
+        network.run_for(90_000);
+        assert_no_failure(&network);
+        assert_eq!(
+            network.detectors[1].get_failure_timeout(AgentId(0)),
+            Duration::from_millis(timeout)
+        );
+    }
 }
 
 #[test]
 fn both_ends_see_a_one_way_partition() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(4, 4, seed);
-        network.paths[0][1] = create_lossy_path(1.0);
-        network.run_for(2000);
-        assert_failed(&network, 1, 0, PROMPT_DETECTION);
-        assert_failed(&network, 0, 1, 80..=125);
-        assert_eq!(network.verdicts.len(), 4, "seed {seed}");
-        network.paths[0][1] = PathConditions::default();
-        network.run_for(150);
-        assert!(network.find_verdict(0, 1, Alive).and(network.find_verdict(1, 0, Alive)).is_some());
-        assert_eq!(network.detectors[0].get_failure_timeout(AgentId(1)), FAILURE_TIMEOUT);
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 4, 4, seed);
+            network.paths[0][1] = create_lossy_path(1.0);
+            network.run_for(2000);
+            assert_failed(&network, 1, 0, get_prompt_delays(timeout));
+            assert_failed(&network, 0, 1, timeout * 4 / 5..=timeout + 25);
+            assert_eq!(network.verdicts.len(), 4, "timeout {timeout}, seed {seed}");
+            network.paths[0][1] = PathConditions::default();
+            network.run_for(150);
+            assert!(
+                network.find_verdict(0, 1, Alive).and(network.find_verdict(1, 0, Alive)).is_some()
+            );
+            assert_eq!(
+                network.detectors[0].get_failure_timeout(AgentId(1)),
+                Duration::from_millis(timeout)
+            );
+        }
     }
 }
 
@@ -164,45 +237,53 @@ fn run_transfer(network: &mut Network, milliseconds: u64) -> Vec<Verdict> {
 
 #[test]
 fn transfer_data_replaces_the_heartbeats_of_its_sender_at_both_ends() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(4, 4, seed);
-        network.paths[0][1] = create_lossy_path(1.0);
-        let failures = run_transfer(&mut network, 1000);
-        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
-        network.run_for(300);
-        assert_failed(&network, 1, 0, PROMPT_DETECTION);
-        assert_failed(&network, 0, 1, 80..=125);
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 4, 4, seed);
+            network.paths[0][1] = create_lossy_path(1.0);
+            let failures = run_transfer(&mut network, 1000);
+            assert!(failures.is_empty(), "timeout {timeout}, seed {seed}: {failures:?}");
+            network.run_for(300);
+            assert_failed(&network, 1, 0, get_prompt_delays(timeout));
+            assert_failed(&network, 0, 1, timeout * 4 / 5..=timeout + 25);
+        }
     }
 }
 
 #[test]
 fn transfer_does_not_delay_the_detection_of_its_dead_receiver() {
-    let mut network = Network::create_cell(4, 4, 1);
-    run_transfer(&mut network, 500);
-    network.kill_host(1);
-    network.run_for(300);
-    assert_failed(&network, 0, 1, PROMPT_DETECTION);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        run_transfer(&mut network, 500);
+        network.kill_host(1);
+        network.run_for(300);
+        assert_failed(&network, 0, 1, get_prompt_delays(timeout));
+    }
 }
 
 #[test]
 fn late_transfer_data_does_not_end_a_failure() {
-    let mut network = Network::create_cell(4, 4, 1);
-    network.kill_host(0);
-    network.run_for(200);
-    run_transfer(&mut network, 100);
-    assert_eq!(network.detectors[1].get_health(AgentId(0)), Failed);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        network.kill_host(0);
+        network.run_for(200);
+        run_transfer(&mut network, 100);
+        assert_eq!(network.detectors[1].get_health(AgentId(0)), Failed);
+    }
 }
 
 #[test]
 fn isolated_host_reaches_its_verdicts_last() {
-    for (host_count, rack_count) in [(3, 3), (4, 1), (25, 20)] {
-        for seed in 0..SEED_COUNT {
-            let mut network = Network::create_cell(host_count, rack_count, seed);
-            network.set_host_paths(0, create_lossy_path(1.0));
-            network.run_for(1500);
-            for other in 1..host_count {
-                assert_failed(&network, other, 0, PROMPT_DETECTION);
-                assert_failed(&network, 0, other, 880..=950);
+    for timeout in TIMEOUTS {
+        for (host_count, rack_count) in [(3, 3), (4, 1), (25, 20)] {
+            for seed in 0..SEED_COUNT {
+                let mut network = create_cell(timeout, host_count, rack_count, seed);
+                network.set_host_paths(0, create_lossy_path(1.0));
+                network.run_for(1500);
+                for other in 1..host_count {
+                    assert_failed(&network, other, 0, get_prompt_delays(timeout));
+                    assert_failed(&network, 0, other, 800 + timeout * 4 / 5..=850 + timeout);
+                }
             }
         }
     }
@@ -210,95 +291,117 @@ fn isolated_host_reaches_its_verdicts_last() {
 
 #[test]
 fn host_that_loses_two_of_three_partners_reaches_its_verdicts_after_them() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(4, 4, seed);
-        for other in [1, 2] {
-            network.paths[0][other] = create_lossy_path(1.0);
-            network.paths[other][0] = create_lossy_path(1.0);
-        }
-        network.run_for(500);
-        for other in [1, 2] {
-            assert_failed(&network, other, 0, PROMPT_DETECTION);
-            assert_failed(&network, 0, other, 180..=215);
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 4, 4, seed);
+            for other in [1, 2] {
+                network.paths[0][other] = create_lossy_path(1.0);
+                network.paths[other][0] = create_lossy_path(1.0);
+            }
+            network.run_for(500);
+            for other in [1, 2] {
+                assert_failed(&network, other, 0, get_prompt_delays(timeout));
+                assert_failed(&network, 0, other, 100 + timeout * 4 / 5..=115 + timeout);
+            }
         }
     }
 }
 
 #[test]
 fn briefly_isolated_host_fails_nobody() {
-    for seed in 0..SEED_COUNT {
-        let mut network = Network::create_cell(25, 20, seed);
-        network.set_host_paths(0, create_lossy_path(1.0));
-        network.run_for(500);
-        network.set_host_paths(0, PathConditions::default());
-        network.run_for(1000);
-        assert_no_failure(&network);
+    for timeout in TIMEOUTS {
+        for seed in 0..SEED_COUNT {
+            let mut network = create_cell(timeout, 25, 20, seed);
+            network.set_host_paths(0, create_lossy_path(1.0));
+            network.run_for(500);
+            network.set_host_paths(0, PathConditions::default());
+            network.run_for(1000);
+            assert_no_failure(&network);
+        }
     }
 }
 
 #[test]
 fn detects_two_simultaneous_failures_within_a_second() {
-    for (host_count, range) in [(3, 880..=950), (4, 180..=215), (25, 180..=215)] {
-        let mut network = Network::create_cell(host_count, host_count, 1);
-        network.kill_host(0);
-        network.kill_host(1);
-        network.run_for(1000);
-        assert_failed(&network, 2, 0, range.clone());
-        assert_failed(&network, 2, 1, range);
+    for timeout in TIMEOUTS {
+        for (host_count, range) in [
+            (3, 800 + timeout * 4 / 5..=850 + timeout),
+            (4, 100 + timeout * 4 / 5..=115 + timeout),
+            (25, 100 + timeout * 4 / 5..=115 + timeout),
+        ] {
+            let mut network = create_cell(timeout, host_count, host_count, 1);
+            network.kill_host(0);
+            network.kill_host(1);
+            network.run_for(1000);
+            assert_failed(&network, 2, 0, range.clone());
+            assert_failed(&network, 2, 1, range);
+        }
     }
 }
 
 #[test]
 fn earlier_failure_does_not_delay_the_next_detection() {
-    let mut network = Network::create_cell(4, 4, 1);
-    for subject in 0..3 {
-        network.kill_host(subject);
-        network.run_for(200);
-        assert_failed(&network, 3, subject, PROMPT_DETECTION);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        for subject in 0..3 {
+            network.kill_host(subject);
+            network.run_for(200);
+            assert_failed(&network, 3, subject, get_prompt_delays(timeout));
+        }
     }
 }
 
 #[test]
 fn lossy_host_evicts_no_healthy_host() {
-    for (host_count, rack_count) in [(4, 4), (25, 20)] {
-        for loss_probability in [0.1, 0.2, 0.3, 0.5, 0.7] {
-            let mut network = Network::create_cell(host_count, rack_count, 1);
-            network.set_host_paths(0, create_lossy_path(loss_probability));
-            network.run_for(60_000);
-            let failures = network.list_failures();
-            println!("{host_count} hosts, loss {loss_probability}: {} failures", failures.len());
-            let eviction = failures.iter().find(|verdict| verdict.subject != 0);
-            assert!(
-                eviction.is_none(),
-                "{host_count} hosts, loss {loss_probability}: {eviction:?}"
-            );
+    for timeout in TIMEOUTS {
+        for (host_count, rack_count) in [(4, 4), (25, 20)] {
+            for loss_probability in [0.1, 0.2, 0.3, 0.5, 0.7] {
+                let mut network = create_cell(timeout, host_count, rack_count, 1);
+                network.set_host_paths(0, create_lossy_path(loss_probability));
+                network.run_for(60_000);
+                let failures = network.list_failures();
+                println!(
+                    "{host_count} hosts, loss {loss_probability}: {} failures",
+                    failures.len()
+                );
+                let eviction = failures.iter().find(|verdict| verdict.subject != 0);
+                assert!(
+                    eviction.is_none(),
+                    "{host_count} hosts, loss {loss_probability}: {eviction:?}"
+                );
+            }
         }
     }
 }
 
 #[test]
 fn restart_fails_the_previous_agent_at_once() {
-    let mut network = Network::create_cell(4, 4, 1);
-    let mut record = network.records[0].clone();
-    record.identity.agent = AgentId(99);
-    network.detectors[0] = Detector::new(network.get_time(), record, FAILURE_TIMEOUT);
-    let now = network.get_time();
-    network.detectors[0].watch_host(now, &network.records[0].identity);
-    network.run_for(1000);
-    (0..4).for_each(|observer| assert_failed(&network, observer, 0, 0..=32));
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        let mut record = network.records[0].clone();
+        record.identity.agent = AgentId(99);
+        network.detectors[0] =
+            Detector::new(network.get_time(), record, Duration::from_millis(timeout));
+        let now = network.get_time();
+        network.detectors[0].watch_host(now, &network.records[0].identity);
+        network.run_for(1000);
+        (0..4).for_each(|observer| assert_failed(&network, observer, 0, 0..=32));
+    }
 }
 
 #[test]
 fn heartbeat_that_is_replayed_to_a_third_host_fails_nobody() {
-    let mut network = Network::create_cell(4, 4, 1);
-    let now = network.get_time() + Duration::from_millis(20);
-    let mut heartbeats = Vec::new();
-    network.detectors[0].handle_timeout(now, |_, heartbeat| heartbeats.push(heartbeat));
-    let heartbeat = heartbeats.into_iter().find(|heartbeat| heartbeat.receiver == AgentId(1));
-    network.run_for(20);
-    network.detectors[2].handle_heartbeat(now, AgentId(0), heartbeat.unwrap());
-    network.run_for(1000);
-    assert!(network.verdicts.is_empty(), "{:?}", network.verdicts);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        let now = network.get_time() + Duration::from_millis(20);
+        let mut heartbeats = Vec::new();
+        network.detectors[0].handle_timeout(now, |_, heartbeat| heartbeats.push(heartbeat));
+        let heartbeat = heartbeats.into_iter().find(|heartbeat| heartbeat.receiver == AgentId(1));
+        network.run_for(20);
+        network.detectors[2].handle_heartbeat(now, AgentId(0), heartbeat.unwrap());
+        network.run_for(1000);
+        assert!(network.verdicts.is_empty(), "{:?}", network.verdicts);
+    }
 }
 
 #[test]
@@ -324,13 +427,15 @@ fn answers_a_watcher_until_it_stops_watching() {
 
 #[test]
 fn avoids_a_flapping_host_for_longer_each_time() {
-    let mut network = Network::create_cell(4, 4, 1);
-    for avoidance in [2000, 4000, 8000] {
-        network.pause_host(0, 1000);
-        network.run_for(1000 + avoidance - 100);
-        assert!(network.detectors[1].list_reports().next().unwrap().1.is_unstable);
-        network.run_for(200);
-        assert!(!network.detectors[1].list_reports().next().unwrap().1.is_unstable);
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        for avoidance in [2000, 4000, 8000] {
+            network.pause_host(0, 1000);
+            network.run_for(1000 + avoidance - 100);
+            assert!(network.detectors[1].list_reports().next().unwrap().1.is_unstable);
+            network.run_for(200);
+            assert!(!network.detectors[1].list_reports().next().unwrap().1.is_unstable);
+        }
     }
 }
 
@@ -372,24 +477,4 @@ fn hosts_with_different_timeouts_do_not_suspect_each_other() {
     network.run_for(200);
     let failed_at = network.find_verdict(0, 3, Failed).unwrap();
     assert!(failed_at <= 110, "failed after {failed_at} ms");
-}
-
-fn create_default_cell(seed: u64) -> Network {
-    Network::create_cell_with_timeouts(&[DEFAULT_FAILURE_TIMEOUT; 25], 20, seed)
-}
-
-#[test]
-fn default_timeout_suspects_and_fails_a_dead_host_in_the_same_proportions() {
-    let timeout = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64;
-    for seed in 0..SEED_COUNT {
-        let mut network = create_default_cell(seed);
-        network.kill_host(0);
-        network.run_for(300);
-        for observer in 1..25 {
-            let suspected_after = network.find_verdict(observer, 0, Suspected).unwrap();
-            assert!((timeout * 2 / 5..=timeout * 3 / 5 + 10).contains(&suspected_after));
-            assert_failed(&network, observer, 0, timeout * 4 / 5..=timeout + 10);
-        }
-        assert_eq!(network.verdicts.len(), 2 * 24, "seed {seed}");
-    }
 }

@@ -73,11 +73,6 @@ impl Network {
         }
     }
 
-    /// Creates one cell, and runs it for about a second.
-    pub fn create_cell(host_count: usize, rack_count: usize, seed: u64) -> Self {
-        Self::create_cell_with_timeouts(&vec![FAILURE_TIMEOUT; host_count], rack_count, seed)
-    }
-
     /// Creates one cell with a host for each of `failure_timeouts`, and runs it for about a second.
     pub fn create_cell_with_timeouts(
         failure_timeouts: &[Duration],
