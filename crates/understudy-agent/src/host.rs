@@ -13,6 +13,7 @@ use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
 
+use crate::claim_collector::ClaimCollector;
 use crate::gateways::GatewayDirectory;
 use crate::load::LoadTracker;
 use crate::match_store::MatchStore;
@@ -32,6 +33,7 @@ pub(crate) struct Host {
     pub failure_timeout: Duration,
     pub runtime: tokio::runtime::Handle,
     pub arbiter: Arbiter,
+    pub claims: ClaimCollector,
     pub membership: Membership,
     pub metrics: Arc<Metrics>,
     pub links: LinkPool,

@@ -1,6 +1,7 @@
 //! The per-host agent of Understudy.
 
 mod api;
+mod claim_collector;
 mod clock;
 mod disk;
 mod gateways;

@@ -83,6 +83,8 @@ pub enum ControlRequest {
     ReadPages(Vec<Range<u64>>),
     /// Sends the files that the program wrote. The final reply is [`Reply::Done`].
     ExportFiles,
+    /// Counts the pages that a snapshot would have to hash. The final reply is [`Reply::PageCount`].
+    CountWrittenPages,
 }
 
 /// A message from the process.
@@ -117,6 +119,8 @@ pub enum Reply {
     Done,
     /// Final: the request failed for this reason, and the process accepts further requests.
     Failed(String),
+    /// Final: a number of pages.
+    PageCount(u64),
 }
 
 /// Returns the total length of `ranges`, or `u64::MAX` if that overflows.

@@ -34,6 +34,7 @@ pub use host_files::HostFiles;
 pub use launcher::{Launcher, MatchProcess};
 pub use progress::Progress;
 pub use runtime_executable::{RuntimeExecutable, RuntimeTable};
+pub use scheduling::use_idle_priority;
 pub use snapshot::{Snapshot, StagingPass};
 pub use snapshot_port::SnapshotPort;
 pub use step_channel::StepChannel;

@@ -18,6 +18,13 @@ pub(crate) fn lower_priority(process_id: Pid) {
         .and_then(|nice| setpriority_process(Some(process_id), nice + NICE_INCREMENT));
 }
 
+/// Gives this thread only CPU time that no other thread wants. A host that forbids this only loses the optimisation.
+pub fn use_idle_priority() {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `parameters`.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
+}
+
 /// Gives all later children of this thread the same addresses, so that they share the state of the
 /// branch predictors. The addresses of a program are fixed anyway, and it can read the whole runtime.
 /// A host that forbids this only loses the optimisation.

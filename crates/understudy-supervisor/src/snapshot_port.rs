@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
-    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, Reply, count_pages,
-    read_message, read_payload, write_message,
+    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply,
+    count_pages, read_message, read_payload, write_message,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
@@ -137,6 +137,16 @@ impl SnapshotPort {
     /// Returns the private memory of the process, or 0 if it has ended.
     pub fn read_private_bytes(&self) -> u64 {
         read_private_bytes(self.child.get_raw_id()).unwrap_or(0) as u64
+    }
+
+    /// Returns the bytes of the pages that were written since a pass last found them unchanged. A
+    /// snapshot hashes all of them, and copies at most those.
+    pub fn count_written_bytes(&self) -> Result<u64, SnapshotError> {
+        let request = ControlRequest::CountWrittenPages;
+        exchange_messages(&mut self.lock_control(), &request, &[], |reply, _| match reply {
+            Reply::PageCount(count) => Ok(Some(count.saturating_mul(PAGE_BYTES as u64))),
+            _ => Err(create_unexpected_reply_error()),
+        })
     }
 
     /// Starts an inconsistent copy of the pages that differ from `manifest`, while steps go on.

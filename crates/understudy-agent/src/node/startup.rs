@@ -17,6 +17,7 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibility_class};
 
 use super::Node;
+use crate::claim_collector::ClaimCollector;
 use crate::disk::monitor_directory;
 use crate::heap::run_heap_trimming;
 use crate::host::Host;
@@ -132,6 +133,7 @@ impl Node {
             drain_timeout: config.limits.get_drain_timeout(),
             runtime: tokio::runtime::Handle::current(),
             arbiter: arbiter.clone(),
+            claims: ClaimCollector::start_collector(),
             checker: HostChecker::new(state_directory.clone(), membership.clone()),
             membership,
             metrics,

@@ -57,8 +57,8 @@ impl Slot {
                     .spawn_operation(async move { host.read_match_record(&descriptor).await });
             }
             Action::SwapRecord { expected, record } => {
-                return_path.spawn_operation(async move {
-                    host.swap_match_record(expected, &record).await
+                return_path.host.clone().claims.send_claim(async move {
+                    return_path.send_event(host.swap_match_record(expected, &record).await).await
                 });
             }
             Action::ResolveFile { program, request } => {
@@ -130,13 +130,13 @@ impl Slot {
         return_path: ReturnPath,
         request: TransferRequest,
     ) -> Option<TransferTask> {
-        let source = Source {
+        let source = Arc::new(Source {
             host: return_path.host.clone(),
             descriptor: self.replica.get_descriptor().clone(),
             epoch: self.replica.get_epoch(),
             snapshots: self.get_snapshot_port()?,
             memory_limit_bytes: self.replica.get_program().memory_limit_bytes,
-        };
+        });
         let (order, order_receiver) = oneshot::channel();
         let (replica, progress_path) = (request.replica, return_path.clone());
         let task = return_path.spawn_operation(async move {
@@ -148,7 +148,7 @@ impl Slot {
                 Ok(byte_count) => TransferProgress::Delivered { byte_count },
                 Err(Ok(refusal)) => TransferProgress::Refused(refusal),
                 Err(Err(error)) => {
-                    let (name, target) = (source.descriptor.name, request.target.name);
+                    let (name, target) = (&source.descriptor.name, request.target.name);
                     tracing::warn!(name, target, kind = ?request.kind, "transfer failed: {error:#}");
                     TransferProgress::Failed
                 }

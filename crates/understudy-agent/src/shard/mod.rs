@@ -3,6 +3,7 @@
 
 mod actions;
 mod arbitration;
+mod cost_meter;
 mod deferred_packets;
 mod environment;
 mod mailbox;

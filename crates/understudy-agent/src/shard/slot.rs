@@ -16,10 +16,12 @@ use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 
+use super::cost_meter::CostMeter;
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::step_batches::BatchRole;
 use super::tick_groups::{GroupMembership, TickGroups};
+use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
 use crate::gateways::GatewaySearch;
 use crate::host::Host;
@@ -58,6 +60,8 @@ pub(crate) struct Slot {
     removal_waiters: Vec<oneshot::Sender<()>>,
     start_reply: Option<StartReply>,
     gateway_search: GatewaySearch,
+    expected_claim: Option<ExpectedClaim>,
+    cost_meter: CostMeter,
     queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; WATCHED_HOST_COUNT],
     pub(super) files: Option<Arc<MatchFiles>>,
@@ -91,6 +95,8 @@ impl Slot {
             removal_waiters: Vec::new(),
             start_reply,
             gateway_search: GatewaySearch::default(),
+            expected_claim: None,
+            cost_meter: CostMeter::default(),
             queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
             files: None,
@@ -235,6 +241,9 @@ impl Slot {
             self.is_output_deferred = true;
             self.batch_role = BatchRole::Waiting;
         }
+        if let Some(hosted) = self.hosted.as_ref().filter(|_| self.replica.chooses_spare_mode()) {
+            self.cost_meter.measure_costs(now, host, &mut self.replica, &hosted.process);
+        }
         self.deferred_packets.is_enabled =
             deadline.is_some_and(|deadline| self.replica.can_defer_packets(now, deadline));
         deadline
@@ -292,6 +301,10 @@ impl Slot {
         self.gateway_search.follow_replica(host, &self.replica);
         for action in actions.drain(..) {
             self.perform_action(host, action);
+        }
+        if self.replica.is_preparing_claim() != self.expected_claim.is_some() {
+            self.expected_claim =
+                self.replica.is_preparing_claim().then(|| host.claims.expect_claim());
         }
         if self.start_reply.is_some()
             && self.replica.has_listened()

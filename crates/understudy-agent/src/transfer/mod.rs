@@ -3,6 +3,8 @@
 
 mod artifacts;
 mod content;
+mod idle_threads;
+mod local_copy;
 mod messages;
 mod pacer;
 mod receiver;

@@ -8,11 +8,13 @@ use anyhow::{Context, ensure};
 use understudy_core::replica::{ArtifactKind, Replica, TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_core::transfer::{IncomingTransfer, Refusal, check_replicas};
 use understudy_network::link::{Link, LinkListener};
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
 use super::content::{accept_contents, send_content};
+use super::idle_threads::run_at_idle_priority;
 use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
 use super::runtime::{RuntimeSource, send_runtime};
 use crate::clock::read_host_time;
@@ -39,12 +41,12 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         match request {
             Request::Transfer { transfer, descriptor, memory_limit_bytes, runtime } => {
-                let receiver = Receiver { host: &host, link: &mut link, transfer, descriptor };
-                if let Err(error) = receiver.receive_transfer(&runtime, memory_limit_bytes).await {
-                    tracing::debug!(peer = %link.get_peer_agent(), "incoming transfer failed: {error:#}");
-                    let _ = link.send_message(&Reply::<()>::Err(format!("{error:#}"))).await;
+                let receiver = Receiver { host: host.clone(), link, transfer, descriptor };
+                let Some(idle_link) = receiver.serve_transfer(&runtime, memory_limit_bytes).await
+                else {
                     return;
-                }
+                };
+                link = idle_link;
             }
             Request::FetchRuntime(hash) => {
                 if let Err(error) = send_runtime(&host, &mut link, hash).await {
@@ -110,29 +112,58 @@ async fn acquire_process(
     host.spares.acquire_process(transfer, memory_limit_bytes)
 }
 
-struct Receiver<'a> {
-    host: &'a Arc<Host>,
-    link: &'a mut Link,
+struct Receiver {
+    host: Arc<Host>,
+    link: Link,
     transfer: IncomingTransfer,
     descriptor: MatchDescriptor,
 }
 
-impl Receiver<'_> {
-    async fn receive_transfer(
+impl Receiver {
+    /// Returns the link if it can carry another exchange.
+    async fn serve_transfer(
         mut self,
         runtime: &RuntimeSource,
         memory_limit_bytes: u64,
-    ) -> anyhow::Result<()> {
-        let (host, kind, match_id) = (self.host, self.transfer.kind, self.descriptor.id);
-        let acquisition =
-            acquire_process(host, self.transfer, &self.descriptor, runtime, memory_limit_bytes);
-        let mut spare = match run_with_keepalives(self.link, acquisition).await {
+    ) -> Option<Link> {
+        let acquisition = acquire_process(
+            &self.host,
+            self.transfer,
+            &self.descriptor,
+            runtime,
+            memory_limit_bytes,
+        );
+        let spare = match run_with_keepalives(&mut self.link, acquisition)
+            .await
+            .map_err(anyhow::Error::downcast)
+        {
             Ok(spare) => spare,
-            Err(error) => {
-                let admission = Err::<(), Refusal>(error.downcast()?);
-                return Ok(self.link.send_message(&Reply::Ok(admission)).await?);
+            Err(Ok(refusal)) => {
+                self.link.send_message(&Reply::Ok(Err::<(), Refusal>(refusal))).await.ok()?;
+                return Some(self.link);
             }
+            Err(Err(error)) => return self.finish_exchange(Err(error)).await,
         };
+        // The start of a match waits for its first spare.
+        let can_wait = self.transfer.kind.is_queued() && self.transfer.epoch > Epoch(1);
+        let work = async move {
+            let result = self.receive_items(spare).await;
+            Ok(self.finish_exchange(result).await)
+        };
+        if can_wait { run_at_idle_priority(work).await } else { work.await }.ok()?
+    }
+
+    async fn finish_exchange(mut self, result: anyhow::Result<()>) -> Option<Link> {
+        let reply: Reply<()> = result.map_err(|error| format!("{error:#}"));
+        if let Err(reason) = &reply {
+            tracing::debug!(peer = %self.link.get_peer_agent(), "incoming transfer failed: {reason}");
+        }
+        self.link.send_message(&reply).await.ok()?;
+        reply.ok().map(|()| self.link)
+    }
+
+    async fn receive_items(&mut self, mut spare: SpareWriter) -> anyhow::Result<()> {
+        let (host, kind, match_id) = (&self.host.clone(), self.transfer.kind, self.descriptor.id);
         self.link.send_message(&Reply::Ok(Ok::<(), Refusal>(()))).await?;
         loop {
             spare.record_progress();
@@ -140,8 +171,10 @@ impl Receiver<'_> {
                 Item::QueryInventory(offer) => {
                     spare.retain_contents(offer.contents.clone());
                     let is_urgent = kind == TransferKind::Foreground;
-                    accept_contents(host, self.link, offer, is_urgent, || spare.record_progress())
-                        .await?;
+                    accept_contents(host, &mut self.link, offer, is_urgent, || {
+                        spare.record_progress()
+                    })
+                    .await?;
                     let artifact_lengths = read_artifact_lengths(&host.store, match_id).await;
                     self.link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;
                 }
@@ -157,7 +190,7 @@ impl Receiver<'_> {
                 }
                 Item::QueryManifest => {
                     let call = spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::begin_load);
-                    let manifest = run_with_keepalives(self.link, call).await?;
+                    let manifest = run_with_keepalives(&mut self.link, call).await?;
                     self.link.send_message(&Reply::Ok(manifest.len())).await?;
                     for frame in manifest.chunks(FILE_FRAME_BYTES) {
                         self.link.send_frame(frame).await?;
@@ -177,8 +210,7 @@ impl Receiver<'_> {
                 }
             }
         }
-        drop(spare);
-        Ok(self.link.send_message(&Reply::Ok(())).await?)
+        Ok(())
     }
 
     async fn receive_frame(&mut self) -> anyhow::Result<ChunkBuffer> {
@@ -215,7 +247,7 @@ impl Receiver<'_> {
                 .map(Box::new)
         });
         let (step, replica) =
-            run_with_keepalives(self.link, async { tokio::try_join!(verification, decoding) })
+            run_with_keepalives(&mut self.link, async { tokio::try_join!(verification, decoding) })
                 .await?;
         let state_step = replica.get_executed_step();
         ensure!(

@@ -1,6 +1,7 @@
 //! The sending end of a transfer.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +17,12 @@ use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
-use understudy_supervisor::{ChunkBuffer, Snapshot, SnapshotPort};
+use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::content::{ContentOffer, wait_for_contents};
+use super::idle_threads::run_at_idle_priority;
+use super::local_copy::LocalCopy;
 use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
 use super::pacer::StagingPacer;
 use super::runtime::RuntimeSource;
@@ -46,8 +49,8 @@ pub(crate) struct SnapshotOrder {
     pub prerequisites: Prerequisites,
 }
 
-struct Transfer<'a> {
-    source: &'a Source,
+struct Transfer {
+    source: Arc<Source>,
     kind: TransferKind,
     link: Link,
     /// The number of contents and the lengths of the artifacts that the target is known to hold.
@@ -58,7 +61,7 @@ struct Transfer<'a> {
 
 /// Carries out `request`, and returns the bytes of its snapshot or pass. The error may be a [`Refusal`].
 pub(crate) async fn send_transfer(
-    source: &Source,
+    source: &Arc<Source>,
     request: &TransferRequest,
     order: oneshot::Receiver<SnapshotOrder>,
     report_progress: impl AsyncFn(TransferProgress),
@@ -71,7 +74,7 @@ pub(crate) async fn send_transfer(
         let link = source.host.links.open_link(&request.target, priority).await?;
         let monitor = link.create_monitor()?;
         let transfer = Transfer {
-            source,
+            source: source.clone(),
             kind: request.kind,
             link,
             content_count: 0,
@@ -107,6 +110,20 @@ async fn watch_path<T>(
     }
 }
 
+/// Runs local `work`, during which the link is idle, and reports that the transfer advances.
+async fn report_while<T>(
+    work: impl Future<Output = T>,
+    report_progress: &impl AsyncFn(TransferProgress),
+) -> T {
+    let mut work = pin!(work);
+    loop {
+        match tokio::time::timeout(TRANSFER_PROGRESS_INTERVAL, &mut work).await {
+            Ok(value) => return value,
+            Err(_) => report_progress(TransferProgress::Advanced).await,
+        }
+    }
+}
+
 pub(crate) async fn drop_pages(
     host: &Host,
     target: &HostIdentity,
@@ -119,7 +136,7 @@ pub(crate) async fn drop_pages(
     Ok(())
 }
 
-impl Transfer<'_> {
+impl Transfer {
     async fn run_transfer(
         mut self,
         request: &TransferRequest,
@@ -137,26 +154,42 @@ impl Transfer<'_> {
         let mut manifest = self.receive_manifest().await?;
         self.send_artifacts(&request.prerequisites).await?;
         if self.kind.is_queued() {
-            self.send_staging_pass(&manifest).await?;
+            let (is_new_match, manifest) =
+                (self.source.epoch == Epoch(1), std::mem::take(&mut manifest));
+            let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
+            // The start of a match waits for its first spare.
+            self = if is_new_match { pass.await? } else { run_at_idle_priority(pass).await? };
         }
         if self.kind == TransferKind::Staging {
             self.link.send_message(&Item::EndPass).await?;
             return self.finish_transfer().await;
         }
+        let mut local_copy = None;
         if self.kind == TransferKind::Background {
             self.link.send_message(&Item::QueryManifest).await?;
             manifest = self.receive_manifest().await?;
+            let preparation = LocalCopy::prepare_copy(&self.source, &request.prerequisites);
+            local_copy = report_while(preparation, report_progress).await?;
         }
         report_progress(TransferProgress::TargetReady).await;
 
         // The sender of an order is dropped only together with this task.
         let Ok(order) = order.await else { return pending().await };
-        let snapshots = self.source.snapshots.clone();
+        let mut snapshots = self.source.snapshots.clone();
+        if let Some(copy) = &mut local_copy {
+            copy.copy_snapshot(&self.source, order.step, &order.prerequisites).await?;
+            report_progress(TransferProgress::SnapshotRead).await;
+            snapshots = copy.finish_copy().await?;
+        }
         let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
         let step = snapshot.get_step();
         ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
         report_progress(TransferProgress::SnapshotListed).await;
-        self.send_snapshot(snapshot, &order.prerequisites, report_progress).await?;
+        // Unless the match plays, its output is held, so the process may as well wait for the link.
+        let should_buffer_pages = self.kind.is_queued() && local_copy.is_none();
+        let reader = SnapshotReader::new(snapshot, should_buffer_pages, report_progress);
+        self.send_snapshot(reader, &order.prerequisites).await?;
+        drop(local_copy);
         self.link.send_message(&Item::EndSnapshot { state_bytes: order.state.len() }).await?;
         for frame in order.state.chunks(FILE_FRAME_BYTES) {
             self.link.send_frame(frame).await?;
@@ -169,7 +202,7 @@ impl Transfer<'_> {
         &mut self,
         request: &TransferRequest,
     ) -> anyhow::Result<Result<(), Refusal>> {
-        let Source { host, descriptor, epoch, snapshots, memory_limit_bytes } = self.source;
+        let Source { host, descriptor, epoch, snapshots, memory_limit_bytes } = &*self.source;
         let TransferRequest { replica: id, kind, replaced, .. } = *request;
         self.link
             .send_message(&Request::Transfer {
@@ -222,7 +255,8 @@ impl Transfer<'_> {
 
     /// Sends what the local disk has of the committed bytes that the target lacks.
     async fn send_artifacts(&mut self, prerequisites: &Prerequisites) -> anyhow::Result<()> {
-        let store = &self.source.host.store;
+        let source = self.source.clone();
+        let store = &source.host.store;
         for (index, kind) in ArtifactKind::ALL.into_iter().enumerate() {
             let path = store.get_artifact_path(self.source.descriptor.id, kind);
             let mut range = self.artifact_lengths[index]..prerequisites.artifact_lengths[index];
@@ -245,17 +279,14 @@ impl Transfer<'_> {
     /// Sends the `prerequisites` that are new, and the chunks of `snapshot`.
     async fn send_snapshot(
         &mut self,
-        snapshot: Snapshot,
+        mut reader: SnapshotReader<'_, impl AsyncFn(TransferProgress)>,
         prerequisites: &Prerequisites,
-        report_progress: &impl AsyncFn(TransferProgress),
     ) -> anyhow::Result<()> {
-        // Unless the match plays, its output is held, so the process may as well wait for the link.
-        let mut reader = SnapshotReader::new(snapshot, self.kind.is_queued(), report_progress);
         reader.wait_for_link(self.send_new_prerequisites(prerequisites)).await?;
         self.byte_count = 0;
         while let Some(chunk) = reader.read_chunk().await? {
             reader.wait_for_link(self.send_chunk(chunk)).await?;
-            if reader.is_process_released() || !self.kind.is_queued() {
+            if !reader.is_delaying_play() {
                 self.source.host.scheduler.yield_after_chunk(self.kind).await;
             }
             reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;

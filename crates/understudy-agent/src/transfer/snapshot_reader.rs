@@ -59,8 +59,9 @@ impl<'a, F: AsyncFn(TransferProgress)> SnapshotReader<'a, F> {
         tokio::try_join!(operation, copy_pages).map(drop)
     }
 
-    pub fn is_process_released(&self) -> bool {
-        self.report_progress.is_none()
+    /// Returns whether a match that plays is suspended until more pages have been read.
+    pub fn is_delaying_play(&self) -> bool {
+        self.should_buffer_pages && self.report_progress.is_some()
     }
 
     async fn release_process(&mut self) {

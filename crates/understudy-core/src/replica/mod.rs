@@ -29,6 +29,7 @@ mod role;
 mod sequencer;
 mod signals;
 mod spare;
+mod spare_choice;
 mod standby;
 mod tick_phase;
 mod timeouts;
@@ -69,6 +70,7 @@ use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
 pub use self::signals::{MAX_SIGNAL_COUNT, SIGNAL_RETENTION, SignalCommand, SignalState};
 use self::spare::{MAX_SPARE_COUNT, SpareSet};
+use self::spare_choice::SpareChoice;
 pub use self::tick_phase::TickPhase;
 pub(crate) use self::timeouts::MAX_REFRESH_INTERVAL;
 pub use self::timeouts::TRANSFER_PROGRESS_INTERVAL;
@@ -155,8 +157,7 @@ pub struct Replica {
     /// Empty on a backup whose stage is stable, and on a spare.
     spares: SpareSet,
     provisioning: Provisioning,
-    /// Whether replay costs more than page staging would, for `SpareMode::Auto`.
-    prefers_pages: bool,
+    spare_choice: SpareChoice,
     initial_backup_host: Option<String>,
     migration_request: Option<MigrationRequest>,
     migration_plan: Option<MigrationPlan>,
@@ -273,7 +274,7 @@ impl Replica {
             arbiter: ArbiterAccess::default(),
             spares: SpareSet::default(),
             provisioning: Provisioning::default(),
-            prefers_pages: false,
+            spare_choice: SpareChoice::default(),
             initial_backup_host: None,
             migration_request: None,
             migration_plan: None,
@@ -358,6 +359,9 @@ impl Replica {
             }
             ReplicaEvent::Transfer(replica, progress) => {
                 self.handle_transfer_progress(now, replica, progress)
+            }
+            ReplicaEvent::WrittenBytes(byte_count) => {
+                self.spare_choice.record_written_bytes(byte_count)
             }
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
             ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
@@ -522,11 +526,6 @@ impl Replica {
         (is_ready || self.provisioning.is_unplaceable)
             && state.is_configuration_acknowledged()
             && !self.can_separate_racks()
-    }
-
-    /// Returns whether this member acknowledges and commits nothing more in its epoch.
-    pub fn has_sealed_epoch(&self) -> bool {
-        self.stage.is_sealed()
     }
 
     /// Returns the spare that this member would use in a failover.

@@ -51,8 +51,19 @@ impl Replica {
             || match self.execution.facts.spare_mode {
                 SpareMode::Replay => true,
                 SpareMode::Pages => false,
-                SpareMode::Auto => !self.prefers_pages,
+                SpareMode::Auto => !self.spare_choice.prefers_pages,
             }
+    }
+
+    /// Returns whether this primary chooses what its spare holds, so that a driver should measure its costs.
+    pub fn chooses_spare_mode(&self) -> bool {
+        matches!(self.role, RoleState::Primary(_)) && self.execution.facts.spare_mode.is_auto()
+    }
+
+    /// Records the share of a core that the process has lately used. Returns whether the driver should
+    /// then count its written pages, for `ReplicaEvent::WrittenBytes`.
+    pub fn record_core_share(&mut self, core_share: f32) -> bool {
+        self.spare_choice.record_core_share(core_share)
     }
 
     pub(super) fn create_placement_request(

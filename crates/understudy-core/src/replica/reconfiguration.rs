@@ -103,6 +103,14 @@ fn count_microseconds(duration: Duration) -> u64 {
 }
 
 impl Replica {
+    /// Returns whether a claim for a repair will probably follow within a few round trips.
+    pub fn is_preparing_claim(&self) -> bool {
+        matches!(self.stage, Stage::CatchingUp(_) | Stage::Sealed { .. })
+            && self.role.get_peer().is_some()
+            && self.stage.is_repairing()
+            && self.spares.spares.iter().any(|spare| spare.is_replaying() && spare.is_responsive())
+    }
+
     /// Keeps the spare of a member, and takes a reconfiguration as far as the current state allows.
     pub(super) fn advance_reconfiguration<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
         // A sent claim never changes. Only its outcome ends the reconfiguration.

@@ -156,6 +156,9 @@ impl Replica {
                 source::send_pages(stream, self.mode.get_process()?, &pages)?;
                 Ok(Reply::Done)
             }
+            ControlRequest::CountWrittenPages => index
+                .count_written_pages(&list_regions(self.mode.get_process()?))
+                .map(Reply::PageCount),
             ControlRequest::ExportFiles => {
                 export::send_written_files(stream, self.mode.get_process()?, content)?;
                 Ok(Reply::Done)

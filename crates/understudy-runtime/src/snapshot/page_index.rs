@@ -83,6 +83,21 @@ impl PageIndex {
         block.is_some_and(|entries| entries[(page % BLOCK_PAGES) as usize] != 0)
     }
 
+    /// Returns the number of resident private pages that a visit would read. It reads none itself.
+    pub fn count_written_pages(&self, regions: &[Region]) -> io::Result<u64> {
+        let mut page_count = 0;
+        for (region, mut remainder) in iterate_overlaps(regions, ALL_PAGES) {
+            while !remainder.is_empty() {
+                let runs = self
+                    .tracker
+                    .scan_pages(&mut remainder, region.backing != Backing::Anonymous)?;
+                let written_runs = runs.iter().filter(|run| !run.is_clean());
+                page_count += written_runs.map(|run| run.pages.end - run.pages.start).sum::<u64>();
+            }
+        }
+        Ok(page_count)
+    }
+
     /// Passes each resident private page within `pages` to `visitor`, in ascending order, until it
     /// breaks. Returns the end of the range that was visited.
     pub fn visit_pages(

@@ -1,0 +1,41 @@
+//! Threads that get only the CPU time which no match needs. After a failure many spares are copied at
+//! once, and at normal priority that delays the ticks of all matches on the hosts involved.
+
+use std::io;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Work that takes longer continues at normal priority, so that a saturated host still gets its spares.
+const MAX_IDLE_PRIORITY_TIME: Duration = Duration::from_secs(3);
+
+/// One for each transfer that a host sends at once. Those that it receives share them.
+const THREAD_COUNT: usize = 3;
+
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread()
+        .worker_threads(THREAD_COUNT)
+        .thread_name("agent-copy")
+        .on_thread_start(understudy_supervisor::use_idle_priority)
+        .enable_all()
+        .build()
+});
+
+/// Runs `work` at idle priority. It must take no lock that a shard or the heartbeats need for long.
+pub(super) async fn run_at_idle_priority<T: Send + 'static>(
+    work: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+) -> anyhow::Result<T> {
+    let runtime =
+        RUNTIME.as_ref().map_err(|error| anyhow::anyhow!("cannot start threads: {error}"))?;
+    let mut work = Box::pin(work);
+    let task = runtime.spawn(async move {
+        let result = tokio::time::timeout(MAX_IDLE_PRIORITY_TIME, &mut work).await;
+        result.map_err(|_| work)
+    });
+    match AbortOnDropHandle::new(task).await? {
+        Ok(result) => result,
+        Err(work) => work.await,
+    }
+}
