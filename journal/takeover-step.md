@@ -32,3 +32,7 @@ the old primary never sees the step. The step follows all that the backup has ac
 of a sealed primary, which has always kept ticking. The model now lets any claimant append.
 
 It is one step only. A claim can take seconds when the arbiter elects a leader, and a backup accepts no inputs, so further ticks would play without the players.
+
+## Removed
+
+`7efb935` removed this step. A spare that replays the log may not take it before the claim ([spare-replay.md](spare-replay.md)), so it could no longer commit any earlier.

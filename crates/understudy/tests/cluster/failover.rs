@@ -35,6 +35,30 @@ fn matches_survive_five_host_deaths_on_etcd() {
     fail_five_hosts("etcd");
 }
 
+/// Returns the most that a reconfiguration sent to its new backup in three host deaths, in MiB.
+fn measure_sent_mebibytes(name: &str, options: &str) -> f64 {
+    let report = TestContext::acquire_context(name).run_benchmark(&format!(
+        "failover --hosts 4 --failures 3 --interval 0.5 --seed 1 --control-duration 0 {options}"
+    ));
+    assert_eq!(report["verdict"]["drift_count"], 0);
+    let breakdowns = report["freeze"]["breakdown"].as_object().unwrap().values();
+    breakdowns.map(|it| it["max_seeded_mib"].as_f64().unwrap()).reduce(f64::max).unwrap()
+}
+
+/// Such a match writes too many pages for a direct snapshot, so each spare comes from a local copy.
+#[test]
+fn a_failover_sends_no_pages_of_a_match_that_rewrites_its_heap() {
+    let options = "--profile heavy --memory 256 --matches 1 --spare replay";
+    let sent_mebibytes = measure_sent_mebibytes("replaying-spare", options);
+    assert!(sent_mebibytes < 1.0, "sent_mebibytes={sent_mebibytes}");
+}
+
+#[test]
+fn a_failover_sends_only_changed_pages_to_a_staged_spare() {
+    let sent_mebibytes = measure_sent_mebibytes("staged-spare", "--matches 2 --spare pages");
+    assert!((1.0..16.0).contains(&sent_mebibytes), "sent_mebibytes={sent_mebibytes}");
+}
+
 #[test]
 fn promises_hold_under_seeded_faults_and_nothing_leaks() {
     let context = TestContext::acquire_context("faults");
