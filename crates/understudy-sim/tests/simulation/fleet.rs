@@ -26,8 +26,9 @@ fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
     );
     assert!(report.verdicts.paused > 0 && report.verdicts.stalled > 0, "{report:?}");
     assert_eq!((report.verdicts.healthy, report.repairs.healthy), (0, 0), "{report:?}");
-    // A match whose other member is paused during the loss waits for the end of that pause.
+    // Stalls raise the timeout to 100 ms, a silence in a second rack adds 100 ms, and a tick and the
+    // claim follow. Only a match whose other member or spare is paused during the loss takes longer.
     for freezes in report.losses.iter().map(|loss| &loss.affected_freezes) {
-        assert!(freezes[freezes.len() / 2] <= 200 * MILLISECOND, "{freezes:?}");
+        assert!(freezes[freezes.len() / 2] <= 260 * MILLISECOND, "{freezes:?}");
     }
 }
