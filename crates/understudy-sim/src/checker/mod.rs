@@ -73,6 +73,8 @@ use check;
 pub(crate) struct MatchHistory {
     /// The console output that any host has written.
     console: Vec<u8>,
+    /// The same with what the backup has written after an abort.
+    final_console: Option<Vec<u8>>,
     /// The epoch and the slot of the latest sender.
     latest_sender: Option<(Epoch, usize)>,
     committed_step: Step,

@@ -224,21 +224,36 @@ impl World {
             "slot {slot} wrote at {offset} of a console file of {length}"
         );
         *length = (offset + bytes.len() as u64).max(*length);
+        let record = self.arbiter.get_record(match_index);
+        check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
+        let members = self.find_members(record.expect("it has been checked"));
+        // After an abort nothing can be rolled back, so the backup also writes what only it has run.
+        // Those bytes do not count as released.
+        let history = &mut self.matches[match_index].history;
+        let is_final = history.is_abort_requested
+            && record.is_some_and(|record| record.end.is_some())
+            && members[1] == slot;
+        let stream = if is_final {
+            history.final_console.get_or_insert_with(|| history.console.clone())
+        } else {
+            &mut history.console
+        };
         check!(
-            extend_stream(&mut self.matches[match_index].history.console, offset as usize, bytes),
+            extend_stream(stream, offset as usize, bytes),
             P1,
             "slot {slot} wrote console output at offset {offset} that forks or skips it"
         );
-        let record = self.arbiter.get_record(match_index);
-        check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
-        // After an abort nothing can be rolled back, so the backup also writes what only it has run.
-        let is_aborted = self.matches[match_index].history.is_abort_requested;
-        let is_final = |record: &&MatchRecord| {
-            is_aborted && record.end.is_some() && self.find_members(record)[1] == slot
-        };
-        let record = record.filter(|record| !is_final(record));
-        let mut members = record.into_iter().flat_map(|record| self.find_members(record));
-        members.try_for_each(|member| self.check_member_console(member))
+        let common_length =
+            history.final_console.as_ref().map_or(0, |it| it.len().min(history.console.len()));
+        check!(
+            history
+                .final_console
+                .as_ref()
+                .is_none_or(|it| it[..common_length] == history.console[..common_length]),
+            P1,
+            "slot {slot} wrote console output that forks from the final output of the backup"
+        );
+        members.into_iter().try_for_each(|member| self.check_member_console(member))
     }
 
     fn check_member_console(&self, member: usize) -> Result<(), Violation> {
