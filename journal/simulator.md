@@ -107,3 +107,35 @@ other load on the arbiter. The figures in `docs/simulator.md` are from the code 
 
 Refreshing the spares of 150 `full` matches is 2 MiB every 3 to 4 s each, or about 86 MiB/s a host. That nearly fills a
 link of 100 MiB/s before any failure.
+
+## The replaying spare, gateways and aborts
+
+The generator now has gateways, their crashes and pauses, and aborts, and the arbiter's client has a queue each for claims, reads and advisory calls.
+
+| Commit, seed | Check | Cause | Fix |
+|---|---|---|---|
+| 34ef154, 219735 (1 of 250,000) | P5 | A sealed backup gave up a stalled candidate, and its transfer to that host failed. The second failure made it forget the replica, so the host offered the same one again, and a slow tick made the second wait 3 s long | The leader remembers the replica that it is replacing |
+| d72b139, 46245 and 57795 | P5 at a gateway | Its token listed only the three hosts of the route, and all three crashed | It lists eight agents, as that of a player does |
+| 09c07e1, 226503 | A reconfiguration without a fault | The backup reported a preemption before the primary had run that step. A spare from the step before then counted as a fresh snapshot, and failed after the seal | The snapshot must include the submitted step |
+
+Each has a named scenario that fails without its fix. The third also shows a cost that remains: a host refuses to replace a candidate for 300 ms, even when the
+request comes from the only member that has sealed.
+
+Ten of the first 12,000 seeds with aborts failed the rule that both members hold all console output. A backup writes all that it has run once an abort is stored, on purpose, and
+nothing can be rolled back then. The rule now has that one exception; the check for forks still applies. The first form of the exception counted those bytes as released, so a late write of committed
+output by the spare failed the rule (seed 91659 of b181a28, one of 150,000).
+
+The first scenario for a backup that does not know of its claim passed with the rule removed from `check_replicas`. A partition stops the transfer as well as the
+messages, so the backup always learned first. `Fault::DropMessages` and a check of each refusal now make it fail.
+
+## The fleet with pauses and stalls
+
+I expected the 50 ms timeout to cause storms, in which the repairs of one false verdict cause the next. There were none, but the model has no CPU limit, which is the likeliest
+way for a real one to spread. The stalls themselves are expensive: under the worst measured noise they replace as many members in 5 s as the loss of a rack does. A timeout of 70 ms cut that from 4,307 to
+2,461 in a minute of 40 hosts. Two of 53,000 replacements among 1,000 hosts were of members whose host had not stalled in the preceding second; I did not trace them.
+
+With one shard, 1,000 hosts still had 26 frozen matches 5.5 s after the loss. To see why, I ran 48 hosts with twenty times the service times. The members had sealed and claimed, and the queue of the arbiter grew from 2 s to
+over 20 s, since every call timed out and was repeated. Resending after 500 ms instead of 100 ms did not stop it. The model executes expired requests, and has no delay under overload, so this is a warning
+about capacity, and no measurement of the real client.
+
+The test of ten hosts first demanded a median freeze of 200 ms, which was a guess, and measured about 210 ms. With a stall every 2 s the timeout adapts to 100 ms, and a silence in a second rack adds 100 ms. Its bound of 260 ms is that sum, a tick and a claim.
