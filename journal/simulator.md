@@ -139,3 +139,9 @@ over 20 s, since every call timed out and was repeated. Resending after 500 ms i
 about capacity, and no measurement of the real client.
 
 The test of ten hosts first demanded a median freeze of 200 ms, which was a guess, and measured about 210 ms. With a stall every 2 s the timeout adapts to 100 ms, and a silence in a second rack adds 100 ms. Its bound of 260 ms is that sum, a tick and a claim.
+
+## A million seeds with the replaying spare
+
+At `c9a6ae2`, two of 1,000,000 seeds failed. Seed 91659 was the checker's error about an aborted backup's console, already fixed in `976251b`.
+In seed 959890 a backup fetched a file over a stalled connection, and P5 failed. I first took it for a missing deadline in the agent. The agent
+gives up after 250 ms without progress, but the model of a fetch waited for the 20 s of a link. Both now use `URGENT_FILE_TIMEOUT` of the core.

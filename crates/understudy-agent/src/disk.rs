@@ -10,10 +10,8 @@ use std::time::Duration;
 use anyhow::anyhow;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+pub use understudy_core::replica::URGENT_FILE_TIMEOUT;
 use understudy_supervisor::Progress;
-
-/// The progress timeout of a file operation for which players wait.
-pub const URGENT_FILE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The progress timeout of all other file operations.
 pub const FILE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@
 
 use understudy_core::replica::{
     Prerequisites, Replica, ReplicaEvent, TRANSFER_PROGRESS_INTERVAL, TransferKind,
-    TransferProgress, TransferRequest,
+    TransferProgress, TransferRequest, URGENT_FILE_TIMEOUT,
 };
 use understudy_core::transfer::{
     IncomingTransfer, TransferPriority, TransferQueue, check_replicas,
@@ -247,6 +247,10 @@ impl World {
         });
         let (elapsed, failure) =
             (self.now - transfer.phase_started_at, Phase::Report(TransferProgress::Failed));
+        let timeout = match transfer.purpose {
+            Purpose::Content(_) => URGENT_FILE_TIMEOUT.as_nanos() as Time,
+            Purpose::Pages(_) => LINK_TIMEOUT,
+        };
         match (forward, backward, target_agent) {
             (Some(arrival), Some(_), Some(agent)) if agent == transfer.target.1 => {
                 // Chunks follow each other within the window, so only their bandwidth counts.
@@ -257,10 +261,11 @@ impl World {
             (Some(_), Some(arrival), Some(_)) => {
                 self.schedule_phase(transfer, failure, arrival - self.now);
             }
-            _ if elapsed >= LINK_TIMEOUT => self.schedule_phase(transfer, failure, 0),
+            _ if elapsed >= timeout => self.schedule_phase(transfer, failure, 0),
             _ => {
                 let delay = (elapsed + MIN_RETRANSMISSION_TIMEOUT).min(MAX_RETRANSMISSION_TIMEOUT);
-                self.queue.push_event(self.now + delay, Event::LinkAttempt(transfer));
+                let retry_at = self.now + delay.min(timeout - elapsed);
+                self.queue.push_event(retry_at, Event::LinkAttempt(transfer));
             }
         }
     }

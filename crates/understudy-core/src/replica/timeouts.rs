@@ -60,6 +60,9 @@ pub(super) const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which a driver reports that a transfer advances.
 pub const TRANSFER_PROGRESS_INTERVAL: Duration = from_milliseconds(50);
 
+/// The progress timeout that a driver applies to a file operation or a fetch for which players wait.
+pub const URGENT_FILE_TIMEOUT: Duration = from_milliseconds(250);
+
 /// The time for which a follower may fetch file content.
 pub(super) const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
 
