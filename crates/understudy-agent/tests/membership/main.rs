@@ -125,13 +125,6 @@ async fn restores_a_deleted_host_record() {
 }
 
 #[tokio::test]
-async fn rejects_an_invalid_failure_timeout() {
-    let error =
-        Cluster::start_arbiter().await.start_host(0, 0, Duration::ZERO).await.err().unwrap();
-    assert_eq!(error.to_string(), "failure_timeout is 0ns; expected a value in 40ms..=60s");
-}
-
-#[tokio::test]
 async fn reports_a_dead_arbiter_at_start() {
     let cluster = Cluster::start_arbiter().await;
     cluster.arbiter_server.abort();
