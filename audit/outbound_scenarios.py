@@ -7,7 +7,12 @@ from harness import Harness
 from local_cluster import Cluster
 from outbound_checker import GATEWAY_REPLACEMENT_SECONDS
 from record import Interval
-from scenarios import fail_and_restart, inject_random_faults, register_scenario
+from scenarios import (
+    fail_and_restart,
+    inject_random_faults,
+    kill_pause_and_partition_primaries,
+    register_scenario,
+)
 
 
 def start_fleet_with_backend(harness: Harness, host_count: int, gateway_count: int) -> Cluster:
@@ -20,15 +25,7 @@ def start_fleet_with_backend(harness: Harness, host_count: int, gateway_count: i
 def fail_hosts_with_outbound_streams(harness: Harness) -> None:
     cluster = start_fleet_with_backend(harness, 4, 1)
     for duration in (0.04, 0.06, 0.1, 0.5, 2):
-        fail_and_restart(harness, harness.pick_members().primary)
-        cluster.stop_hosts(host := harness.pick_members().primary)
-        time.sleep(duration)
-        cluster.resume_hosts(host)
-        harness.wait_for_protection()
-        cluster.partition_hosts(harness.pick_members().primary)
-        time.sleep(duration)
-        cluster.heal_network()
-        harness.wait_for_protection()
+        kill_pause_and_partition_primaries(harness, duration)
     cluster.run_command("host", "drain", harness.pick_members().primary)
 
 

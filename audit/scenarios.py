@@ -924,20 +924,25 @@ def hold_console_output_with_empty_disks(harness: Harness) -> None:
     kill_unprotected_primaries(harness, disk="empty")
 
 
+def kill_pause_and_partition_primaries(harness: Harness, duration: float) -> None:
+    cluster = harness.cluster
+    fail_and_restart(harness, harness.pick_members().primary)
+    cluster.stop_hosts(host := harness.pick_members().primary)
+    time.sleep(duration)
+    cluster.resume_hosts(host)
+    harness.wait_for_protection()
+    cluster.partition_hosts(harness.pick_members().primary)
+    time.sleep(duration)
+    cluster.heal_network()
+    harness.wait_for_protection()
+
+
 @register_scenario
 def fail_hosts_with_reordering(harness: Harness) -> None:
-    cluster = harness.start_fleet(4, match_count=4)
+    harness.start_fleet(4, match_count=4)
     harness.start_relay()
     for duration in (0.1, 0.15, 0.3, 1, 2):
-        fail_and_restart(harness, harness.pick_members().primary)
-        cluster.stop_hosts(host := harness.pick_members().primary)
-        time.sleep(duration)
-        cluster.resume_hosts(host)
-        harness.wait_for_protection()
-        cluster.partition_hosts(harness.pick_members().primary)
-        time.sleep(duration)
-        cluster.heal_network()
-        harness.wait_for_protection()
+        kill_pause_and_partition_primaries(harness, duration)
     players = [player for player in harness.players if isinstance(player, ProtocolPlayer)]
     is_reordered = any(
         old.epoch == new.epoch and old.number > new.number

@@ -140,7 +140,7 @@ def fail_members_with_spares_that_lack_files(harness: Harness) -> None:
     )
     create_game_files(harness, directory := Path("/usr/local/share/audit"))
     cluster = harness.start_fleet(4, match_count=1)
-    for role, is_healed in product(("primary", "backup"), (True, False)):
+    for offset, role, is_healed in product((0.05, 0.3), ("primary", "backup"), (True, False)):
         hosts = get_hosts(harness)
         port = cluster.get_address(hosts["spare"], "peer")[1]
         mark = cluster.get_group_id(hosts["spare"])
@@ -153,7 +153,7 @@ def fail_members_with_spares_that_lack_files(harness: Harness) -> None:
         for index in range(min(tick // FILE_INTERVAL_TICKS, FILE_COUNT)):
             (directory / str(index)).unlink(missing_ok=True)
         cluster.resume_hosts(hosts["spare"])
-        time.sleep(0.05)
+        time.sleep(offset)
         cluster.stop_hosts(hosts[role])
         if is_healed:
             time.sleep(0.15)

@@ -227,3 +227,26 @@ so the scenario and its limit stay, and the manual says how to read such a failu
 | 133 matches on each of four hosts, instead of 150 | Yes. The old load cannot be repaired in every order, and a new test repairs 1,500 random full fleets. The bound on admission is weaker: 80% of the ideal, where it was equality |
 | `refills_a_restarted_host_and_then_stops` | No. It allows 330 copies and 500 changes of role, where 449 moves were allowed, and no longer requires 10 s without a move |
 | The fault `corrupt-spare` | With page staging, yes. With replay it excuses one drift, in the next epoch on that host, and requires the repair. That follows a weaker property of the product: staged pages are verified in the failover, and the memory of a replaying spare is not. The fault waits for the repair, so no test has a second failure before it |
+
+The authors answered most of these. The detector's tests now run at both timeouts, the takeover has bounds of 83 and 93 ms for the two kinds of spare, the crash of
+the first target is back, fault offsets follow the timeout, stalled transfers excuse P5 only without a usable spare, and `untrusted_input` runs both modes. The first
+step still does not overlap the claim, and the two bounds of placement are unchanged. Afterwards `4a80f7f` raised the median freeze that a new fleet simulation
+allows from 200 to 260 ms. That is a looser limit, derived from the detector's rules, and above the 200 ms of T4.
+
+### The whole runs
+
+| Commit | Seed | Load average | Passed | Failures |
+|---|---|---|---|---|
+| `34ef154` | 1 | 48 to 106 | 61 of 61 | None. The new scenarios ran separately, with findings 1 and 2 |
+| `d72b139` | 2 | 32 to 83 | 80 of 82 | Findings 1 and 2 |
+| `3b8a320`, the last audited commit | 1 | 10 to 34 | **80 of 82** | The two below |
+
+The last run took 394 s with `--jobs 5`. Its 80 passing scenarios had 3,389 changes of epoch, 1,620,102 inputs and 1,372,377 updates. No run violated P1 to P4,
+and no backend received a request twice.
+
+| Open failure on `3b8a320` | Evidence |
+|---|---|
+| **A violation of P5** in `fail_members_with_spares_that_lack_files`: a freeze of 3.41 s at load average 16 | The spare was fetching a file over a connection that dropped all packets, and the host of the backup stopped. A fourth host had room. The primary turned to it only after the fetch had timed out, in 3 s: a follower that reports a fetch has `CONTENT_TIMEOUT`, 60 s, instead of `STALL_TIMEOUT`. It recurred in 2 of 10 seeds, with 3.45 and 3.46 s. The scenario then gained four rounds with a longer offset, and failed in 2 of 5. The two runs on earlier commits passed, which at this rate does not date the defect |
+| `outbound.resume` in `fail_gateway_during_host_pauses`: 8.15 s without a request, against a limit of 8 s | `93dc54b` carries the count of silent seconds across failovers, which fixed `fail_gateways` and cut this gap from 25 s. Each failover still discards the second that has begun. The docs now state that, and that a match which fails over every second keeps a dead gateway. The limit follows the earlier promise, and was not raised |
+
+The guarantees limit P5 to about 100 matches with `--spare pages` on one link. The requirements allow no such limit. The audit's scale does not reach it.
