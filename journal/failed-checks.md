@@ -24,3 +24,8 @@ never completes a check.
 
 The `player_id` in the claims of a gateway is its agent identifier. The replicated state therefore names the gateway that has
 timed out, and any later primary tries it last.
+
+## Shorter periods for a silent gateway
+
+With a 2 s pause of the primary every 3 s, the audit still saw 8.2 s without a request, against its limit of 8 s, because each takeover repeated up to a second.
+After its second failed check a gateway is now checked every 200 ms. The timeout is still 5 s, and a healthy session still logs nothing.

@@ -34,9 +34,10 @@ const CHECK_GRANULARITY: Duration = Duration::from_millis(200);
 /// A player is disconnected after this many consecutive checks without a packet from it.
 const MAX_IDLE_CHECK_COUNT: u8 = 30;
 
-/// The same for a gateway. It outlasts a pause of the gateway's host, which would otherwise reset all
-/// its connections, and new connections wait this long for the successor of a dead one.
-const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 5;
+/// The same for a gateway: one period of `CHECK_INTERVAL` and 20 of `CHECK_GRANULARITY`. These 5 s outlast
+/// a pause of the gateway's host, which would otherwise reset all its connections, and new connections
+/// wait this long for the successor of a dead one.
+const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 21;
 
 /// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
 /// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
@@ -52,8 +53,8 @@ const RATE_LIMIT_COST: Duration = Duration::from_micros(20);
 /// Packets are dropped while a player is this far ahead of its rate: a burst of 10,000.
 const RATE_LIMIT_BURST: Duration = Duration::from_millis(200);
 
-fn compute_next_check(now: HostTime) -> HostTime {
-    (now + (CHECK_INTERVAL - CHECK_GRANULARITY / 2)).get_next_multiple(CHECK_GRANULARITY)
+fn compute_next_check(now: HostTime, interval: Duration) -> HostTime {
+    (now + (interval - CHECK_GRANULARITY / 2)).get_next_multiple(CHECK_GRANULARITY)
 }
 
 /// The packet numbers that have arrived, as the highest and a bit for each of the last 64.
@@ -164,7 +165,7 @@ impl Link {
             announcement: None,
             closing_reason: None,
             leave_reason: None,
-            next_check_at: compute_next_check(now),
+            next_check_at: compute_next_check(now, CHECK_INTERVAL),
             has_unsent_ping: false,
             idle_check_count: 0,
             stalled_check_count: 0,
@@ -302,8 +303,14 @@ impl Link {
     /// Notes that a lease has let the link send at `now`.
     pub(super) fn resume_checks(&mut self, now: HostTime) {
         if self.is_accepted && std::mem::take(&mut self.has_unsent_ping) {
-            self.next_check_at = compute_next_check(now);
+            self.next_check_at = compute_next_check(now, self.get_check_interval());
         }
+    }
+
+    /// A takeover repeats the period in progress, so the periods of a silent gateway are short.
+    fn get_check_interval(&self) -> Duration {
+        let is_silent_gateway = self.identity.is_gateway() && self.idle_check_count > 1;
+        if is_silent_gateway { CHECK_GRANULARITY } else { CHECK_INTERVAL }
     }
 
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
@@ -311,7 +318,7 @@ impl Link {
         if now < self.next_check_at {
             return;
         }
-        self.next_check_at = compute_next_check(now);
+        self.next_check_at = compute_next_check(now, self.get_check_interval());
         if self.has_unsent_ping {
             return;
         }
