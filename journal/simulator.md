@@ -143,5 +143,7 @@ The test of ten hosts first demanded a median freeze of 200 ms, which was a gues
 ## A million seeds with the replaying spare
 
 At `c9a6ae2`, two of 1,000,000 seeds failed. Seed 91659 was the checker's error about an aborted backup's console, already fixed in `976251b`.
-In seed 959890 a backup fetched a file over a stalled connection, and P5 failed. I first took it for a missing deadline in the agent. The agent
-gives up after 250 ms without progress, but the model of a fetch waited for the 20 s of a link. Both now use `URGENT_FILE_TIMEOUT` of the core.
+In seed 959890 a backup fetched a file over a stalled connection, and P5 failed. I saw a progress deadline of 250 ms in the agent, and gave it to the
+model, which had waited for the 20 s of a link (`98c0424`). **That was wrong, and hid a real fault.** The agent counted every wait for the network as progress,
+so its deadline covered only the disk. The audit found the same fault on a real cluster, as a freeze of 3.41 s in 4 of 15 runs of
+`fail_members_with_spares_that_lack_files`, and rejected my change. The agent now counts only data that moves, which makes the model true.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
-use understudy_network::link::{Link, Priority};
+use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{AgentId, ContentHash};
 use understudy_protocol::records::HostIdentity;
@@ -175,7 +175,13 @@ impl ContentSource {
             let describe_content = || format!("cannot get {}", content.path.escape_ascii());
             // The source of another match may have failed where this one will not.
             if acquisition.source == self.source.agent || result.is_err() {
-                let result = result.with_context(describe_content)?;
+                let describe_stall = |_| {
+                    anyhow!(
+                        "neither the disk nor host {} advanced for {timeout:?}",
+                        self.source.name
+                    )
+                };
+                let result = result.map_err(describe_stall).with_context(describe_content)?;
                 result.map_err(anyhow::Error::msg).with_context(describe_content)?;
             }
         }
@@ -288,12 +294,13 @@ impl ContentSource {
             writer.finish_insert()
         });
         let connection = self.host.links.open_link(&self.source, self.priority);
-        let mut link = self.wait_for_source(connection, progress).await??;
-        let mut remaining_bytes = content.size;
-        self.wait_for_source(link.send_message(&Request::FetchContent(content)), progress)
-            .await??;
+        let mut link = self.wait_for_source(connection, None, progress).await??;
+        let (mut monitor, mut remaining_bytes) = (link.create_monitor()?, content.size);
+        let request = Request::FetchContent(content);
+        self.wait_for_source(link.send_message(&request), Some(&mut monitor), progress).await??;
         while remaining_bytes > 0 {
-            let frame = self.wait_for_source(link.receive_frame(), progress).await??;
+            let frame =
+                self.wait_for_source(link.receive_frame(), Some(&mut monitor), progress).await??;
             let length = frame.len() as u64;
             ensure!(
                 (1..=remaining_bytes).contains(&length),
@@ -309,17 +316,22 @@ impl ContentSource {
         insertion.await
     }
 
-    /// Waits for an exchange with the source. The time does not count against the local disk.
+    /// Waits for an exchange with the source. Only data that moves on the path counts as `progress`.
     async fn wait_for_source<T>(
         &self,
         exchange: impl Future<Output = T>,
+        mut monitor: Option<&mut LinkMonitor>,
         progress: &Progress,
     ) -> anyhow::Result<T> {
         let (mut exchange, name) = (pin!(exchange), &self.source.name);
         for _ in 0..SOURCE_TIMEOUT.as_millis() / PROGRESS_POLL_INTERVAL.as_millis() {
-            progress.record_advance();
             if let Ok(result) = timeout(PROGRESS_POLL_INTERVAL, &mut exchange).await {
+                progress.record_advance();
                 return Ok(result);
+            }
+            let has_link_advanced = monitor.as_mut().map_or(Ok(false), |it| it.take_progress())?;
+            if self.host.scheduler.is_path_advancing(self.source.agent, has_link_advanced) {
+                progress.record_advance();
             }
             let health = self.host.membership.get_health(self.source.agent);
             ensure!(health != PeerHealth::Failed, "host {name} has failed");

@@ -112,8 +112,8 @@ fn failovers_do_not_restart_the_timeout_of_a_dead_gateway() {
         world.players[0].is_running = false;
         let delay =
             run_failovers_until(&mut world, period, |world| !world.backup.sessions.has_gateway());
-        // Each failover repeats the current period of the check, which is at most 1 s.
-        let max_delay = 6.0 + delay.div_duration_f64(period).floor();
+        // Each failover repeats the current period: 1 s for the first at most, and 0.2 s for the others.
+        let max_delay = 6.8 + 0.2 * delay.div_duration_f64(period).floor();
         assert!((5.0..=max_delay).contains(&delay.as_secs_f64()), "{period:?}: {delay:?}");
     }
 }
