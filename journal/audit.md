@@ -239,14 +239,26 @@ allows from 200 to 260 ms. That is a looser limit, derived from the detector's r
 |---|---|---|---|---|
 | `34ef154` | 1 | 48 to 106 | 61 of 61 | None. The new scenarios ran separately, with findings 1 and 2 |
 | `d72b139` | 2 | 32 to 83 | 80 of 82 | Findings 1 and 2 |
-| `3b8a320`, the last audited commit | 1 | 10 to 34 | **80 of 82** | The two below |
+| `3b8a320` | 1 | 10 to 34 | 80 of 82 | The two below |
+| `2f6ae12`, the last audited commit | 1 | 8 to 21 | **82 of 82** | None |
 
-The last run took 394 s with `--jobs 5`. Its 80 passing scenarios had 3,389 changes of epoch, 1,620,102 inputs and 1,372,377 updates. No run violated P1 to P4,
+The last run took 340 s with `--jobs 5`, and had 3,410 changes of epoch, 1,500,846 inputs and 1,256,608 updates. No run violated P1 to P4,
 and no backend received a request twice.
 
-| Open failure on `3b8a320` | Evidence |
+| Failure on `3b8a320` | Evidence |
 |---|---|
 | **A violation of P5** in `fail_members_with_spares_that_lack_files`: a freeze of 3.41 s at load average 16 | The spare was fetching a file over a connection that dropped all packets, and the host of the backup stopped. A fourth host had room. The primary turned to it only after the fetch had timed out, in 3 s: a follower that reports a fetch has `CONTENT_TIMEOUT`, 60 s, instead of `STALL_TIMEOUT`. It recurred in 2 of 10 seeds, with 3.45 and 3.46 s. The scenario then gained four rounds with a longer offset, and failed in 2 of 5. The two runs on earlier commits passed, which at this rate does not date the defect |
-| `outbound.resume` in `fail_gateway_during_host_pauses`: 8.15 s without a request, against a limit of 8 s | `93dc54b` carries the count of silent seconds across failovers, which fixed `fail_gateways` and cut this gap from 25 s. Each failover still discards the second that has begun. The docs now state that, and that a match which fails over every second keeps a dead gateway. The limit follows the earlier promise, and was not raised |
+| `outbound.resume` in `fail_gateway_during_host_pauses`: 8.15 s without a request, against a limit of 8 s | `93dc54b` carries the count of silent seconds across failovers, which fixed `fail_gateways` and cut this gap from 25 s. Each failover still discarded the second that has begun. The limit follows the earlier promise, and was not raised |
+
+Both were fixed in the product, with no change of a limit.
+
+- The simulator had found the same violation in seed 959890. `98c0424` gave its model of a fetch a deadline of 250 ms that the agent applied only to the disk, and so
+  hid it. `2f6ae12` counts only moving data as progress. The scenario then passed 10 of 10 seeds, with freezes of up to 0.77 s. That is within P5, and above the 500 ms
+  of T12, although here a host fails as well.
+- `b7fef85` checks a silent gateway every 200 ms. The four scenarios with a paused or lost gateway, or with held streams, then passed three seeds each. A match that
+  fails over every second still keeps a dead gateway, as the docs state.
+
+Two more changes of tests are as strict as before. `976251b` no longer counts the last console bytes of an aborted backup as released, and still checks them for forks.
+`adb469e` removed a test of the range of `failure_timeout`, which three tests of the commands cover.
 
 The guarantees limit P5 to about 100 matches with `--spare pages` on one link. The requirements allow no such limit. The audit's scale does not reach it.
