@@ -56,3 +56,10 @@ Ten minutes among 25 hosts had none with 5% loss and 10 ms of jitter, or with 20
 
 After a lasting delay of about the timeout, the delayed host also fails a healthy partner: in 16 seeds at 50 ms (delays of 50 to
 80 ms), and in 29 at 100 ms (100 and 120 ms). That is not fixed. Outages and pauses never had this effect.
+
+## The choice of 50 ms
+
+With the replaying spare, `sweep failure-timeout --matches 20` on 8 cores gave a p99 of 93, 104, 110, 119 and 150 ms for 40, 50, 60, 80 and 100 ms, in one run each.
+`steady` had no reconfiguration in 10 minutes at 70% CPU, at 50 ms or at 40 ms. I had chosen 50 ms before those runs, and kept it. One clean run is little evidence
+for 40 ms, which is the lowest accepted value. A saturated 32-core VM then had up to 7 false verdicts a run at 50 ms, and 40 noisy VMs had thousands
+([fleet-with-replay.md](fleet-with-replay.md)), so the choice needs another look. The timeouts were not compared on separate machines, and a second observer was not built.

@@ -65,3 +65,24 @@ The arbiter client has one request in flight. The first claim of a failure left 
 round trip. Claims now wait up to 4 ms for those that the host is still preparing.
 
 These three changes are one commit, and were not measured separately.
+
+## Results
+
+The commands and all runs are in `docs/performance.md` of this commit. These are p99 in ms, on VMs of 8 cores. The middle column separates the two gains: it has the
+50 ms timeout and the claim without a read, but still sends pages.
+
+| Load | `39055b7` | `--spare pages` | Replay |
+|---|---|---|---|
+| 20 `full` matches, 1 Gbit/s | 498 to 516 | 487 | 98 to 103 |
+| `large` | 137 to 144 | 134 | 87 to 90 |
+| `skewed` | 138 to 152 | 151 | 94 to 97 |
+| `heavy` | 1,118 | 1,800 | 89 |
+
+The shorter timeout gains almost nothing by itself, because page staging hid its copy inside the longer one. Replay costs 0.008 cores a `full` match, and raised the
+CPU ratio of a draining game from 2.8 to 3.3. Pages stay for matches whose third execution is expensive. I did not compare the modes on a garbage-collected server.
+
+Not understood yet:
+
+- `heavy` with `--spare pages` sent 550 MiB after a failure, against 180 to 230 MiB in `39055b7`. I suspect that the passes at idle priority leave it further behind.
+- Unaffected `large` matches had gaps of 80 ms, against 45 ms before. I suspect the snapshot for a new spare, which page staging did not need.
+- On separate machines the claim takes 31 ms at the median, and the first output of a primary that lost its backup another 15 ms. These are next.
