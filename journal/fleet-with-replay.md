@@ -19,3 +19,15 @@ Under constant pauses the mean reconfiguration sent 1.7 to 3.2 MiB, so 5 to 10% 
   more than all tunnels carry. Full tunnels then delay heartbeats, and each false verdict asks for more copies.
 
 The simulator showed no false verdict, but its model has no limit on CPU.
+
+## A longer delay before copies did not help
+
+To test the second cause I built `2f6ae12` with `SPARE_REPLACEMENT_DELAY` at 3 s, which outlasts a pause, and ran the first three failures again under constant pauses. That one-line change is not committed.
+
+| Delay | p99 in ms: host, rack, leader | Pauses | Mean sent | Reconfigurations without a fault | Violations of P5 |
+|---|---|---|---|---|---|
+| 350 ms | 1,886, 1,942, 1,919 | 1,692 | 1.7 to 3.2 MiB | 3,176 in 226 s | 21 in 226 s |
+| 3 s | 1,316, 1,470, 2,210 | 1,586 | 1.9 MiB | 2,035 in 118 s | 21 in 118 s |
+
+So background copies are not the main cause, and the delay stays. The whole snapshots remain. Next I would try, in this order: a longer failure timeout on these VMs, to
+separate false verdicts from the rest; waiting briefly for a returning member instead of sending a whole snapshot; and letting a paused primary rejoin without pages.
