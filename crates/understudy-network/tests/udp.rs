@@ -14,6 +14,9 @@ use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::player::MATCH_ID_OFFSET;
 use understudy_protocol::sink::PacketSink;
 use understudy_protocol::token::ClusterKey;
+use understudy_testing::{expect_success, wait_until};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 fn bind_socket(address: &str) -> (UdpSocket, SocketAddr) {
     let socket = bind_steered_sockets(address.parse().unwrap(), 1).unwrap().remove(0);
@@ -22,7 +25,7 @@ fn bind_socket(address: &str) -> (UdpSocket, SocketAddr) {
 }
 
 fn receive_packets(socket: &UdpSocket, expected_count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
-    let deadline = Instant::now() + Duration::from_secs(10);
+    let deadline = Instant::now() + TIMEOUT;
     let (mut batch, mut packets) = (ReceiveBatch::new(), Vec::new());
     while batch.receive_packets(socket).unwrap() > 0 || packets.len() < expected_count {
         packets.extend(
@@ -159,8 +162,12 @@ fn wildcard_socket_replies_from_the_address_that_was_used() {
     }
     // At this MTU the kernel refuses the segmented message, and its packets are sent singly.
     for arguments in ["link set lo mtu 1280", "address add fd00::2 dev lo nodad"] {
-        understudy_testing::expect_success(Command::new("ip").args(arguments.split(' ')));
+        expect_success(Command::new("ip").args(arguments.split(' ')));
     }
+    // Linux adds the local route of an IPv6 address from a work queue, after `ip` has returned, and
+    // drops the packets for that address until then.
+    let get_route = || expect_success(Command::new("ip").args(["route", "get", "fd00::2"]));
+    wait_until(|| get_route().starts_with("local"), TIMEOUT);
     for (wildcard_address, client_address, used_ip) in [
         ("0.0.0.0:0", "127.0.0.1:0", "127.0.0.2"),
         ("[::]:0", "127.0.0.1:0", "127.0.0.2"),
@@ -171,7 +178,7 @@ fn wildcard_socket_replies_from_the_address_that_was_used() {
         let used_address = SocketAddr::new(used_ip.parse().unwrap(), server_address.port());
         client.send_to(b"request", used_address).unwrap();
         let mut requests = ReceiveBatch::new();
-        while requests.receive_packets(&server).unwrap() == 0 {}
+        wait_until(|| requests.receive_packets(&server).unwrap() > 0, TIMEOUT);
         let (path, _) = requests.get_packets().next().unwrap();
         let mut batch = SendBatch::new(&server).unwrap();
         let replies = [1, 100, 100, 1400, 1400].map(|length| (used_address, vec![1; length]));
