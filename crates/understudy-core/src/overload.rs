@@ -108,7 +108,7 @@ impl OverloadMonitor {
         });
         window.times.record_step(status);
         self.times.record_step(status);
-        ended_window.is_some_and(|window| self.judge_window(&window, started_at, header.time))
+        ended_window.is_some_and(|window| self.evaluate_window(&window, started_at, header.time))
     }
 
     /// Judges the last window of a run that has ended at `now`, if it holds a long step. Idle time fills it.
@@ -117,12 +117,12 @@ impl OverloadMonitor {
         {
             let end = now.max(window.started_at + WINDOW);
             let (started_at, time) = self.latest_step;
-            self.judge_window(&window, end, time + (end - started_at));
+            self.evaluate_window(&window, end, time + (end - started_at));
         }
     }
 
     /// Returns whether `window`, which ends at `now` and at the guest's `time`, gives a new report.
-    fn judge_window(&mut self, window: &Window, now: HostTime, time: GuestTime) -> bool {
+    fn evaluate_window(&mut self, window: &Window, now: HostTime, time: GuestTime) -> bool {
         let duration = now - window.started_at;
         let cpu_percent = get_percent(window.times.total, duration);
         let clock_lag_percent =

@@ -29,7 +29,7 @@ const MAX_OWED_PAUSE_COUNT: u32 = 32;
 /// to the process lists.
 pub(super) struct StagingPacer {
     max_chunk_pause: Duration,
-    owed_pause: Duration,
+    pending_delay: Duration,
     /// The time for which the handoff of the current batch waited for cores.
     handoff_delay: Duration,
     /// The pause for the chunks of the current batch so far.
@@ -48,7 +48,7 @@ impl StagingPacer {
     fn new(chunk_count: u64) -> Self {
         Self {
             max_chunk_pause: MAX_PASS_PAUSE.div_f64(chunk_count.max(1) as f64).min(MAX_CHUNK_PAUSE),
-            owed_pause: Duration::ZERO,
+            pending_delay: Duration::ZERO,
             handoff_delay: Duration::ZERO,
             batch_pause: Duration::ZERO,
             resumed_at: Instant::now(),
@@ -77,10 +77,10 @@ impl StagingPacer {
 
     /// Adds a chunk to the current batch.
     pub fn count_chunk(&mut self) {
-        let owed_pause = (self.owed_pause + PAUSE_FACTOR * self.handoff_delay)
+        let pending_delay = (self.pending_delay + PAUSE_FACTOR * self.handoff_delay)
             .min(MAX_OWED_PAUSE_COUNT * self.max_chunk_pause);
-        let pause = owed_pause.min(self.max_chunk_pause);
-        self.owed_pause = owed_pause - pause;
+        let pause = pending_delay.min(self.max_chunk_pause);
+        self.pending_delay = pending_delay - pause;
         self.batch_pause += pause;
     }
 

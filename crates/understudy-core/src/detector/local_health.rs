@@ -69,7 +69,7 @@ impl LocalHealth {
         let (mut peer_count, mut silent_count, mut lossy_count) = (0, 0, 0);
         let mut silent_rack = None;
         let mut has_independent_silences = false;
-        for peer in peers.filter(|peer| peer.is_judged()) {
+        for peer in peers.filter(|peer| peer.is_evaluated()) {
             peer_count += 1;
             lossy_count += usize::from(peer.is_lossy());
             if peer.is_suspicious(active_now, base_timeout) {

@@ -214,7 +214,7 @@ impl Detector {
         }
     }
 
-    /// Judges all peers, and passes each due heartbeat and its destination to `send_heartbeat`.
+    /// Evaluates all peers, and passes each due heartbeat and its destination to `send_heartbeat`.
     /// It may be called at any time, and must be called at [`Self::get_next_deadline`].
     pub fn handle_timeout(
         &mut self,
@@ -223,7 +223,7 @@ impl Detector {
     ) {
         let active_now = self.advance_clock(now);
         self.peers.retain(|_, peer| !peer.is_obsolete(active_now));
-        self.judge_peers(active_now);
+        self.evaluate_peers(active_now);
 
         let is_round_due = now >= self.next_round_at;
         if is_round_due {
@@ -299,7 +299,7 @@ impl Detector {
         active_now
     }
 
-    fn judge_peers(&mut self, active_now: HostTime) {
+    fn evaluate_peers(&mut self, active_now: HostTime) {
         let extension = self.local_health.update_extension(
             active_now,
             self.base_timeout,

@@ -229,7 +229,7 @@ impl Peer {
 
     /// Returns the time until a probe or a verdict may be due.
     pub(super) fn get_probe_delay(&self, active_now: HostTime) -> Option<Duration> {
-        self.is_judged().then(|| {
+        self.is_evaluated().then(|| {
             self.intervals
                 .overdue_silence
                 .saturating_sub(self.get_silence(active_now))
@@ -265,7 +265,7 @@ impl Peer {
     }
 
     /// Returns whether the peer is watched and has not failed.
-    pub(super) fn is_judged(&self) -> bool {
+    pub(super) fn is_evaluated(&self) -> bool {
         self.is_watched() && self.health != PeerHealth::Failed
     }
 

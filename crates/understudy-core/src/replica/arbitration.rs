@@ -7,10 +7,10 @@ use understudy_protocol::records::MatchRecord;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, ArbiterReply, Completion, Environment, StartFailure};
 use super::role::RoleState;
 use super::timeouts::{MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY};
-use super::turn::Turn;
 
 /// The requests of one replica. At most one is in flight, so replies cannot overtake each other.
 #[derive(Debug, Default)]
@@ -47,14 +47,18 @@ impl ArbiterAccess {
     }
 
     /// Returns whether the current epoch has just been confirmed, and asks for a read if not.
-    pub fn require_recent_read<E>(&mut self, turn: &mut Turn<'_, E>) -> bool {
-        self.require_read_within(turn, READ_VALIDITY)
+    pub fn require_recent_read<E>(&mut self, context: &mut AdvanceContext<'_, E>) -> bool {
+        self.require_read_within(context, READ_VALIDITY)
     }
 
     /// Returns whether the current epoch was confirmed within `interval`, and asks for a read if not.
-    pub fn require_read_within<E>(&mut self, turn: &mut Turn<'_, E>, interval: Duration) -> bool {
+    pub fn require_read_within<E>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        interval: Duration,
+    ) -> bool {
         let is_recent =
-            self.confirmed_at.is_some_and(|confirmed_at| !turn.is_due(confirmed_at + interval));
+            self.confirmed_at.is_some_and(|confirmed_at| !context.is_due(confirmed_at + interval));
         if !is_recent && self.request_epoch.is_none() {
             self.request_read();
         }
@@ -69,23 +73,31 @@ impl Replica {
     }
 
     /// Returns whether a claim can be sent and will probably be answered. If not, asks for a read.
-    pub(super) fn is_arbiter_ready<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> bool {
+    pub(super) fn is_arbiter_ready<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> bool {
         let knows_revision = self.arbiter.current.is_some() || self.epoch == Epoch(0);
-        (knows_revision && turn.environment.is_arbiter_answering(&self.descriptor))
-            || self.arbiter.require_recent_read(turn)
+        (knows_revision && context.environment.is_arbiter_answering(&self.descriptor))
+            || self.arbiter.require_recent_read(context)
     }
 
     /// Sends the claim, again if need be, or a requested read.
-    pub(super) fn send_arbiter_request<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn send_arbiter_request<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
         let arbiter = &mut self.arbiter;
         let has_request = arbiter.claim.is_some() || arbiter.is_read_requested;
-        if !has_request || arbiter.request_epoch.is_some() || !turn.is_due(arbiter.next_request_at)
+        if !has_request
+            || arbiter.request_epoch.is_some()
+            || !context.is_due(arbiter.next_request_at)
         {
             return;
         }
         arbiter.request_epoch = Some(self.epoch);
         arbiter.is_read_requested = false;
-        turn.environment.perform_action(match &arbiter.claim {
+        context.environment.perform_action(match &arbiter.claim {
             Some(record) => Action::SwapRecord {
                 expected: arbiter.current.as_ref().map_or(Revision(0), |(_, revision)| *revision),
                 record: record.clone(),
@@ -94,7 +106,10 @@ impl Replica {
         });
     }
 
-    pub(super) fn process_arbiter_reply<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn process_arbiter_reply<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
         let Some(reply) = self.arbiter.reply.take() else { return };
         let is_current_request = self.arbiter.request_epoch.take() == Some(self.epoch);
         match reply {
@@ -103,13 +118,13 @@ impl Replica {
                     .clamp(MIN_ARBITER_RETRY_DELAY, MAX_ARBITER_RETRY_DELAY);
                 self.arbiter.retry_delay = delay;
                 self.arbiter.next_request_at =
-                    turn.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
+                    context.now + delay.mul_f32(0.5 + self.random.f32() / 2.0);
                 self.arbiter.is_read_requested = true;
                 self.arbiter.confirmed_at = None;
                 return;
             }
             ArbiterReply::Found(record, revision) if record.descriptor.id == self.descriptor.id => {
-                self.observe_record(turn, record, revision);
+                self.observe_record(context, record, revision);
             }
             // The request may predate the first record of this match.
             _ if !is_current_request => {}
@@ -120,14 +135,14 @@ impl Replica {
             }
             // The primary has lost the name, and nothing is committed before epoch 1.
             ArbiterReply::Found(..) => self.completion = Some(Completion::Retired),
-            ArbiterReply::Missing => self.arbiter.confirmed_at = Some(turn.now),
+            ArbiterReply::Missing => self.arbiter.confirmed_at = Some(context.now),
         }
         self.arbiter.retry_delay = Duration::ZERO;
     }
 
     fn observe_record<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         record: Box<MatchRecord>,
         revision: Revision,
     ) {
@@ -142,7 +157,7 @@ impl Replica {
         let members = [record.backup.clone(), record.primary.clone()];
         let is_spare = matches!(self.role, RoleState::Spare(_));
         self.arbiter.current = Some((record, revision));
-        self.arbiter.confirmed_at = Some(turn.now);
+        self.arbiter.confirmed_at = Some(context.now);
         match &mut self.role {
             _ if epoch > self.epoch => {}
             RoleState::Spare(state) if !is_over => return state.set_members(members),
@@ -151,14 +166,14 @@ impl Replica {
         }
         self.arbiter.claim = None;
         if is_over && (is_primary || is_backup) {
-            self.finish_match(turn.environment);
+            self.finish_match(context.environment);
         } else if is_own_claim {
-            self.become_primary(turn, epoch);
+            self.become_primary(context, epoch);
         } else if is_spare && is_backup {
             let [_, primary] = members;
-            self.become_backup(turn.now, epoch, primary);
+            self.become_backup(context.now, epoch, primary);
         } else if is_spare && !is_over {
-            self.enter_epoch(turn.now, epoch, members.into());
+            self.enter_epoch(context.now, epoch, members.into());
         } else {
             self.completion = Some(Completion::Retired);
         }

@@ -8,6 +8,7 @@ use understudy_protocol::peer::{Configuration, FollowerRole, PeerBody};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
 use super::follower::{LeaderState, Pacing};
 use super::role::RoleState;
@@ -17,7 +18,6 @@ use super::timeouts::{
     LOG_RETENTION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, NOTICE_INTERVAL, SPARE_LAG,
 };
 use super::transfer::Transfer;
-use super::turn::Turn;
 use crate::authority::{CommittedStep, SendLease};
 
 impl Replica {
@@ -33,7 +33,7 @@ impl Replica {
     }
 
     /// Advances the committed step.
-    pub(super) fn commit_steps<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn commit_steps<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let committable_step = match (&self.role, self.role.get_replay()) {
             (RoleState::Primary(state), _) if !self.stage.is_sealed() => {
                 state.progress.verified_step
@@ -41,11 +41,11 @@ impl Replica {
             (_, Some(replay)) => replay.committed_step.min(self.execution.get_executed_step()),
             _ => Step(0),
         };
-        let facts = &mut self.execution.facts;
-        if committable_step > facts.committed_step {
-            facts.committed_step = committable_step;
-            facts.artifacts.release_bytes(committable_step, turn.environment);
-            self.committed_at = turn.now;
+        let metadata = &mut self.execution.metadata;
+        if committable_step > metadata.committed_step {
+            metadata.committed_step = committable_step;
+            metadata.artifacts.release_bytes(committable_step, context.environment);
+            self.committed_at = context.now;
             if let RoleState::Primary(_) = self.role {
                 self.sessions.commit_step(CommittedStep(committable_step));
             }
@@ -61,7 +61,7 @@ impl Replica {
         let needed_step = (spares.iter().filter_map(Spare::get_progress))
             .map(|progress| progress.verified_step)
             .chain(snapshot.map(|position| position.step))
-            .fold(self.execution.facts.committed_step, Step::min);
+            .fold(self.execution.metadata.committed_step, Step::min);
         let useful_step = match self.role.get_replay() {
             Some(replay) if self.stage.is_stable() => replay.retained_step,
             None if matches!(&spares[..], [spare] if spare.is_available()) => needed_step,
@@ -97,32 +97,36 @@ impl Replica {
     }
 
     /// Sends committed output to the players. Returns whether some of it waits for a lease.
-    pub(super) fn release_output<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> bool {
-        if self.sessions.get_next_deadline().is_some_and(|deadline| deadline <= turn.now) {
-            self.sessions.handle_timeout(turn.now);
+    pub(super) fn release_output<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> bool {
+        if self.sessions.get_next_deadline().is_some_and(|deadline| deadline <= context.now) {
+            self.sessions.handle_timeout(context.now);
         }
         let Some(backup) = self.role.get_backup_progress() else { return false };
-        if self.stage.is_sealed() || self.is_fenced() || !turn.is_due(self.granted_lease_expiry) {
+        if self.stage.is_sealed() || self.is_fenced() || !context.is_due(self.granted_lease_expiry)
+        {
             return false;
         }
         let expires_at = backup.get_usable_lease_expiry(self.clock_resumed_at);
         let lease = SendLease { epoch: self.epoch, expires_at };
-        if lease.authorize_send(turn.now).is_none() {
+        if lease.authorize_send(context.now).is_none() {
             return self.sessions.needs_lease() || self.unfinished_report.is_some();
         }
-        self.sessions.transmit_packets(turn.now, &lease, turn.environment);
-        self.finish_report(turn);
+        self.sessions.transmit_packets(context.now, &lease, context.environment);
+        self.finish_report(context);
         false
     }
 
     /// Sends the log, lease requests and the configuration to the backup.
     pub(super) fn send_to_backup<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         needs_lease: bool,
     ) {
         let (sender, needs_answer) = (self.get_sender(), needs_lease || self.is_unsure_of_role());
-        let min_lease_duration = self.get_min_lease_duration(turn.now);
+        let min_lease_duration = self.get_min_lease_duration(context.now);
         let RoleState::Primary(state) = &mut self.role else { return };
         if self.stage.is_sealed() {
             return;
@@ -131,19 +135,19 @@ impl Replica {
         let leader = LeaderState {
             log: &self.log,
             last_step: self.execution.submitted_step,
-            committed_step: self.execution.facts.committed_step,
+            committed_step: self.execution.metadata.committed_step,
             role: FollowerRole::Backup,
             pacing: Pacing::OnOutput,
             needs_answer,
             min_lease_duration,
         };
-        state.progress.send_appends(turn, channel, &leader);
+        state.progress.send_appends(context, channel, &leader);
         if !state.is_configuration_acknowledged()
-            && turn.is_due(state.next_configuration_at)
+            && context.is_due(state.next_configuration_at)
             && let Some((record, revision)) = &self.arbiter.current
         {
-            state.next_configuration_at = turn.now + NOTICE_INTERVAL;
-            turn.wake_at(state.next_configuration_at);
+            state.next_configuration_at = context.now + NOTICE_INTERVAL;
+            context.wake_at(state.next_configuration_at);
             let configuration = Configuration {
                 version: state.configuration_version,
                 revision: *revision,
@@ -152,7 +156,8 @@ impl Replica {
                 preemption_count: record.preemption_count,
                 spare: self.provisioning.published_spare.clone(),
             };
-            channel.send_body(turn.environment, PeerBody::Configuration(Box::new(configuration)));
+            channel
+                .send_body(context.environment, PeerBody::Configuration(Box::new(configuration)));
         }
     }
 
@@ -163,12 +168,12 @@ impl Replica {
     }
 
     /// Sends each spare the records that both members hold. Either member can then continue its log.
-    pub(super) fn send_to_spares<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn send_to_spares<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if self.spares.spares.is_empty() {
             return;
         }
         let (sender, sealed_step) = (self.get_sender(), self.stage.get_sealed_step());
-        let committed_step = self.execution.facts.committed_step;
+        let committed_step = self.execution.metadata.committed_step;
         let is_stable = self.stage.is_stable();
         let mut leader = LeaderState {
             log: &self.log,
@@ -180,21 +185,21 @@ impl Replica {
             role: if sealed_step.is_some() { FollowerRole::Candidate } else { FollowerRole::Spare },
             pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
             needs_answer: false,
-            min_lease_duration: self.get_min_lease_duration(turn.now),
+            min_lease_duration: self.get_min_lease_duration(context.now),
         };
         for spare in &mut self.spares.spares {
             let is_responsive = spare.is_responsive();
             match &mut spare.holding {
                 Holding::Attaching { replica, started_at, next_request_at } => {
-                    if turn.is_due(*next_request_at) {
+                    if context.is_due(*next_request_at) {
                         let max_delay = if is_responsive { MAX_PROBE_TIMEOUT } else { SPARE_LAG };
-                        let delay = (turn.now - *started_at).clamp(MIN_PROBE_TIMEOUT, max_delay);
-                        *next_request_at = turn.now + delay;
-                        turn.wake_at(*next_request_at);
+                        let delay = (context.now - *started_at).clamp(MIN_PROBE_TIMEOUT, max_delay);
+                        *next_request_at = context.now + delay;
+                        context.wake_at(*next_request_at);
                         let body = PeerBody::Follow(Box::new(self.identity.host.clone()));
                         sender
                             .open_channel(*replica, &spare.host)
-                            .send_body(turn.environment, body);
+                            .send_body(context.environment, body);
                     }
                 }
                 Holding::Following { replica, progress, .. } => {
@@ -202,9 +207,9 @@ impl Replica {
                         progress.get_acknowledgement().is_some_and(|it| it.is_candidate);
                     leader.needs_answer = sealed_step.is_some()
                         && (!is_candidate
-                            || turn.now.max(progress.lease_expiry) < self.granted_lease_expiry);
+                            || context.now.max(progress.lease_expiry) < self.granted_lease_expiry);
                     progress.send_appends(
-                        turn,
+                        context,
                         sender.open_channel(*replica, &spare.host),
                         &leader,
                     );

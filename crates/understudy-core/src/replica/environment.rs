@@ -133,7 +133,7 @@ pub enum TransferKind {
 }
 
 impl TransferKind {
-    /// Returns whether the match plays during the transfer, which can therefore wait for its turn.
+    /// Returns whether the match plays during the transfer, which can therefore be queued.
     pub fn is_queued(self) -> bool {
         matches!(self, Self::Background | Self::Staging)
     }

@@ -23,7 +23,7 @@ use super::artifacts::HeldArtifacts;
 use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::log_stream::ByteQueue;
-use super::outbound::OutboundFacts;
+use super::outbound::OutboundMetadata;
 use super::signals::SignalHistory;
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
@@ -54,9 +54,9 @@ pub(super) enum ExecutionError {
     UnsolicitedOutput,
 }
 
-/// The facts after the latest executed step that a snapshot carries.
+/// The metadata after the latest executed step that a snapshot carries.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct MatchFacts {
+pub(super) struct ReplicatedMetadata {
     pub program: Arc<ProgramSpec>,
     pub spare_mode: SpareMode,
     pub header: RecordHeader,
@@ -70,13 +70,13 @@ pub(super) struct MatchFacts {
     pub unopened_ports: Vec<Port>,
     pub unsupported_features: BTreeSet<String>,
     pub unreachable_ports: Vec<Port>,
-    pub outbound: OutboundFacts,
+    pub outbound: OutboundMetadata,
     pub artifacts: HeldArtifacts,
     console_quota: ConsoleQuota,
     pub signals: SignalHistory,
 }
 
-impl MatchFacts {
+impl ReplicatedMetadata {
     pub fn new(program: ProgramSpec, spare_mode: SpareMode, is_recorded: bool) -> Self {
         let mut artifacts = HeldArtifacts::default();
         if is_recorded {
@@ -94,14 +94,14 @@ impl MatchFacts {
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
             unreachable_ports: Vec::new(),
-            outbound: OutboundFacts::default(),
+            outbound: OutboundMetadata::default(),
             artifacts,
             console_quota: ConsoleQuota::default(),
             signals: SignalHistory::default(),
         }
     }
 
-    /// Returns whether a sequence of steps could have led to these facts.
+    /// Returns whether a sequence of steps could have led to these metadata.
     pub fn is_consistent(&self) -> bool {
         let has_long_reason = matches!(&self.status.exit_status,
             Some(ExitStatus::Aborted(reason)) if reason.len() > MAX_ABORT_REASON_BYTES);
@@ -163,7 +163,7 @@ pub(super) struct StepSummary {
 
 #[derive(Debug)]
 pub(super) struct Execution {
-    pub facts: MatchFacts,
+    pub metadata: ReplicatedMetadata,
     is_recorded: bool,
     /// The records that the process has been given and has not finished.
     running_records: ByteQueue,
@@ -176,17 +176,17 @@ pub(super) struct Execution {
 }
 
 impl Execution {
-    pub fn new(now: HostTime, facts: MatchFacts, is_recorded: bool) -> Self {
-        let step = facts.status.step;
+    pub fn new(now: HostTime, metadata: ReplicatedMetadata, is_recorded: bool) -> Self {
+        let step = metadata.status.step;
         let latest = ExecutedStep {
             step,
-            digest: facts.digest,
+            digest: metadata.digest,
             finished_at: now,
             duration: Duration::ZERO,
             cumulative_update_bytes: 0,
         };
         Self {
-            facts,
+            metadata,
             is_recorded,
             running_records: ByteQueue::default(),
             submitted_step: step,
@@ -202,7 +202,7 @@ impl Execution {
     }
 
     pub fn get_executed_step(&self) -> Step {
-        self.facts.status.step
+        self.metadata.status.step
     }
 
     pub fn is_idle(&self) -> bool {
@@ -247,40 +247,40 @@ impl Execution {
             });
         }
 
-        let facts = &mut self.facts;
-        let previous_status = facts.summarize_status();
+        let metadata = &mut self.metadata;
+        let previous_status = metadata.summarize_status();
         for item in output.iterate_outputs() {
             match item? {
                 Output::Console { bytes, .. } => {
-                    facts.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
-                        facts.console_quota.admit_bytes(bytes, buffer)
+                    metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
+                        metadata.console_quota.admit_bytes(bytes, buffer)
                     });
                 }
                 Output::Listening(port) => {
-                    facts.unopened_ports.retain(|unopened| *unopened != port)
+                    metadata.unopened_ports.retain(|unopened| *unopened != port)
                 }
                 Output::Unreachable(port)
-                    if facts.unreachable_ports.len() < MAX_UNREACHABLE_PORT_COUNT =>
+                    if metadata.unreachable_ports.len() < MAX_UNREACHABLE_PORT_COUNT =>
                 {
-                    facts.unreachable_ports.push(port)
+                    metadata.unreachable_ports.push(port)
                 }
-                Output::GatewayNeeded => facts.outbound.has_needed_gateway = true,
+                Output::GatewayNeeded => metadata.outbound.has_needed_gateway = true,
                 Output::ConnectionFailed { destination, cause } => {
-                    facts.outbound.add_failure(destination, cause)
+                    metadata.outbound.add_failure(destination, cause)
                 }
                 Output::Unsupported(name)
-                    if facts.unsupported_features.len() < MAX_UNSUPPORTED_FEATURE_COUNT
+                    if metadata.unsupported_features.len() < MAX_UNSUPPORTED_FEATURE_COUNT
                         && name.len() <= MAX_FEATURE_NAME_BYTES =>
                 {
-                    facts.unsupported_features.insert(name.to_owned());
+                    metadata.unsupported_features.insert(name.to_owned());
                 }
                 _ => {}
             }
         }
         let effects = sessions.apply_step(&record, &output)?;
-        let digest = extend_digest(facts.digest, &output);
+        let digest = extend_digest(metadata.digest, &output);
         if self.is_recorded {
-            facts.artifacts.hold_recording_entry(step, encoded_record, digest);
+            metadata.artifacts.hold_recording_entry(step, encoded_record, digest);
         }
         if let Some(ExitStatus::Aborted(reason)) = &mut output.status.exit_status {
             reason.truncate(reason.floor_char_boundary(MAX_ABORT_REASON_BYTES));
@@ -288,13 +288,13 @@ impl Execution {
         let summary = StepSummary {
             has_player_output: effects.has_player_output,
             has_update: effects.update_bytes > 0,
-            has_changed_status: facts.summarize_status() != previous_status,
+            has_changed_status: metadata.summarize_status() != previous_status,
             has_just_exited: output.status.exit_status.is_some()
-                && facts.status.exit_status.is_none(),
+                && metadata.status.exit_status.is_none(),
         };
         if summary.has_just_exited {
-            facts.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
-                facts.console_quota.flush_tail(buffer)
+            metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
+                metadata.console_quota.flush_tail(buffer)
             });
         }
         if let Some(memory_digest) = output.status.memory_digest {
@@ -303,11 +303,11 @@ impl Execution {
             }
             self.memory_digests.push_back((step, memory_digest));
         }
-        facts.signals.apply_record(&record);
-        facts.header = record.header;
-        facts.status = output.status;
-        facts.digest = digest;
-        facts.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
+        metadata.signals.apply_record(&record);
+        metadata.header = record.header;
+        metadata.status = output.status;
+        metadata.digest = digest;
+        metadata.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
         self.history.push_back(ExecutedStep {
             step,
             digest,
@@ -331,16 +331,16 @@ impl Execution {
 
     /// Returns the oldest step that has run locally and is not committed.
     pub fn find_oldest_held_step(&self) -> Option<&ExecutedStep> {
-        self.find_step(self.facts.committed_step.get_next())
+        self.find_step(self.metadata.committed_step.get_next())
     }
 
     /// Returns the memory that uncommitted steps take. A step without output counts too.
     pub fn get_held_byte_count(&self) -> u64 {
-        let committed = self.find_step(self.facts.committed_step).unwrap_or(&self.history[0]);
+        let committed = self.find_step(self.metadata.committed_step).unwrap_or(&self.history[0]);
         let step_count = self.get_executed_step().0 - committed.step.0;
         self.get_cumulative_update_bytes() - committed.cumulative_update_bytes
             + step_count * size_of::<ExecutedStep>() as u64
-            + self.facts.artifacts.get_held_byte_count() as u64
+            + self.metadata.artifacts.get_held_byte_count() as u64
     }
 
     pub fn trim_queues(&mut self) {

@@ -7,6 +7,7 @@ use understudy_protocol::records::ReconfigurationCause;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::Environment;
 use super::follower::FollowerProgress;
 use super::role::{Role, RoleState};
@@ -15,7 +16,6 @@ use super::timeouts::{
     SEALED_PEER_TIMEOUT, SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 use super::transfer::Transfer;
-use super::turn::Turn;
 use crate::detector::PeerHealth;
 
 /// A reason to replace the other member.
@@ -30,26 +30,26 @@ impl Replica {
     /// Returns the strongest current reason to replace the other member.
     pub(super) fn evaluate_peer<E: Environment>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
     ) -> Option<ReplacementReason> {
         let decide = |cause| Some(ReplacementReason { cause, is_decided: true });
         let (peer, loss_cause, is_migration_due) = match &self.role {
             RoleState::Starting => {
                 return decide(ReconfigurationCause::Start)
-                    .filter(|_| self.needs_first_backup(turn));
+                    .filter(|_| self.needs_first_backup(context));
             }
             RoleState::Primary(state) => {
                 let is_due = self.get_prepared_migration() == Some(Role::Backup);
                 (&state.backup, ReconfigurationCause::BackupLost, is_due)
             }
             RoleState::Backup(state) => {
-                let is_due = state.primary.get_replacement_request(turn).is_some()
+                let is_due = state.primary.get_replacement_request(context).is_some()
                     && self.migration_request.is_none();
                 (&state.primary, ReconfigurationCause::PrimaryLost, is_due)
             }
             RoleState::Spare(_) => return None,
         };
-        if self.find_loss_evidence(turn).is_some() {
+        if self.find_loss_evidence(context).is_some() {
             return decide(loss_cause);
         }
         let backup = self.role.get_backup_progress();
@@ -57,21 +57,21 @@ impl Replica {
             return decide(ReconfigurationCause::Preemption);
         }
         if backup.is_some_and(|it| it.drift_step.is_some() || self.spares.is_backup_corrupt(it))
-            && turn.is_due(self.epoch_started_at + self.drift_backoff)
+            && context.is_due(self.epoch_started_at + self.drift_backoff)
         {
             return decide(ReconfigurationCause::Drift);
         }
         if is_migration_due {
             return decide(ReconfigurationCause::Migration);
         }
-        (turn.environment.get_health(peer.member.host.agent) == PeerHealth::Suspected)
+        (context.environment.get_health(peer.member.host.agent) == PeerHealth::Suspected)
             .then_some(ReplacementReason { cause: loss_cause, is_decided: false })
     }
 
     /// Returns why the other member counts as lost, in the words of the log.
     pub(super) fn find_loss_evidence<E: Environment>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
     ) -> Option<&'static str> {
         let peer = self.role.get_peer()?;
         let stall_deadline = (self.role.get_backup_progress())
@@ -79,19 +79,19 @@ impl Replica {
             .and_then(|backup| backup.get_stall_deadline(&self.execution, self.observing_since));
         if peer.is_gone {
             Some("replica_gone")
-        } else if turn.environment.get_health(peer.member.host.agent) == PeerHealth::Failed {
+        } else if context.environment.get_health(peer.member.host.agent) == PeerHealth::Failed {
             Some("host_failed")
-        } else if peer.get_replacement_request(turn).is_some_and(|request| request.is_stalled) {
+        } else if peer.get_replacement_request(context).is_some_and(|request| request.is_stalled) {
             Some("replica_stalled")
         } else if let Some(sealed_at) = peer.sealed_at {
-            turn.is_due(sealed_at + SEALED_PEER_TIMEOUT).then_some("replica_sealed")
-        } else if turn.is_due(peer.heard_at.max(self.observing_since) + SILENCE_TIMEOUT) {
+            context.is_due(sealed_at + SEALED_PEER_TIMEOUT).then_some("replica_sealed")
+        } else if context.is_due(peer.heard_at.max(self.observing_since) + SILENCE_TIMEOUT) {
             Some("replica_silent")
-        } else if stall_deadline.is_some_and(|deadline| turn.is_due(deadline)) {
+        } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {
             Some("backup_lagging")
         } else if self.get_role() == Role::Backup
-            && self.sessions.is_primary_unreachable(turn.now)
-            && turn.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY)
+            && self.sessions.is_primary_unreachable(context.now)
+            && context.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY)
         {
             Some("unreachable_for_players")
         } else {
@@ -102,17 +102,17 @@ impl Replica {
     /// Returns whether the backup has long finished the step that the local process still runs, or the
     /// process does not list its snapshot. No step follows a snapshot, so the backup cannot notice that.
     /// A member whose host cannot provide a file has stalled too.
-    fn is_stalled<E>(&self, turn: &mut Turn<'_, E>) -> bool {
+    fn is_stalled<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
         if self.has_file_fault() {
             return true;
         }
         let transfer = self.provisioning.transfer.as_ref();
         if let Some(started_at) = transfer.and_then(Transfer::get_listing_start) {
-            return turn.is_due(started_at.max(self.observing_since) + SILENCE_TIMEOUT);
+            return context.is_due(started_at.max(self.observing_since) + SILENCE_TIMEOUT);
         }
         self.role.get_backup_progress().is_some_and(|backup| {
             backup.get_executed_step() > Some(self.execution.get_executed_step())
-                && turn.is_due(
+                && context.is_due(
                     backup.stepped_at.max(self.observing_since)
                         + STALL_TIMEOUT
                         + backup.get_running_duration(),
@@ -121,8 +121,8 @@ impl Replica {
     }
 
     /// Repeats what the other member must know of this one until the epoch changes.
-    pub(super) fn notify_peer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let is_stalled = self.is_stalled(turn);
+    pub(super) fn notify_peer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let is_stalled = self.is_stalled(context);
         // The backup takes over with the spare that it knows, so a primary asks only once that is the destination.
         let is_leaving = match &self.role {
             RoleState::Primary(state) => {
@@ -132,7 +132,7 @@ impl Replica {
             _ => self.migration_request.is_some(),
         };
         if !(self.stage.is_sealed() || is_stalled || is_leaving)
-            || !self.role.get_peer_mut().is_some_and(|peer| peer.is_notice_due(turn))
+            || !self.role.get_peer_mut().is_some_and(|peer| peer.is_notice_due(context))
         {
             return;
         }
@@ -143,7 +143,7 @@ impl Replica {
             let target_host = request.and_then(|request| request.target_host.as_deref());
             PeerBody::ReplaceMe { target_host, is_stalled }
         };
-        self.send_to_peer(turn.environment, body);
+        self.send_to_peer(context.environment, body);
     }
 
     /// Returns the least duration of the next epoch before its backup is replaced for drift.

@@ -7,9 +7,9 @@ use understudy_protocol::ids::{Epoch, Step};
 use understudy_protocol::log::{Event, RecordWriter};
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
-use super::execution::MatchFacts;
-use super::turn::Turn;
+use super::execution::ReplicatedMetadata;
 use super::{Replica, Role};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -37,26 +37,26 @@ pub(super) struct FileLookup {
 }
 
 impl FileLookup {
-    /// Starts or repeats the lookup for the request in `facts`, and returns whether it has a result.
+    /// Starts or repeats the lookup for the request in `metadata`, and returns whether it has a result.
     pub fn poll_result<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
-        facts: &MatchFacts,
+        context: &mut AdvanceContext<'_, E>,
+        metadata: &ReplicatedMetadata,
     ) -> bool {
         let is_due = match self.state {
             LookupState::Running => false,
-            _ if self.step != facts.status.step => true,
+            _ if self.step != metadata.status.step => true,
             LookupState::Idle => true,
-            LookupState::RetryAt(retry_at) => turn.is_due(retry_at),
+            LookupState::RetryAt(retry_at) => context.is_due(retry_at),
             LookupState::Resolved(_) => return true,
         };
-        if let Some(request) = facts.status.file_request.as_ref().filter(|_| is_due) {
+        if let Some(request) = metadata.status.file_request.as_ref().filter(|_| is_due) {
             self.state = LookupState::Running;
-            if std::mem::replace(&mut self.step, facts.status.step) != facts.status.step {
+            if std::mem::replace(&mut self.step, metadata.status.step) != metadata.status.step {
                 self.fault = None;
             }
-            let (program, request) = (facts.program.clone(), request.clone());
-            turn.environment.perform_action(Action::ResolveFile { program, request });
+            let (program, request) = (metadata.program.clone(), request.clone());
+            context.environment.perform_action(Action::ResolveFile { program, request });
         }
         false
     }
@@ -68,12 +68,16 @@ impl FileLookup {
     }
 
     /// Writes the result, if there is one. It must be the first event of its record.
-    pub fn write_result(&mut self, facts: &mut MatchFacts, writer: &mut RecordWriter<'_>) {
-        if self.step == facts.status.step
+    pub fn write_result(
+        &mut self,
+        metadata: &mut ReplicatedMetadata,
+        writer: &mut RecordWriter<'_>,
+    ) {
+        if self.step == metadata.status.step
             && let LookupState::Resolved(result) = std::mem::take(&mut self.state)
         {
             if let Some(content) = result.get_content() {
-                facts.insert_content(content.clone());
+                metadata.insert_content(content.clone());
             }
             writer.write_event(&Event::FileResult(result));
         }

@@ -9,6 +9,7 @@ use understudy_protocol::peer::{
 };
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
 use super::channel::Channel;
 use super::environment::Environment;
 use super::execution::Execution;
@@ -18,7 +19,6 @@ use super::timeouts::{
     CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION,
     MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
 };
-use super::turn::Turn;
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
@@ -47,7 +47,7 @@ pub(super) enum Pacing {
     Immediate,
 }
 
-/// What a leader asks of a follower in one turn.
+/// What a leader asks of a follower in one call.
 pub(super) struct LeaderState<'a> {
     pub log: &'a RetainedLog,
     /// The last step that the follower may be given.
@@ -132,12 +132,12 @@ impl FollowerProgress {
         }
     }
 
-    /// Sends the eligible records in this turn.
+    /// Sends the eligible records in this call.
     pub fn request_flush(&mut self) {
         self.should_flush = true;
     }
 
-    /// Sends the eligible records in this turn, and asks for an answer at once.
+    /// Sends the eligible records in this call, and asks for an answer at once.
     pub fn request_answer(&mut self) {
         (self.should_flush, self.should_probe) = (true, true);
     }
@@ -332,19 +332,19 @@ impl FollowerProgress {
     }
 
     /// Makes the records up to `leader.last_step` eligible for sending, if that is due.
-    fn flush_records<E>(&mut self, turn: &mut Turn<'_, E>, leader: &LeaderState<'_>) {
+    fn flush_records<E>(&mut self, context: &mut AdvanceContext<'_, E>, leader: &LeaderState<'_>) {
         let should_flush = std::mem::take(&mut self.should_flush) || leader.needs_answer;
         if leader.last_step <= self.flushed_step {
             return;
         }
-        let since = *self.unflushed_since.get_or_insert(turn.now);
+        let since = *self.unflushed_since.get_or_insert(context.now);
         let is_due = should_flush
             || match leader.pacing {
-                Pacing::OnOutput => turn.is_due(since + MAX_FLUSH_DELAY),
-                // A batch leaves in a turn that the leader takes anyway, if there is one near its time.
+                Pacing::OnOutput => context.is_due(since + MAX_FLUSH_DELAY),
+                // A batch leaves when the leader advances anyway, if that is near its time.
                 Pacing::Batched => {
-                    turn.now - since >= self.batch_interval * 3 / 5
-                        || turn.is_due(since + self.batch_interval)
+                    context.now - since >= self.batch_interval * 3 / 5
+                        || context.is_due(since + self.batch_interval)
                 }
                 Pacing::Immediate => true,
             };
@@ -358,13 +358,13 @@ impl FollowerProgress {
     /// Sends the log bytes, probes and lease requests that are due.
     pub fn send_appends<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         channel: Channel<'_>,
         leader: &LeaderState<'_>,
     ) {
-        let now = turn.now;
+        let now = context.now;
         let was_outstanding = self.is_answer_outstanding();
-        self.flush_records(turn, leader);
+        self.flush_records(context, leader);
         let is_probe_due = if was_outstanding {
             self.get_probe_deadline(leader.pacing) <= now
         } else {
@@ -401,13 +401,13 @@ impl FollowerProgress {
         let mut has_sent = false;
         while let Some((offset, fragment)) = self.sender.take_fragment(leader.log) {
             let body = PeerBody::Append(Append { offset, fragment, ..append });
-            channel.send_body(turn.environment, body);
+            channel.send_body(context.environment, body);
             self.sent_byte_count += fragment.len() as u64;
             has_sent = true;
         }
         if is_probe && !has_sent {
             append.offset = self.sender.get_sent_offset();
-            channel.send_body(turn.environment, PeerBody::Append(append));
+            channel.send_body(context.environment, PeerBody::Append(append));
         }
         if is_probe || has_sent {
             self.latest_request_at = Some(now);
@@ -415,7 +415,7 @@ impl FollowerProgress {
                 self.probe_timer_started_at = now;
             }
         }
-        turn.wake_at(match self.is_answer_outstanding() {
+        context.wake_at(match self.is_answer_outstanding() {
             true => self.get_probe_deadline(leader.pacing),
             false => self.latest_request_at.unwrap_or(now) + KEEPALIVE_INTERVAL,
         });

@@ -7,11 +7,11 @@ use understudy_protocol::peer::PeerBody;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Completion, Environment, StartFailure};
 use super::role::RoleState;
 use super::sequencer::MAX_HELD_BYTES;
 use super::timeouts::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL};
-use super::turn::Turn;
 use super::{Replica, Role};
 
 /// The time in which a program must listen on all its ports.
@@ -36,22 +36,24 @@ impl Replica {
     }
 
     /// Fails a start that cannot succeed. Once the claim is sent, only its outcome decides.
-    pub(super) fn check_start<E>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn check_start<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if !matches!(self.role, RoleState::Starting) || self.arbiter.claim.is_some() {
             return;
         }
-        let facts = &self.execution.facts;
+        let metadata = &self.execution.metadata;
         let failure = if let Some(reason) = &self.process_failure {
             StartFailure::ProcessFailed(reason.clone())
         } else if let Some(reason) = &self.sequencer.files.fault {
             StartFailure::HostFault(reason.clone())
-        } else if let Some(status) = &facts.status.exit_status {
+        } else if let Some(status) = &metadata.status.exit_status {
             StartFailure::ProgramEnded {
                 status: status.clone(),
-                console_tail: facts.outbound.annotate_console(facts.artifacts.get_console_tail()),
+                console_tail: metadata
+                    .outbound
+                    .annotate_console(metadata.artifacts.get_console_tail()),
             }
         } else if let Some(listening_at) = self.stage.get_decision_time() {
-            if !turn.is_due(listening_at + PROTECTION_TIMEOUT) {
+            if !context.is_due(listening_at + PROTECTION_TIMEOUT) {
                 return;
             }
             let has_target = self.provisioning.transfer.is_some()
@@ -61,14 +63,16 @@ impl Replica {
                 (_, false) => StartFailure::NoBackupHost,
                 (_, true) => return,
             }
-        } else if !facts.unopened_ports.is_empty()
+        } else if !metadata.unopened_ports.is_empty()
             && ((self.sequencer.files.get_program_start(self.epoch_started_at))
-                .is_some_and(|started_at| turn.is_due(started_at + LISTEN_TIMEOUT))
+                .is_some_and(|started_at| context.is_due(started_at + LISTEN_TIMEOUT))
                 || self.execution.get_held_byte_count() >= MAX_HELD_BYTES)
         {
             StartFailure::NotListening {
-                ports: facts.unopened_ports.clone(),
-                console_tail: facts.outbound.annotate_console(facts.artifacts.get_console_tail()),
+                ports: metadata.unopened_ports.clone(),
+                console_tail: metadata
+                    .outbound
+                    .annotate_console(metadata.artifacts.get_console_tail()),
             }
         } else {
             return;
@@ -77,27 +81,27 @@ impl Replica {
     }
 
     /// Saves the written files after an exit. After its commit, delivers the last updates and records the end.
-    pub(super) fn advance_ending<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn advance_ending<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if self.role.get_peer().is_none() {
             return;
         }
-        self.advance_abort(turn);
-        let Some(status) = self.execution.facts.status.exit_status.clone() else { return };
-        self.export_files_once(turn.environment);
+        self.advance_abort(context);
+        let Some(status) = self.execution.metadata.status.exit_status.clone() else { return };
+        self.export_files_once(context.environment);
         if self.get_role() != Role::Primary
-            || self.execution.facts.committed_step < self.execution.get_executed_step()
+            || self.execution.metadata.committed_step < self.execution.get_executed_step()
         {
             return;
         }
         let ending_since = *self.ending_since.get_or_insert_with(|| {
             self.sessions.end_match(&status);
-            turn.now
+            context.now
         });
         let is_delivered = self.sessions.is_flushed()
-            || turn.is_due(ending_since.max(self.epoch_started_at) + FINAL_DELIVERY_TIMEOUT);
+            || context.is_due(ending_since.max(self.epoch_started_at) + FINAL_DELIVERY_TIMEOUT);
         // Without a backup the last updates could not be sent. If they have been, none is needed.
         if is_delivered && (self.sessions.is_flushed() || !self.stage.is_repairing()) {
-            self.claim_end(turn, MatchOutcome::Ended(status));
+            self.claim_end(context, MatchOutcome::Ended(status));
         }
     }
 
@@ -108,28 +112,32 @@ impl Replica {
     }
 
     /// Records the end that `request_abort` has asked for. It needs no other member and no step.
-    fn advance_abort<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    fn advance_abort<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if !self.is_abort_requested || self.get_role() == Role::Spare {
             return;
         }
-        let exit_status = self.execution.facts.status.exit_status.clone();
+        let exit_status = self.execution.metadata.status.exit_status.clone();
         let status = (exit_status.filter(|_| self.are_executed_steps_final()))
             .unwrap_or_else(|| ExitStatus::Aborted(ABORT_REASON.into()));
-        self.claim_end(turn, MatchOutcome::Ended(status));
+        self.claim_end(context, MatchOutcome::Ended(status));
     }
 
     /// Returns whether both members have the records of all steps that this one has run.
     fn are_executed_steps_final(&self) -> bool {
         self.get_role() != Role::Primary
-            || self.execution.facts.committed_step >= self.execution.get_executed_step()
+            || self.execution.metadata.committed_step >= self.execution.get_executed_step()
     }
 
-    fn claim_end<E: Environment>(&mut self, turn: &mut Turn<'_, E>, outcome: MatchOutcome) {
-        if self.arbiter.claim.is_some() || !self.arbiter.require_recent_read(turn) {
+    fn claim_end<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        outcome: MatchOutcome,
+    ) {
+        if self.arbiter.claim.is_some() || !self.arbiter.require_recent_read(context) {
             return;
         }
         let Some(current) = self.arbiter.get_current_record() else { return };
-        let facts = &self.execution.facts;
+        let metadata = &self.execution.metadata;
         let is_final = self.are_executed_steps_final();
         let describe_loss = |failure| {
             let (host, peer) = (&self.identity.host.name, self.get_peer()?);
@@ -143,18 +151,18 @@ impl Replica {
                 .filter(|_| outcome == MatchOutcome::Lost)
                 .and_then(describe_loss),
             artifact_lengths: (outcome != MatchOutcome::Lost).then(|| match is_final {
-                true => facts.artifacts.get_executed_lengths(),
-                false => facts.artifacts.get_committed_lengths(),
+                true => metadata.artifacts.get_executed_lengths(),
+                false => metadata.artifacts.get_committed_lengths(),
             }),
-            latest_signal: facts.signals.get_latest_id().filter(|_| is_final),
-            ..MatchEnd::new(outcome, turn.environment.get_wall_time())
+            latest_signal: metadata.signals.get_latest_id().filter(|_| is_final),
+            ..MatchEnd::new(outcome, context.environment.get_wall_time())
         };
         self.arbiter.claim = Some(Box::new(MatchRecord {
             epoch: self.epoch.get_next(),
             end: Some(end),
             ..current.clone()
         }));
-        self.cancel_transfer(turn.environment);
+        self.cancel_transfer(context.environment);
     }
 
     /// Completes a member of a match whose end is recorded.
@@ -162,7 +170,7 @@ impl Replica {
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
         if end.is_some_and(|end| end.outcome != MatchOutcome::Lost) {
             if self.are_executed_steps_final() {
-                self.execution.facts.artifacts.release_bytes(Step(u64::MAX), environment);
+                self.execution.metadata.artifacts.release_bytes(Step(u64::MAX), environment);
             }
             self.export_files_once(environment);
         }
@@ -170,9 +178,15 @@ impl Replica {
         self.completion = Some(Completion::MatchOver);
     }
 
-    pub(super) fn poll_record<E>(&mut self, turn: &mut Turn<'_, E>, silence: Duration) {
-        self.arbiter
-            .require_read_within(turn, (silence / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+    pub(super) fn poll_record<E>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        silence: Duration,
+    ) {
+        self.arbiter.require_read_within(
+            context,
+            (silence / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+        );
     }
 
     /// Frees the spares of a replica that has completed. Those of a member that has only retired serve its successor.
@@ -187,22 +201,25 @@ impl Replica {
 
     /// Runs a replica that has lost its process. It stays until a record omits it, so that it can
     /// record the loss of the match if the other member is gone too.
-    pub(super) fn advance_without_process<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        self.cancel_transfer(turn.environment);
+    pub(super) fn advance_without_process<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
+        self.cancel_transfer(context.environment);
         if self.arbiter.claim.is_some() {
             return;
         }
-        let Some(peer) = self.role.get_peer_mut() else { return self.watch_leaders(turn) };
-        let (is_peer_gone, silence) = (peer.is_gone, turn.now - peer.heard_at);
-        if peer.is_notice_due(turn) {
-            self.send_to_peer(turn.environment, PeerBody::Gone);
+        let Some(peer) = self.role.get_peer_mut() else { return self.watch_leaders(context) };
+        let (is_peer_gone, silence) = (peer.is_gone, context.now - peer.heard_at);
+        if peer.is_notice_due(context) {
+            self.send_to_peer(context.environment, PeerBody::Gone);
             // Unlike `Gone`, this draws a refusal from a host that no longer has the other member.
-            self.send_to_peer(turn.environment, PeerBody::Sealed);
+            self.send_to_peer(context.environment, PeerBody::Sealed);
         }
-        self.poll_record(turn, silence);
+        self.poll_record(context, silence);
         if is_peer_gone {
-            self.claim_end(turn, MatchOutcome::Lost);
+            self.claim_end(context, MatchOutcome::Lost);
         }
-        self.advance_abort(turn);
+        self.advance_abort(context);
     }
 }

@@ -62,7 +62,7 @@ impl Replica {
         let is_transfer_target =
             self.provisioning.transfer.as_ref().is_some_and(|it| it.target.replica == sender);
         let is_stale = message.epoch < self.epoch;
-        let committed_step = self.execution.facts.committed_step;
+        let committed_step = self.execution.metadata.committed_step;
         let dismissal = create_reply(&message, self.epoch, PeerBody::Dismissed);
         match (message.body, self.spares.find_by_replica(sender)) {
             (PeerBody::Acknowledgement(acknowledgement), Some(spare)) => {

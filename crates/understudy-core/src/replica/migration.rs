@@ -6,10 +6,10 @@ use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::Environment;
 use super::role::{Role, RoleState};
 use super::timeouts::SPARE_REPLACEMENT_DELAY;
-use super::turn::Turn;
 use crate::detector::PeerHealth;
 use crate::placement::Purpose;
 
@@ -52,9 +52,9 @@ impl Replica {
     }
 
     /// Follows the requests of both members. If both ask to leave, the backup leaves first.
-    pub(super) fn plan_migration<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn plan_migration<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let RoleState::Primary(state) = &self.role else { return };
-        let request = if let Some(request) = state.backup.get_replacement_request(turn) {
+        let request = if let Some(request) = state.backup.get_replacement_request(context) {
             Some((Role::Backup, request.target_host.as_deref()))
         } else if let Some(request) = &self.migration_request {
             Some((Role::Primary, request.target_host.as_deref()))
@@ -68,7 +68,7 @@ impl Replica {
                 leaving_role,
                 named_host: name.map(str::to_owned),
                 target: None,
-                next_choice_at: turn.now,
+                next_choice_at: context.now,
             });
             self.spares.spares.iter_mut().for_each(|spare| spare.cost = TransferCost::default());
         }
@@ -77,50 +77,50 @@ impl Replica {
             Role::Primary => &state.backup.member.host,
             _ => &self.identity.host,
         };
-        plan.target.take_if(|host| !self.is_migration_target(turn, survivor, host));
-        if plan.target.is_none() && turn.is_due(plan.next_choice_at) {
+        plan.target.take_if(|host| !self.is_migration_target(context, survivor, host));
+        if plan.target.is_none() && context.is_due(plan.next_choice_at) {
             plan.target = match &plan.named_host {
-                Some(name) => turn.environment.find_host(name),
-                None => self.choose_migration_target(turn, survivor),
+                Some(name) => context.environment.find_host(name),
+                None => self.choose_migration_target(context, survivor),
             };
-            plan.target.take_if(|host| !self.is_migration_target(turn, survivor, host));
-            plan.next_choice_at = turn.now + SPARE_REPLACEMENT_DELAY;
-            turn.wake_at(plan.next_choice_at);
+            plan.target.take_if(|host| !self.is_migration_target(context, survivor, host));
+            plan.next_choice_at = context.now + SPARE_REPLACEMENT_DELAY;
+            context.wake_at(plan.next_choice_at);
         }
         self.migration_plan = Some(plan);
     }
 
     fn is_migration_target<E: Environment>(
         &self,
-        turn: &Turn<'_, E>,
+        context: &AdvanceContext<'_, E>,
         survivor: &HostIdentity,
         host: &HostIdentity,
     ) -> bool {
         host.agent != survivor.agent
-            && turn.environment.get_health(host.agent) != PeerHealth::Failed
-            && !turn.environment.is_draining(host.agent)
-            && !self.spares.is_excluded(turn.now, host.agent)
+            && context.environment.get_health(host.agent) != PeerHealth::Failed
+            && !context.environment.is_draining(host.agent)
+            && !self.spares.is_excluded(context.now, host.agent)
     }
 
     /// Returns the host of the spare, unless only another host keeps the members in separate racks.
     fn choose_migration_target<E: Environment>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         survivor: &HostIdentity,
     ) -> Option<HostIdentity> {
         let spare_host = (self.spares.find_best_spare().map(|spare| &spare.host))
             .or(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
-            .filter(|host| self.is_migration_target(turn, survivor, host));
+            .filter(|host| self.is_migration_target(context, survivor, host));
         if spare_host.is_some_and(|host| host.rack != survivor.rack) {
             return spare_host.cloned();
         }
         // The member that has just been replaced may be about to offer itself.
-        if spare_host.is_none() && turn.now < self.provisioning.next_attempt_at {
+        if spare_host.is_none() && context.now < self.provisioning.next_attempt_at {
             return None;
         }
         let purpose = Purpose::for_backup(ReconfigurationCause::Migration);
-        let request = self.create_placement_request(turn.now, purpose, &[survivor]);
-        match turn.environment.choose_host(&request) {
+        let request = self.create_placement_request(context.now, purpose, &[survivor]);
+        match context.environment.choose_host(&request) {
             Some(host) if host.rack != survivor.rack => Some(host),
             host => spare_host.cloned().or(host),
         }

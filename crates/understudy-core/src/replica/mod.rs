@@ -6,6 +6,7 @@
 //!
 //! The invariant is that each member in the arbiter's record holds all committed state.
 
+mod advance_context;
 mod arbitration;
 mod artifacts;
 mod channel;
@@ -35,7 +36,6 @@ mod tick_phase;
 mod timeouts;
 mod transfer;
 mod trimming;
-mod turn;
 
 use std::time::Duration;
 
@@ -51,12 +51,13 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::{HostTime, WallTime};
 use understudy_protocol::token::ClusterKey;
 
+use self::advance_context::AdvanceContext;
 use self::arbitration::ArbiterAccess;
 pub use self::environment::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Prerequisites, ReplicaEvent,
     StartFailure, TransferKind, TransferProgress, TransferRequest,
 };
-use self::execution::{Execution, MatchFacts};
+use self::execution::{Execution, ReplicatedMetadata};
 use self::follower::FollowerProgress;
 pub use self::lifecycle::LISTEN_TIMEOUT;
 pub use self::messages::answer_for_missing_replica;
@@ -76,7 +77,6 @@ pub(crate) use self::timeouts::MAX_REFRESH_INTERVAL;
 use self::timeouts::compute_base_lease_duration;
 pub use self::timeouts::{TRANSFER_PROGRESS_INTERVAL, URGENT_FILE_TIMEOUT};
 use self::transfer::ReplicaSnapshot;
-use self::turn::Turn;
 use crate::clock::MatchClock;
 use crate::session::{PlayerSessions, SessionError};
 
@@ -89,7 +89,7 @@ const MAX_SNAPSHOT_EPOCH: Epoch = Epoch(1 << 39);
 /// No real log reaches this length, and sums of smaller offsets cannot overflow.
 const MAX_SNAPSHOT_LOG_OFFSET: u64 = 1 << 62;
 
-/// The facts about the local host that a new replica needs.
+/// The metadata about the local host that a new replica needs.
 pub struct ReplicaContext<'a> {
     /// The local host.
     pub host: &'a HostIdentity,
@@ -187,11 +187,20 @@ impl Replica {
         context: &ReplicaContext<'_>,
         request: StartRequest,
     ) -> Self {
-        let facts =
-            MatchFacts::new(request.program, request.spare_mode, request.descriptor.is_recorded);
+        let metadata = ReplicatedMetadata::new(
+            request.program,
+            request.spare_mode,
+            request.descriptor.is_recorded,
+        );
         let id = ReplicaId(context.random_seed);
-        let mut replica =
-            Self::from_facts(now, context, request.descriptor, id, facts, LogPosition::default());
+        let mut replica = Self::from_metadata(
+            now,
+            context,
+            request.descriptor,
+            id,
+            metadata,
+            LogPosition::default(),
+        );
         replica.clock = MatchClock::new(now, wall_time);
         replica.sequencer.start_seed = Some(request.seed);
         replica.initial_backup_host = request.backup_host;
@@ -211,17 +220,18 @@ impl Replica {
             other_member,
             replica,
             position,
-            facts,
+            metadata,
             sessions,
-        } = decode_value::<ReplicaSnapshot<'_, MatchFacts>>(state)?;
+        } = decode_value::<ReplicaSnapshot<'_, ReplicatedMetadata>>(state)?;
         if epoch > MAX_SNAPSHOT_EPOCH
-            || !facts.is_consistent()
-            || position.step != facts.status.step
+            || !metadata.is_consistent()
+            || position.step != metadata.status.step
             || position.offset > MAX_SNAPSHOT_LOG_OFFSET
         {
             return Err(SnapshotStateError::Inconsistent);
         }
-        let mut replica = Self::from_facts(now, context, descriptor, replica, facts, position);
+        let mut replica =
+            Self::from_metadata(now, context, descriptor, replica, metadata, position);
         replica.sessions.restore_state(sessions, position.step)?;
         let mut state = SpareState::new(now, position, [sender].into_iter().chain(other_member));
         state.leaders[0].upstream = Some(Upstream::new(now));
@@ -230,17 +240,17 @@ impl Replica {
         Ok(replica)
     }
 
-    fn from_facts(
+    fn from_metadata(
         now: HostTime,
         context: &ReplicaContext<'_>,
         descriptor: MatchDescriptor,
         id: ReplicaId,
-        facts: MatchFacts,
+        metadata: ReplicatedMetadata,
         position: LogPosition,
     ) -> Self {
         let keys = context.cluster_key.derive_match_keys(descriptor.id);
         let sessions = PlayerSessions::new(&keys, &descriptor);
-        let execution = Execution::new(now, facts, descriptor.is_recorded);
+        let execution = Execution::new(now, metadata, descriptor.is_recorded);
         Self::new(now, context, descriptor, id, execution, sessions, RetainedLog::new(position))
     }
 
@@ -259,8 +269,8 @@ impl Replica {
             epoch: Epoch(0),
             epoch_started_at: now,
             random: fastrand::Rng::with_seed(context.random_seed),
-            clock: MatchClock::resume_from_header(now, execution.facts.header),
-            sequencer: Sequencer::new(now, &execution.facts.program.ports),
+            clock: MatchClock::resume_from_header(now, execution.metadata.header),
+            sequencer: Sequencer::new(now, &execution.metadata.program.ports),
             execution,
             log,
             sessions,
@@ -329,7 +339,7 @@ impl Replica {
             Ok(summary) => summary,
             Err(error) => return self.fail_process(format!("invalid step output: {error}")),
         };
-        let status = &self.execution.facts.status;
+        let status = &self.execution.metadata.status;
         if let Some(replay) = self.role.get_replay_mut() {
             replay.was_preempted |= status.was_preempted;
             return;
@@ -338,7 +348,7 @@ impl Replica {
             self.preempted_step = Some(status.step);
         }
         self.is_status_stale |= summary.has_changed_status;
-        self.is_status_stale |= self.sequencer.record_step_cost(&self.execution.facts);
+        self.is_status_stale |= self.sequencer.record_step_cost(&self.execution.metadata);
         self.sequencer.record_step_result(&summary, status);
         self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
@@ -394,50 +404,50 @@ impl Replica {
                 state.progress.request_answer();
             }
         }
-        let turn = &mut Turn { now, environment, next_deadline: None };
+        let context = &mut AdvanceContext { now, environment, next_deadline: None };
         if self.completion.is_none() {
-            self.process_arbiter_reply(turn);
-            self.check_start(turn);
+            self.process_arbiter_reply(context);
+            self.check_start(context);
         }
         if self.completion.is_none() && self.process_failure.is_none() {
-            self.advance_with_process(turn);
+            self.advance_with_process(context);
         }
         if self.completion.is_none() && self.process_failure.is_some() {
-            self.advance_without_process(turn);
+            self.advance_without_process(context);
         }
         if self.completion.is_some() {
-            self.release_spares(turn.environment);
+            self.release_spares(context.environment);
             return None;
         }
-        self.send_arbiter_request(turn);
+        self.send_arbiter_request(context);
         self.trim_queues(now);
-        self.next_deadline = turn.next_deadline;
-        turn.next_deadline
+        self.next_deadline = context.next_deadline;
+        context.next_deadline
     }
 
     /// Each stage may enable the later ones, so one pass suffices.
-    fn advance_with_process<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        self.verify_backup(turn.environment);
-        self.commit_steps(turn);
-        self.watch_leaders(turn);
-        self.advance_reconfiguration(turn);
-        self.advance_ending(turn);
-        self.enforce_listen_timeout(turn);
-        let needs_lease = self.release_output(turn);
-        self.append_record(turn);
-        if let Err(error) = self.replay_records(turn) {
+    fn advance_with_process<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        self.verify_backup(context.environment);
+        self.commit_steps(context);
+        self.watch_leaders(context);
+        self.advance_reconfiguration(context);
+        self.advance_ending(context);
+        self.enforce_listen_timeout(context);
+        let needs_lease = self.release_output(context);
+        self.append_record(context);
+        if let Err(error) = self.replay_records(context) {
             return self.fail_process(format!("invalid log record: {error}"));
         }
-        self.send_acknowledgements(turn);
-        self.notify_peer(turn);
-        self.send_to_backup(turn, needs_lease);
-        self.send_to_spares(turn);
-        self.trim_log(turn.now);
+        self.send_acknowledgements(context);
+        self.notify_peer(context);
+        self.send_to_backup(context, needs_lease);
+        self.send_to_spares(context);
+        self.trim_log(context.now);
         if matches!(self.role, RoleState::Primary(_)) && std::mem::take(&mut self.is_status_stale) {
-            turn.environment.perform_action(Action::PublishStatus);
+            context.environment.perform_action(Action::PublishStatus);
         }
         if let Some(deadline) = self.sessions.get_next_deadline() {
-            turn.wake_at(deadline);
+            context.wake_at(deadline);
         }
     }
 
@@ -458,7 +468,7 @@ impl Replica {
 
     /// Returns the program that the match runs.
     pub fn get_program(&self) -> &ProgramSpec {
-        &self.execution.facts.program
+        &self.execution.metadata.program
     }
 
     /// Returns the other member.
@@ -488,7 +498,7 @@ impl Replica {
 
     /// Returns the latest step that is known to be committed.
     pub fn get_committed_step(&self) -> Step {
-        self.execution.facts.committed_step
+        self.execution.metadata.committed_step
     }
 
     /// Returns the number of player sessions.
@@ -503,7 +513,7 @@ impl Replica {
 
     /// Returns the file content and the artifacts of the match so far.
     pub fn get_prerequisites(&self) -> Prerequisites {
-        self.execution.facts.get_prerequisites()
+        self.execution.metadata.get_prerequisites()
     }
 
     /// Returns whether the process has failed. The driver then ends it.
@@ -561,15 +571,22 @@ impl Replica {
                 .map(|step| step.0),
             unsupported_features: self
                 .execution
-                .facts
+                .metadata
                 .unsupported_features
                 .iter()
                 .cloned()
                 .collect(),
             history: self.inherited_report.iter().cloned().collect(),
             has_listened: !self.descriptor.destinations.is_empty() && self.has_listened(),
-            connection_failures: self.execution.facts.outbound.failures.iter().cloned().collect(),
-            unreachable_ports: self.execution.facts.unreachable_ports.clone(),
+            connection_failures: self
+                .execution
+                .metadata
+                .outbound
+                .failures
+                .iter()
+                .cloned()
+                .collect(),
+            unreachable_ports: self.execution.metadata.unreachable_ports.clone(),
             overload: self.sequencer.overload_monitor.get_report().cloned(),
         }
     }

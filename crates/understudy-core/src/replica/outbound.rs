@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::ids::{AgentId, Epoch};
 
+use super::advance_context::AdvanceContext;
 use super::lifecycle::LISTEN_TIMEOUT;
-use super::turn::Turn;
 use super::{Replica, Role, SignalCommand};
 use crate::session::Route;
 
@@ -25,13 +25,13 @@ const MAX_DESTINATION_BYTES: usize = 300;
 
 /// What the executed steps have reported about outbound traffic.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct OutboundFacts {
+pub(super) struct OutboundMetadata {
     pub has_needed_gateway: bool,
     /// Each is a destination and a cause.
     pub failures: BTreeSet<String>,
 }
 
-impl OutboundFacts {
+impl OutboundMetadata {
     pub fn add_failure(&mut self, destination: &str, cause: FailureCause) {
         if self.failures.len() < MAX_FAILURE_COUNT && destination.len() <= MAX_DESTINATION_BYTES {
             self.failures.insert(format!("{destination}: {cause}"));
@@ -49,26 +49,26 @@ impl OutboundFacts {
 impl Replica {
     /// Returns whether the program has listened on all its ports.
     pub fn has_listened(&self) -> bool {
-        self.execution.facts.unopened_ports.is_empty()
+        self.execution.metadata.unopened_ports.is_empty()
     }
 
     /// Returns whether the primary of epoch 0 looks for its first backup.
-    pub(super) fn needs_first_backup<E>(&self, turn: &mut Turn<'_, E>) -> bool {
+    pub(super) fn needs_first_backup<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
         self.has_listened()
             || !self.descriptor.destinations.is_empty()
-                && (self.execution.facts.outbound.has_needed_gateway
+                && (self.execution.metadata.outbound.has_needed_gateway
                     || !self.stage.is_stable()
                     || self.execution.is_idle()
-                        && turn.is_due(self.epoch_started_at + EARLY_PROTECTION_DELAY))
+                        && context.is_due(self.epoch_started_at + EARLY_PROTECTION_DELAY))
     }
 
     /// Kills a protected program that does not listen in time. Before epoch 1, its start fails instead.
-    pub(super) fn enforce_listen_timeout<E>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn enforce_listen_timeout<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if !self.has_listened()
             && self.epoch > Epoch(0)
-            && turn.is_due(self.epoch_started_at + LISTEN_TIMEOUT)
+            && context.is_due(self.epoch_started_at + LISTEN_TIMEOUT)
         {
-            self.request_signal(turn.now, SignalCommand::KILL);
+            self.request_signal(context.now, SignalCommand::KILL);
         }
     }
 
@@ -84,7 +84,7 @@ impl Replica {
         }
         let can_admit = self.get_role() == Role::Primary
             && self.is_protected()
-            && self.execution.facts.status.exit_status.is_none();
+            && self.execution.metadata.status.exit_status.is_none();
         self.sessions.get_route().filter(|route| can_admit && route.epoch == self.epoch)
     }
 }

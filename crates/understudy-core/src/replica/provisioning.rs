@@ -8,13 +8,13 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
 use super::timeouts::{FOREGROUND_RETRY_DELAY, SPARE_REPLACEMENT_DELAY};
 use super::transfer::Transfer;
-use super::turn::Turn;
 use crate::detector::PeerHealth;
 use crate::placement::{PlacementRequest, Purpose};
 use crate::session::Route;
@@ -48,7 +48,7 @@ impl Replica {
     /// Returns whether the spare should replay the log, rather than hold pages.
     fn should_spare_replay(&self) -> bool {
         self.migration_plan.is_some()
-            || match self.execution.facts.spare_mode {
+            || match self.execution.metadata.spare_mode {
                 SpareMode::Replay => true,
                 SpareMode::Pages => false,
                 SpareMode::Auto => !self.spare_choice.prefers_pages,
@@ -57,7 +57,7 @@ impl Replica {
 
     /// Returns whether this primary chooses what its spare holds, so that a driver should measure its costs.
     pub fn chooses_spare_mode(&self) -> bool {
-        matches!(self.role, RoleState::Primary(_)) && self.execution.facts.spare_mode.is_auto()
+        matches!(self.role, RoleState::Primary(_)) && self.execution.metadata.spare_mode.is_auto()
     }
 
     /// Records the share of a core that the process has lately used. Returns whether the driver should
@@ -84,10 +84,13 @@ impl Replica {
         }
     }
 
-    fn choose_spare_host<E: Environment>(&self, turn: &mut Turn<'_, E>) -> Option<HostIdentity> {
+    fn choose_spare_host<E: Environment>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Option<HostIdentity> {
         let member_hosts = [&self.identity.host, &self.get_peer()?.host];
-        let request = self.create_placement_request(turn.now, Purpose::Spare, &member_hosts);
-        turn.environment.choose_host(&request)
+        let request = self.create_placement_request(context.now, Purpose::Spare, &member_hosts);
+        context.environment.choose_host(&request)
     }
 
     fn is_in_third_rack(&self, host: &HostIdentity) -> bool {
@@ -96,7 +99,7 @@ impl Replica {
     }
 
     /// Accepts or refuses the offer of a replica that has returned, or has lost its leader.
-    pub(super) fn answer_offer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn answer_offer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Some((replica, offer)) = self.provisioning.offer.take() else { return };
         let agent = offer.host.agent;
         let is_stable = matches!(self.stage, Stage::Stable);
@@ -107,52 +110,55 @@ impl Replica {
             .is_some_and(|spare| spare.is_replaying() && spare.is_responsive());
         let is_useful = agent != self.identity.host.agent
             && !has_other_replica
-            && !self.spares.is_excluded(turn.now, agent)
-            && (!is_stable || self.is_useful_spare_host(turn, &offer.host));
+            && !self.spares.is_excluded(context.now, agent)
+            && (!is_stable || self.is_useful_spare_host(context, &offer.host));
         if !is_useful {
             if is_stable {
                 let channel = self.get_sender().open_channel(replica, &offer.host);
-                channel.send_body(turn.environment, PeerBody::Dismissed);
+                channel.send_body(context.environment, PeerBody::Dismissed);
             }
             return;
         }
         if self.provisioning.transfer.as_ref().is_some_and(|it| it.target.host.agent == agent) {
-            self.cancel_transfer(turn.environment);
+            self.cancel_transfer(context.environment);
         }
-        let committed_step = self.execution.facts.committed_step;
-        self.spares.accept_offer(turn.now, replica, &offer, &self.log, committed_step);
+        let committed_step = self.execution.metadata.committed_step;
+        self.spares.accept_offer(context.now, replica, &offer, &self.log, committed_step);
         if is_stable && !self.should_spare_replay() {
             self.spares.find_by_replica(replica).into_iter().for_each(Spare::keep_only_pages);
         }
-        self.provisioning.next_attempt_at = turn.now;
+        self.provisioning.next_attempt_at = context.now;
     }
 
     /// Returns whether a spare that exists on `host` is better than what this primary has or would create.
     fn is_useful_spare_host<E: Environment>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         host: &HostIdentity,
     ) -> bool {
-        let is_lasting =
-            |spare: &Spare| spare.is_available() && !turn.environment.is_draining(spare.host.agent);
-        !turn.environment.is_draining(host.agent)
-            && self.execution.facts.status.exit_status.is_none()
+        let is_lasting = |spare: &Spare| {
+            spare.is_available() && !context.environment.is_draining(spare.host.agent)
+        };
+        !context.environment.is_draining(host.agent)
+            && self.execution.metadata.status.exit_status.is_none()
             && self.get_peer().is_some_and(|peer| peer.host.agent != host.agent)
             && !self.spares.spares.iter().any(is_lasting)
             && (self.is_in_third_rack(host)
-                || self.choose_spare_host(turn).is_none_or(|other| !self.is_in_third_rack(&other)))
+                || self
+                    .choose_spare_host(context)
+                    .is_none_or(|other| !self.is_in_third_rack(&other)))
     }
 
     /// Keeps one ready spare for a primary whose members are not changing.
-    pub(super) fn maintain_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if self.is_fenced() || self.execution.facts.status.exit_status.is_some() {
-            self.cancel_transfer(turn.environment);
+    pub(super) fn maintain_spare<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        if self.is_fenced() || self.execution.metadata.status.exit_status.is_some() {
+            self.cancel_transfer(context.environment);
             return;
         }
         let should_replay = self.should_spare_replay();
         let kind = if should_replay { TransferKind::Background } else { TransferKind::Staging };
         let target = self.migration_plan.as_ref().and_then(|plan| plan.target.clone());
-        let environment = &*turn.environment;
+        let environment = &*context.environment;
         let is_allowed = |agent: AgentId| {
             !environment.is_draining(agent) && target.as_ref().is_none_or(|it| it.agent == agent)
         };
@@ -161,7 +167,7 @@ impl Replica {
             is_suitable(spare) && spare.is_ready && spare.is_replaying() == should_replay
         };
         if let Some(agent) = self.spares.spares.iter().find(is_complete).map(|it| it.host.agent) {
-            return self.keep_only_spare(turn, agent);
+            return self.keep_only_spare(context, agent);
         }
         let replaying = self.spares.spares.iter().find(|it| is_suitable(it) && it.is_replaying());
         let reusable = replaying.or_else(|| self.spares.find_pages(is_suitable));
@@ -178,54 +184,58 @@ impl Replica {
             }
         }
         let reusable_host = reusable.map(|spare| spare.host.clone());
-        self.cancel_transfer(turn.environment);
-        if is_catching_up || !turn.is_due(self.provisioning.next_attempt_at) {
+        self.cancel_transfer(context.environment);
+        if is_catching_up || !context.is_due(self.provisioning.next_attempt_at) {
             return;
         }
-        let host = reusable_host.or(target).or_else(|| self.choose_spare_host(turn));
+        let host = reusable_host.or(target).or_else(|| self.choose_spare_host(context));
         if let Some(host) = host {
             self.provisioning.is_unplaceable = false;
-            return self.start_transfer(turn, host, kind);
+            return self.start_transfer(context, host, kind);
         }
         // A drain must be able to finish, although the match then has no spare.
         let draining_agents: Vec<_> = (self.spares.spares.iter().map(|spare| spare.host.agent))
-            .filter(|agent| turn.environment.is_draining(*agent))
+            .filter(|agent| context.environment.is_draining(*agent))
             .collect();
         let sender = self.get_sender();
-        self.spares.dismiss_spares(turn.environment, sender, |it| {
+        self.spares.dismiss_spares(context.environment, sender, |it| {
             draining_agents.contains(&it.host.agent)
         });
-        self.spares.forgive_hosts(turn.environment);
+        self.spares.forgive_hosts(context.environment);
         self.provisioning.is_unplaceable = !self.spares.spares.iter().any(Spare::is_responsive);
-        self.provisioning.next_attempt_at = turn.now + SPARE_REPLACEMENT_DELAY;
-        turn.wake_at(self.provisioning.next_attempt_at);
+        self.provisioning.next_attempt_at = context.now + SPARE_REPLACEMENT_DELAY;
+        context.wake_at(self.provisioning.next_attempt_at);
     }
 
     /// Drops all but the spare on the host of `agent`, and refreshes its pages when that is due.
-    fn keep_only_spare<E: Environment>(&mut self, turn: &mut Turn<'_, E>, agent: AgentId) {
+    fn keep_only_spare<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        agent: AgentId,
+    ) {
         self.provisioning.is_unplaceable = false;
         if self.spares.spares.len() > 1 {
             let sender = self.get_sender();
-            self.spares.dismiss_spares(turn.environment, sender, |it| it.host.agent != agent);
+            self.spares.dismiss_spares(context.environment, sender, |it| it.host.agent != agent);
         }
         if self.provisioning.transfer.as_ref().is_some_and(|transfer| {
             transfer.target.host.agent != agent || transfer.kind != TransferKind::Staging
         }) {
-            self.cancel_transfer(turn.environment);
+            self.cancel_transfer(context.environment);
         }
         let spare = &self.spares.spares[0];
         if let (Holding::Pages { refresh_at, .. }, None) =
             (&spare.holding, &self.provisioning.transfer)
-            && turn.is_due((*refresh_at).max(self.provisioning.next_attempt_at))
+            && context.is_due((*refresh_at).max(self.provisioning.next_attempt_at))
         {
-            self.start_transfer(turn, spare.host.clone(), TransferKind::Staging);
+            self.start_transfer(context, spare.host.clone(), TransferKind::Staging);
         }
     }
 
     /// Gets a replica that can become the backup, as fast as possible. Players wait for it.
     pub(super) fn provide_candidate<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         cause: ReconfigurationCause,
     ) {
         let has_replica =
@@ -238,36 +248,36 @@ impl Replica {
             if !transfer.kind.is_queued() && !is_better_available {
                 return;
             }
-            if let Some(transfer) = self.cancel_transfer(turn.environment) {
+            if let Some(transfer) = self.cancel_transfer(context.environment) {
                 self.keep_partial_copy(&transfer);
             }
         }
-        if has_replica || !turn.is_due(self.provisioning.next_attempt_at) {
+        if has_replica || !context.is_due(self.provisioning.next_attempt_at) {
             return;
         }
         let is_start = cause == ReconfigurationCause::Start;
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
-        match self.choose_backup_host(turn, cause) {
-            Some(host) => self.start_transfer(turn, host, kind),
+        match self.choose_backup_host(context, cause) {
+            Some(host) => self.start_transfer(context, host, kind),
             None => {
-                self.spares.forgive_hosts(turn.environment);
-                self.provisioning.next_attempt_at = turn.now + FOREGROUND_RETRY_DELAY;
-                turn.wake_at(self.provisioning.next_attempt_at);
+                self.spares.forgive_hosts(context.environment);
+                self.provisioning.next_attempt_at = context.now + FOREGROUND_RETRY_DELAY;
+                context.wake_at(self.provisioning.next_attempt_at);
             }
         }
     }
 
     fn choose_backup_host<E: Environment>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         cause: ReconfigurationCause,
     ) -> Option<HostIdentity> {
         let own_host = &self.identity.host;
         if let (RoleState::Starting, Some(name)) = (&self.role, &self.initial_backup_host) {
-            return turn.environment.find_host(name).filter(|host| {
+            return context.environment.find_host(name).filter(|host| {
                 host.agent != own_host.agent
-                    && turn.environment.get_health(host.agent) != PeerHealth::Failed
-                    && !self.spares.is_excluded(turn.now, host.agent)
+                    && context.environment.get_health(host.agent) != PeerHealth::Failed
+                    && !self.spares.is_excluded(context.now, host.agent)
             });
         }
         if let Some(spare) = self.spares.find_pages(|_| true) {
@@ -278,14 +288,14 @@ impl Replica {
             ReconfigurationCause::Start => Purpose::for_backup(cause),
             _ => Purpose::Backup,
         };
-        let mut request = self.create_placement_request(turn.now, purpose, &[own_host]);
-        let target = turn.environment.choose_host(&request);
+        let mut request = self.create_placement_request(context.now, purpose, &[own_host]);
+        let target = context.environment.choose_host(&request);
         // The host of the other member is the last resort.
         match self.get_peer().filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
         {
-            Some(peer) if !self.spares.is_excluded(turn.now, peer.host.agent) => {
+            Some(peer) if !self.spares.is_excluded(context.now, peer.host.agent) => {
                 request.exclude_agents.retain(|agent| *agent != peer.host.agent);
-                turn.environment.choose_host(&request)
+                context.environment.choose_host(&request)
             }
             _ => target,
         }

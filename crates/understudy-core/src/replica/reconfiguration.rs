@@ -11,6 +11,7 @@ use understudy_protocol::records::{
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
 use super::failure::ReplacementReason;
 use super::provisioning::Provisioning;
@@ -19,7 +20,6 @@ use super::spare::{Holding, Spare};
 use super::timeouts::{
     MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY, SPARE_REPLACEMENT_DELAY,
 };
-use super::turn::Turn;
 use crate::authority::CommittedStep;
 
 /// The cause and the times of one reconfiguration.
@@ -112,26 +112,29 @@ impl Replica {
     }
 
     /// Keeps the spare of a member, and takes a reconfiguration as far as the current state allows.
-    pub(super) fn advance_reconfiguration<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn advance_reconfiguration<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
         // A sent claim never changes. Only its outcome ends the reconfiguration.
         if self.arbiter.claim.is_some() || matches!(self.role, RoleState::Spare(_)) {
             return;
         }
-        self.spares.update_spares(turn, &self.execution, &self.log, self.observing_since);
+        self.spares.update_spares(context, &self.execution, &self.log, self.observing_since);
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
             && self.role.get_backup_progress().is_some_and(|it| it.memory_drift_step.is_none())
         {
             self.spares.reject_memory_drift();
         }
-        self.answer_offer(turn);
-        self.advance_transfer(turn);
-        self.plan_migration(turn);
+        self.answer_offer(context);
+        self.advance_transfer(context);
+        self.plan_migration(context);
         // A seal is never withdrawn, even if the other member answers again.
         if !self.stage.is_sealed() {
-            match self.evaluate_peer(turn) {
-                Some(reason) => self.record_reason(turn, reason),
-                None => self.continue_epoch(turn),
+            match self.evaluate_peer(context) {
+                Some(reason) => self.record_reason(context, reason),
+                None => self.continue_epoch(context),
             }
         }
         if let Some(Timeline { cause, decided_at: Some(decided_at), min_snapshot_step, .. }) =
@@ -139,40 +142,44 @@ impl Replica {
         {
             self.require_snapshots(min_snapshot_step);
             if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
-                self.provide_candidate(turn, cause);
+                self.provide_candidate(context, cause);
             } else {
-                self.retry_attachment(turn);
+                self.retry_attachment(context);
             }
-            self.try_seal_epoch(turn);
-            self.try_claim_epoch(turn);
-            if self.arbiter.claim.is_none() && turn.is_due(decided_at + MEMBERSHIP_CHECK_DELAY) {
-                self.arbiter.require_recent_read(turn);
+            self.try_seal_epoch(context);
+            self.try_claim_epoch(context);
+            if self.arbiter.claim.is_none() && context.is_due(decided_at + MEMBERSHIP_CHECK_DELAY) {
+                self.arbiter.require_recent_read(context);
             }
         }
-        self.publish_spare(turn.now);
+        self.publish_spare(context.now);
     }
 
     /// Withdraws a suspicion, if there was one, and lets a primary maintain its spare.
-    fn continue_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    fn continue_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let was_stable = std::mem::replace(&mut self.stage, Stage::Stable).is_stable();
         if matches!(self.role, RoleState::Primary(_)) {
             self.delay_replacement();
-            self.maintain_spare(turn);
-            // The plan may have become ready in this turn.
+            self.maintain_spare(context);
+            // The plan may have become ready in this call.
             if self.get_prepared_migration().is_some()
-                && let Some(reason) = self.evaluate_peer(turn)
+                && let Some(reason) = self.evaluate_peer(context)
             {
-                self.record_reason(turn, reason);
+                self.record_reason(context, reason);
             }
         } else if !was_stable {
             // A replica that this backup has created offers itself to the primary.
-            self.cancel_transfer(turn.environment);
+            self.cancel_transfer(context.environment);
             self.spares.spares.clear();
         }
     }
 
-    fn record_reason<E: Environment>(&mut self, turn: &mut Turn<'_, E>, reason: ReplacementReason) {
-        let (now, cause) = (turn.now, reason.cause);
+    fn record_reason<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        reason: ReplacementReason,
+    ) {
+        let (now, cause) = (context.now, reason.cause);
         let mut timeline = match self.stage {
             Stage::CatchingUp(timeline)
                 if timeline.cause == cause || timeline.decided_at.is_some() =>
@@ -185,7 +192,7 @@ impl Replica {
             (timeline.cause, timeline.decided_at) = (cause, Some(now));
             self.provisioning.next_attempt_at = now;
             let peer_host = self.get_peer().map(|peer| peer.host.name.as_str());
-            let evidence = self.find_loss_evidence(turn);
+            let evidence = self.find_loss_evidence(context);
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
         } else if !reason.is_decided {
             (timeline.cause, timeline.decided_at) = (cause, None);
@@ -214,7 +221,7 @@ impl Replica {
                 spare.cost = TransferCost::default();
             }
             if let Holding::Following { progress, catch_up_step, .. } = &mut spare.holding {
-                *catch_up_step = self.execution.facts.committed_step;
+                *catch_up_step = self.execution.metadata.committed_step;
                 progress.sent_byte_count = 0;
                 progress.request_answer();
             }
@@ -226,14 +233,14 @@ impl Replica {
     }
 
     /// Lets a backup ask the spare of a migration again. It makes no copy, since the primary keeps that spare.
-    fn retry_attachment<E>(&mut self, turn: &mut Turn<'_, E>) {
+    fn retry_attachment<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if let RoleState::Backup(state) = &self.role
             && !self.spares.spares.iter().any(Spare::is_replaying)
-            && turn.is_due(self.provisioning.next_attempt_at)
+            && context.is_due(self.provisioning.next_attempt_at)
         {
-            self.provisioning.next_attempt_at = turn.now + NOTICE_INTERVAL;
+            self.provisioning.next_attempt_at = context.now + NOTICE_INTERVAL;
             self.spares.spares.clear();
-            state.spare.iter().for_each(|location| self.spares.add_location(turn.now, location));
+            state.spare.iter().for_each(|location| self.spares.add_location(context.now, location));
         }
     }
 
@@ -248,27 +255,27 @@ impl Replica {
 
     /// Seals once a spare has caught up. That stops the match until a claim is decided, so it also
     /// waits for evidence that the arbiter answers.
-    fn try_seal_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    fn try_seal_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Stage::CatchingUp(timeline) = self.stage else { return };
         let is_prepared = |spare: &Spare| {
             spare.is_responsive()
                 && spare.has_caught_up()
                 && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
         };
-        if !self.is_arbiter_ready(turn) || !self.spares.spares.iter().any(is_prepared) {
+        if !self.is_arbiter_ready(context) || !self.spares.spares.iter().any(is_prepared) {
             return;
         }
         // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
         let is_planned = timeline.cause == ReconfigurationCause::Migration
             || (timeline.cause == ReconfigurationCause::Drift
                 && timeline.min_snapshot_step.is_none());
-        if is_planned && !self.arbiter.require_read_within(turn, PLANNED_READ_VALIDITY) {
+        if is_planned && !self.arbiter.require_read_within(context, PLANNED_READ_VALIDITY) {
             return;
         }
         // A spare must confirm all that is committed, or on a backup all that it may have acknowledged.
         let step = match self.role {
             RoleState::Backup(_) => self.execution.submitted_step,
-            _ => self.execution.facts.committed_step,
+            _ => self.execution.metadata.committed_step,
         };
         self.stage = Stage::Sealed { timeline, step };
         self.role.get_peer_mut().into_iter().for_each(Peer::reset_notice_timer);
@@ -277,8 +284,8 @@ impl Replica {
         }
     }
 
-    fn try_claim_epoch<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let now = turn.now;
+    fn try_claim_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let now = context.now;
         let Stage::Sealed { timeline, step } = self.stage else { return };
         let find_backup = |spare: &Spare| {
             let progress = spare.get_progress()?;
@@ -291,7 +298,7 @@ impl Replica {
             Some(Member { replica: spare.get_replica()?, host: spare.host.clone() })
         };
         let Some(backup) = self.spares.spares.iter().find_map(find_backup) else { return };
-        self.cancel_transfer(turn.environment);
+        self.cancel_transfer(context.environment);
         self.stage = Stage::Claiming { timeline, step, backup: backup.replica, confirmed_at: now };
         let previous = self.arbiter.get_current_record();
         let count_cause = |cause| u32::from(timeline.cause == cause);
@@ -310,8 +317,12 @@ impl Replica {
     }
 
     /// Starts `epoch`, which the claim of this replica has won.
-    pub(super) fn become_primary<E: Environment>(&mut self, turn: &mut Turn<'_, E>, epoch: Epoch) {
-        let now = turn.now;
+    pub(super) fn become_primary<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        epoch: Epoch,
+    ) {
+        let now = context.now;
         let Stage::Claiming { timeline, step, backup, confirmed_at } =
             std::mem::replace(&mut self.stage, Stage::Stable)
         else {
@@ -334,7 +345,7 @@ impl Replica {
             cause: timeline.cause,
             primary_host: self.identity.host.name.clone(),
             backup_host: host.name.clone(),
-            completed_at: turn.environment.get_wall_time(),
+            completed_at: context.environment.get_wall_time(),
             detected_microseconds: count_microseconds(
                 timeline.decided_at.unwrap_or(now) - timeline.started_at,
             ),
@@ -369,7 +380,7 @@ impl Replica {
         self.epoch = epoch;
         self.epoch_started_at = now;
         self.observing_since = now;
-        self.send_to_peer(turn.environment, PeerBody::Dismissed);
+        self.send_to_peer(context.environment, PeerBody::Dismissed);
         // The replaced member offers itself once it has retired, but its pages outlast that replica.
         if let Some(peer) = self.role.get_peer().filter(|peer| !peer.is_gone)
             && ![&self.identity.host.rack, &host.rack].contains(&&peer.member.host.rack)
@@ -391,13 +402,13 @@ impl Replica {
             next_configuration_at: now,
         });
         self.sessions.activate_epoch(now, epoch);
-        self.sessions.commit_step(CommittedStep(self.execution.facts.committed_step));
+        self.sessions.commit_step(CommittedStep(self.execution.metadata.committed_step));
         self.update_route();
     }
 
     /// Reports the won claim, once output that the reconfiguration has held up has left.
-    pub(super) fn finish_report<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        let committed_step = self.execution.facts.committed_step;
+    pub(super) fn finish_report<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let committed_step = self.execution.metadata.committed_step;
         let Some(unfinished) = self.unfinished_report.take_if(|unfinished| {
             committed_step > unfinished.sealed_step
                 || committed_step == self.execution.submitted_step
@@ -405,11 +416,11 @@ impl Replica {
             return;
         };
         let UnfinishedReport { mut report, started_at, frozen_at, .. } = *unfinished;
-        report.completed_at = turn.environment.get_wall_time();
-        report.resumed_microseconds = count_microseconds(turn.now - started_at);
+        report.completed_at = context.environment.get_wall_time();
+        report.resumed_microseconds = count_microseconds(context.now - started_at);
         report.freeze_microseconds =
-            report.freeze_microseconds.max(count_microseconds(turn.now - frozen_at));
-        self.send_to_peer(turn.environment, PeerBody::Report(Box::new(report.clone())));
-        turn.environment.perform_action(Action::ReportReconfiguration(report));
+            report.freeze_microseconds.max(count_microseconds(context.now - frozen_at));
+        self.send_to_peer(context.environment, PeerBody::Report(Box::new(report.clone())));
+        context.environment.perform_action(Action::ReportReconfiguration(report));
     }
 }

@@ -9,12 +9,12 @@ use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, LogPosition,
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
 use super::execution::ExecutionError;
 use super::log_stream::LogReceiver;
 use super::role::{RoleState, Upstream};
 use super::timeouts::MAX_GRANT_DURATION;
-use super::turn::Turn;
 use crate::clock::MatchClock;
 
 /// A grant lasts longer than its lease by one part in this many, which covers unequal clock rates.
@@ -92,7 +92,7 @@ impl Replica {
             return;
         }
         replay.content_fetch = if is_present {
-            self.execution.facts.insert_content(content.clone());
+            self.execution.metadata.insert_content(content.clone());
             ContentFetch::Idle
         } else {
             ContentFetch::RetryAt(now + CONTENT_RETRY_DELAY)
@@ -103,7 +103,7 @@ impl Replica {
     /// Gives the process every complete record whose file content this host holds.
     pub(super) fn replay_records<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
     ) -> Result<(), ExecutionError> {
         if self.stage.is_sealed() || self.is_suspended_for_snapshot() {
             return Ok(());
@@ -117,65 +117,76 @@ impl Replica {
             if actual != expected {
                 return Err(ExecutionError::UnexpectedStep { expected, actual });
             }
-            if let Some(content) =
-                record.find_content().filter(|content| !self.execution.facts.has_content(content))
+            if let Some(content) = record
+                .find_content()
+                .filter(|content| !self.execution.metadata.has_content(content))
             {
-                self.fetch_content(turn, content);
+                self.fetch_content(context, content);
                 break;
             }
-            self.clock = MatchClock::resume_from_header(turn.now, record.header);
-            self.execution.submit_record(turn.now, encoded_record, turn.environment);
+            self.clock = MatchClock::resume_from_header(context.now, record.header);
+            self.execution.submit_record(context.now, encoded_record, context.environment);
             self.log.push_record(encoded_record);
             replay.receiver.queue.discard_record();
         }
         Ok(())
     }
 
-    fn fetch_content<E: Environment>(&mut self, turn: &mut Turn<'_, E>, content: ContentReference) {
+    fn fetch_content<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        content: ContentReference,
+    ) {
         let source = self.role.find_leader().map(|leader| leader.host.clone());
         let (Some(source), Some(replay)) = (source, self.role.get_replay_mut()) else { return };
         let should_fetch = match replay.content_fetch {
             ContentFetch::Idle => true,
             // The earlier leader may be dead.
             ContentFetch::Running(_, agent) => agent != source.agent,
-            ContentFetch::RetryAt(retry_at) => turn.is_due(retry_at),
+            ContentFetch::RetryAt(retry_at) => context.is_due(retry_at),
         };
         if should_fetch {
             replay.content_fetch = ContentFetch::Running(content.clone(), source.agent);
-            turn.environment.perform_action(Action::FetchContent { source, content });
+            context.environment.perform_action(Action::FetchContent { source, content });
         }
     }
 
     /// Answers probes and gaps. A backup also acknowledges each step, and a spare each finished batch.
-    pub(super) fn send_acknowledgements<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn send_acknowledgements<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
         let (sender, has_file_fault) = (self.get_sender(), self.has_file_fault());
         let (execution, log) = (&self.execution, &self.log);
         let executed_step = execution.get_executed_step();
-        let mut acknowledge = |replay: &Replay,
-                               upstream: &mut Upstream,
-                               member,
-                               is_candidate,
-                               version| {
-            (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
-            let acknowledgement = Acknowledgement {
-                received_offset: replay.receiver.received_offset,
-                has_gap: replay.receiver.has_gap(),
-                executed_step,
-                digest: execution.facts.digest,
-                log_digest: log.find_position(executed_step).map_or(0, |position| position.digest),
-                recent_checks: execution.facts.recent_checks,
-                memory_digest: execution.memory_digests.back().copied(),
-                lease: upstream.lease.0,
-                response_delay: turn.now - upstream.lease.1,
-                // Repeated attempts are no progress.
-                is_fetching_content: !has_file_fault
-                    && matches!(replay.content_fetch, ContentFetch::Running(..)),
-                was_preempted: replay.was_preempted,
-                is_candidate,
-                configuration_version: version,
+        let mut acknowledge =
+            |replay: &Replay, upstream: &mut Upstream, member, is_candidate, version| {
+                (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
+                let acknowledgement = Acknowledgement {
+                    received_offset: replay.receiver.received_offset,
+                    has_gap: replay.receiver.has_gap(),
+                    executed_step,
+                    digest: execution.metadata.digest,
+                    log_digest: log
+                        .find_position(executed_step)
+                        .map_or(0, |position| position.digest),
+                    recent_checks: execution.metadata.recent_checks,
+                    memory_digest: execution.memory_digests.back().copied(),
+                    lease: upstream.lease.0,
+                    response_delay: context.now - upstream.lease.1,
+                    // Repeated attempts are no progress.
+                    is_fetching_content: !has_file_fault
+                        && matches!(replay.content_fetch, ContentFetch::Running(..)),
+                    was_preempted: replay.was_preempted,
+                    is_candidate,
+                    configuration_version: version,
+                };
+                sender.send_body(
+                    context.environment,
+                    member,
+                    PeerBody::Acknowledgement(acknowledgement),
+                );
             };
-            sender.send_body(turn.environment, member, PeerBody::Acknowledgement(acknowledgement));
-        };
         match &mut self.role {
             RoleState::Backup(state) if !self.stage.is_sealed() => {
                 let (upstream, version) = (&mut state.upstream, state.configuration_version);

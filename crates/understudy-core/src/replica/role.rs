@@ -5,10 +5,10 @@ use understudy_protocol::peer::{LeaseTerm, LogPosition, SpareLocation};
 use understudy_protocol::records::Member;
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
 use super::follower::FollowerProgress;
 use super::replay::Replay;
 use super::timeouts::{NOTICE_INTERVAL, REPLACEMENT_REQUEST_LIFETIME};
-use super::turn::Turn;
 
 /// The part that a replica plays in its epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -169,11 +169,11 @@ impl Peer {
 
     pub fn get_replacement_request<E>(
         &self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
     ) -> Option<&ReplacementRequest> {
         self.replacement_request
             .as_ref()
-            .filter(|request| !turn.is_due(request.received_at + REPLACEMENT_REQUEST_LIFETIME))
+            .filter(|request| !context.is_due(request.received_at + REPLACEMENT_REQUEST_LIFETIME))
     }
 
     /// Makes the next notice due at once.
@@ -182,12 +182,13 @@ impl Peer {
     }
 
     /// Returns whether a repeated notice may be sent, and if so restarts its interval.
-    pub fn is_notice_due<E>(&mut self, turn: &mut Turn<'_, E>) -> bool {
-        let is_due =
-            self.notified_at.is_none_or(|notified_at| turn.is_due(notified_at + NOTICE_INTERVAL));
+    pub fn is_notice_due<E>(&mut self, context: &mut AdvanceContext<'_, E>) -> bool {
+        let is_due = self
+            .notified_at
+            .is_none_or(|notified_at| context.is_due(notified_at + NOTICE_INTERVAL));
         if is_due {
-            self.notified_at = Some(turn.now);
-            turn.wake_at(turn.now + NOTICE_INTERVAL);
+            self.notified_at = Some(context.now);
+            context.wake_at(context.now + NOTICE_INTERVAL);
         }
         is_due
     }

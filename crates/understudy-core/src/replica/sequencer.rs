@@ -7,12 +7,12 @@ use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
+use super::advance_context::AdvanceContext;
 use super::environment::Environment;
-use super::execution::{MatchFacts, StepSummary};
+use super::execution::{ReplicatedMetadata, StepSummary};
 use super::file_lookup::FileLookup;
 use super::signals::SignalQueue;
 use super::tick_phase::{TickAligner, TickPhase};
-use super::turn::Turn;
 use super::{Replica, Role};
 use crate::clock::MatchClock;
 use crate::overload::OverloadMonitor;
@@ -177,13 +177,13 @@ impl Sequencer {
     }
 
     /// Records the CPU time of the finished step. Returns whether there is a new report of an overload.
-    pub fn record_step_cost(&mut self, facts: &MatchFacts) -> bool {
+    pub fn record_step_cost(&mut self, metadata: &ReplicatedMetadata) -> bool {
         self.overload_monitor.record_step(
             self.appended_at,
             self.appended_wall_time,
-            &facts.header,
-            &facts.status,
-            facts.unopened_ports.is_empty(),
+            &metadata.header,
+            &metadata.status,
+            metadata.unopened_ports.is_empty(),
         )
     }
 
@@ -232,59 +232,63 @@ impl Sequencer {
 impl Replica {
     /// Appends the next record if one is due. Only one step runs at a time, because the clock sample
     /// depends on the timers that the preceding step has set.
-    pub(super) fn append_record<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
-        if !self.execution.is_idle() || self.execution.facts.status.exit_status.is_some() {
+    pub(super) fn append_record<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        if !self.execution.is_idle() || self.execution.metadata.status.exit_status.is_some() {
             return;
         }
-        if self.get_role() != Role::Primary || self.is_paused(turn.now) {
+        if self.get_role() != Role::Primary || self.is_paused(context.now) {
             return;
         }
-        let Some(trigger) = self.find_trigger(turn) else { return };
+        let Some(trigger) = self.find_trigger(context) else { return };
 
-        let (sequencer, facts) = (&mut self.sequencer, &mut self.execution.facts);
+        let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
         let urgency = self.sessions.get_pending_urgency();
         if urgency == Some(Urgency::Immediate) {
-            sequencer.reactive_until = sequencer.reactive_until.max(turn.now + HANDSHAKE_TIME);
+            sequencer.reactive_until = sequencer.reactive_until.max(context.now + HANDSHAKE_TIME);
         }
         let has_input_lead = trigger == Trigger::Timer
             && urgency == Some(Urgency::Input)
-            && facts.status.wakes_on_input
+            && metadata.status.wakes_on_input
             && sequencer.get_batch_window().is_none();
         let lead = if has_input_lead { INPUT_LEAD_NANOSECONDS } else { 0 };
         let time_limit =
-            facts.status.get_time_limit().map(|timer| GuestTime(timer.0.saturating_sub(lead)));
-        sequencer.appended_wall_time = turn.environment.get_wall_time();
-        let header = self.clock.sample_header(turn.now, sequencer.appended_wall_time, time_limit);
+            metadata.status.get_time_limit().map(|timer| GuestTime(timer.0.saturating_sub(lead)));
+        sequencer.appended_wall_time = context.environment.get_wall_time();
+        let header =
+            self.clock.sample_header(context.now, sequencer.appended_wall_time, time_limit);
         sequencer.running_time = header.time;
-        sequencer.preceding_timer = facts.status.next_timer;
+        sequencer.preceding_timer = metadata.status.next_timer;
         sequencer.buffer.clear();
         let mut writer = RecordWriter::new(&mut sequencer.buffer, header);
         if let Some(seed) = sequencer.start_seed.take() {
-            writer.write_event(&Event::Start { program: Box::new((*facts.program).clone()), seed });
+            writer.write_event(&Event::Start {
+                program: Box::new((*metadata.program).clone()),
+                seed,
+            });
             writer.write_event(&Event::MachineVersion(MachineVersion::CURRENT));
             writer.write_event(&Event::Destinations(self.descriptor.destinations.clone()));
         } else {
-            sequencer.files.write_result(facts, &mut writer);
-            if !facts.unopened_ports.is_empty() {
+            sequencer.files.write_result(metadata, &mut writer);
+            if !metadata.unopened_ports.is_empty() {
                 writer.write_event(&Event::StartUp);
             }
-            if let Some(update) = facts.status.measurement.cost_update.take() {
+            if let Some(update) = metadata.status.measurement.cost_update.take() {
                 writer.write_event(&Event::CostUpdate(update));
             }
-            sequencer.signals.write_next_signal(&facts.signals, &mut writer);
+            sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
             self.sessions.write_pending_events(&mut writer);
             let digest_interval = (sequencer.aligner.phase)
                 .map_or(MEMORY_DIGEST_INTERVAL, |_| LIGHT_MEMORY_DIGEST_INTERVAL);
-            if turn.now - sequencer.memory_digested_at >= digest_interval {
-                sequencer.memory_digested_at = turn.now;
+            if context.now - sequencer.memory_digested_at >= digest_interval {
+                sequencer.memory_digested_at = context.now;
                 writer.write_event(&Event::DigestMemory);
             }
         }
-        sequencer.appended_at = turn.now;
+        sequencer.appended_at = context.now;
         sequencer.running_trigger = trigger;
         sequencer.has_input_lead = has_input_lead;
         if trigger == Trigger::Input {
-            sequencer.input_step_at = turn.now;
+            sequencer.input_step_at = context.now;
         }
 
         // Log ahead: if the step is likely to have output, the backup runs it at the same time.
@@ -294,7 +298,7 @@ impl Replica {
             backup.request_flush();
         }
         self.log.push_record(&sequencer.buffer);
-        self.execution.submit_record(turn.now, &sequencer.buffer, turn.environment);
+        self.execution.submit_record(context.now, &sequencer.buffer, context.environment);
         sequencer.buffer.clear();
         sequencer.buffer.shrink_to(16 << 10);
         self.sequencer.output_deferral = self.plan_output_deferral();
@@ -341,7 +345,7 @@ impl Replica {
     /// that reads player packets before each deadline, and at each multiple of an interval below
     /// [`MAX_INPUT_POLL_INTERVAL`], adds no latency of its own to an answer.
     pub fn get_input_poll_interval(&self) -> Duration {
-        if self.get_role() != Role::Primary || !self.execution.facts.status.wakes_on_input {
+        if self.get_role() != Role::Primary || !self.execution.metadata.status.wakes_on_input {
             MAX_INPUT_POLL_INTERVAL
         } else {
             self.sequencer.get_batch_window().unwrap_or(MAX_INPUT_POLL_INTERVAL)
@@ -351,7 +355,7 @@ impl Replica {
     /// Returns whether the packets of connected players can wait for the next call of
     /// `advance_state`, which is at `deadline` at the latest: the program reads them only in its tick.
     pub fn can_defer_packets(&self, now: HostTime, deadline: HostTime) -> bool {
-        let status = &self.execution.facts.status;
+        let status = &self.execution.metadata.status;
         self.sequencer.is_udp_only
             && self.get_tick_interval().is_some()
             && deadline - now <= MAX_COLLECTING_TIME
@@ -376,24 +380,27 @@ impl Replica {
                 .is_some_and(|held| now - held.finished_at >= MAX_HOLD_TIME)
     }
 
-    fn find_trigger<E: Environment>(&mut self, turn: &mut Turn<'_, E>) -> Option<Trigger> {
-        let (sequencer, facts) = (&mut self.sequencer, &self.execution.facts);
-        if facts.status.file_request.is_some() {
-            return sequencer.files.poll_result(turn, facts).then_some(Trigger::Other);
+    fn find_trigger<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Option<Trigger> {
+        let (sequencer, metadata) = (&mut self.sequencer, &self.execution.metadata);
+        if metadata.status.file_request.is_some() {
+            return sequencer.files.poll_result(context, metadata).then_some(Trigger::Other);
         }
-        let timer_due_at = facts.status.next_timer.map(|timer| self.clock.get_due_time(timer));
-        if timer_due_at.is_some_and(|due_at| turn.is_due(due_at)) {
+        let timer_due_at = metadata.status.next_timer.map(|timer| self.clock.get_due_time(timer));
+        if timer_due_at.is_some_and(|due_at| context.is_due(due_at)) {
             return Some(Trigger::Timer);
         }
         if sequencer.start_seed.is_some()
-            || sequencer.signals.has_undelivered_signal(&facts.signals)
-            || facts.status.wants_clock_sample
+            || sequencer.signals.has_undelivered_signal(&metadata.signals)
+            || metadata.status.wants_clock_sample
         {
             return Some(Trigger::Other);
         }
         let get_next_multiple = |interval| sequencer.appended_at.get_next_multiple(interval);
         let (trigger, due_at) = match self.sessions.get_pending_urgency()? {
-            Urgency::Input if facts.status.wakes_on_input => {
+            Urgency::Input if metadata.status.wakes_on_input => {
                 if timer_due_at.is_some_and(|due_at| sequencer.can_inputs_wait(due_at)) {
                     return None;
                 }
@@ -402,7 +409,7 @@ impl Replica {
             Urgency::Immediate => (Trigger::Input, get_next_multiple(REQUEST_BATCH_WINDOW)),
             Urgency::Input | Urgency::Lazy => (Trigger::Other, get_next_multiple(LAZY_EVENT_DELAY)),
         };
-        turn.is_due(due_at).then_some(trigger)
+        context.is_due(due_at).then_some(trigger)
     }
 }
 

@@ -133,13 +133,13 @@ impl Replica {
         if self.get_role() != Role::Primary {
             return None;
         }
-        let facts = &self.execution.facts;
-        if let Some(step) = facts.signals.find_step(command.id) {
-            let is_committed = step <= facts.committed_step;
+        let metadata = &self.execution.metadata;
+        if let Some(step) = metadata.signals.find_step(command.id) {
+            let is_committed = step <= metadata.committed_step;
             return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
         }
         let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
-        Some(self.sequencer.signals.push_signal(command, &facts.signals, is_retained))
+        Some(self.sequencer.signals.push_signal(command, &metadata.signals, is_retained))
     }
 }
 

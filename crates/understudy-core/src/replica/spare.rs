@@ -5,6 +5,7 @@ use understudy_protocol::peer::{Offer, PeerBody, SpareLocation, TransferCost};
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
 use super::channel::Sender;
 use super::environment::{Action, Environment};
 use super::execution::Execution;
@@ -12,7 +13,6 @@ use super::follower::FollowerProgress;
 use super::log_stream::MAX_BUFFERED_BYTES;
 use super::retained_log::RetainedLog;
 use super::timeouts::{EXCLUSION_TIME, LOG_RETENTION, STALL_TIMEOUT};
-use super::turn::Turn;
 use crate::detector::PeerHealth;
 
 /// The bound on spares: the one in use, its replacement, and a host that has returned. On overflow
@@ -254,7 +254,7 @@ impl SpareSet {
     /// Updates the state of each spare, and forgets those that are of no use any more.
     pub fn update_spares<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         execution: &Execution,
         log: &RetainedLog,
         observing_since: HostTime,
@@ -272,7 +272,7 @@ impl SpareSet {
             // The backup can continue from a snapshot only once it has the step of that snapshot.
             spare.is_ready |= spare.has_caught_up()
                 && matches!(spare.holding, Holding::Following { snapshot_step, .. }
-                    if snapshot_step <= Some(execution.facts.committed_step));
+                    if snapshot_step <= Some(execution.metadata.committed_step));
             let stall_deadline = match &spare.holding {
                 Holding::Attaching { started_at, .. } => {
                     Some((*started_at).max(observing_since) + STALL_TIMEOUT)
@@ -283,19 +283,19 @@ impl SpareSet {
                 Holding::Pages { .. } => None,
             };
             let has_host_failed =
-                turn.environment.get_health(spare.host.agent) == PeerHealth::Failed;
+                context.environment.get_health(spare.host.agent) == PeerHealth::Failed;
             spare.has_stalled =
-                !has_host_failed && stall_deadline.is_some_and(|deadline| turn.is_due(deadline));
+                !has_host_failed && stall_deadline.is_some_and(|deadline| context.is_due(deadline));
             let is_unresponsive = has_host_failed || spare.has_stalled;
             spare.unresponsive_since =
-                is_unresponsive.then(|| spare.unresponsive_since.unwrap_or(turn.now));
+                is_unresponsive.then(|| spare.unresponsive_since.unwrap_or(context.now));
         }
         let is_useless = |spare: &Spare, now: HostTime| {
             spare.failure_count >= MAX_FAILURE_COUNT
                 || spare.unresponsive_since.is_some_and(|since| now - since >= LOG_RETENTION)
         };
-        while let Some(spare) = self.spares.iter().find(|spare| is_useless(spare, turn.now)) {
-            self.exclude_host(turn.now, spare.host.agent);
+        while let Some(spare) = self.spares.iter().find(|spare| is_useless(spare, context.now)) {
+            self.exclude_host(context.now, spare.host.agent);
         }
     }
 

@@ -8,6 +8,7 @@ use understudy_protocol::peer::{FollowerRole, Offer, PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, Member, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
+use super::advance_context::AdvanceContext;
 use super::environment::{Completion, Environment};
 use super::messages::{create_reply, expects_answer};
 use super::replay::Replay;
@@ -15,7 +16,6 @@ use super::role::{BackupState, Leader, Peer, RoleState, SpareState, Upstream};
 use super::timeouts::{
     LEADER_TIMEOUT, MAX_POLL_INTERVAL, NOTICE_INTERVAL, ORPHAN_LIFETIME, SEALED_PEER_TIMEOUT,
 };
-use super::turn::Turn;
 use super::{Replica, ReplicaContext};
 use crate::detector::PeerHealth;
 
@@ -199,10 +199,10 @@ impl Replica {
 
     /// Lets a spare whose leaders are silent find out whether it has been named, and offer itself. A
     /// candidate never discards itself on a timeout, since a claim that names it may still take effect.
-    pub(super) fn watch_leaders<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn watch_leaders<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let RoleState::Spare(state) = &mut self.role else { return };
         let has_process = self.process_failure.is_none();
-        let silence = turn.now - state.heard_at;
+        let silence = context.now - state.heard_at;
         let is_abandoned = match state.is_candidate() {
             // Nothing is committed before epoch 1, so a start that is abandoned loses nothing.
             true => {
@@ -217,17 +217,18 @@ impl Replica {
         }
         let leader = state.find_latest_leader();
         let is_leader_lost = state.is_candidate()
-            && leader
-                .is_some_and(|it| turn.environment.get_health(it.host.agent) != PeerHealth::Alive);
-        let is_silent = is_leader_lost || turn.is_due(state.heard_at + LEADER_TIMEOUT);
-        if (is_silent || leader.is_none()) && has_process && turn.is_due(state.next_offer_at) {
+            && leader.is_some_and(|it| {
+                context.environment.get_health(it.host.agent) != PeerHealth::Alive
+            });
+        let is_silent = is_leader_lost || context.is_due(state.heard_at + LEADER_TIMEOUT);
+        if (is_silent || leader.is_none()) && has_process && context.is_due(state.next_offer_at) {
             state.next_offer_at =
-                turn.now + (silence / 16).clamp(NOTICE_INTERVAL, MAX_POLL_INTERVAL);
-            turn.wake_at(state.next_offer_at);
-            self.send_offers(turn.environment);
+                context.now + (silence / 16).clamp(NOTICE_INTERVAL, MAX_POLL_INTERVAL);
+            context.wake_at(state.next_offer_at);
+            self.send_offers(context.environment);
         }
         if is_silent {
-            self.poll_record(turn, silence);
+            self.poll_record(context, silence);
         }
     }
 

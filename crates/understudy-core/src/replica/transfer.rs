@@ -10,6 +10,7 @@ use understudy_protocol::records::{HostIdentity, MatchDescriptor, Member};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
+use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment, TransferKind, TransferProgress, TransferRequest};
 use super::follower::FollowerProgress;
 use super::log_stream::MAX_BUFFERED_BYTES;
@@ -18,7 +19,6 @@ use super::timeouts::{
     BACKGROUND_STALL_TIMEOUT, FOREGROUND_RETRY_DELAY, MAX_REFRESH_INTERVAL, MIN_REFRESH_INTERVAL,
     SPARE_REPLACEMENT_DELAY, STALL_TIMEOUT,
 };
-use super::turn::Turn;
 use crate::detector::PeerHealth;
 use crate::transfer::Refusal;
 
@@ -46,21 +46,21 @@ fn compute_refresh_interval(changed_bytes: Option<u64>, size_bytes: u64) -> Dura
 
 /// What a new replica receives with the snapshot of the process.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ReplicaSnapshot<'a, Facts> {
+pub(super) struct ReplicaSnapshot<'a, Metadata> {
     pub descriptor: MatchDescriptor,
     pub epoch: Epoch,
     pub sender: Member,
     pub other_member: Option<Member>,
     pub replica: ReplicaId,
     pub position: LogPosition,
-    pub facts: Facts,
+    pub metadata: Metadata,
     #[serde(with = "serde_bytes")]
     pub sessions: &'a [u8],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// It waits for its turn on the link.
+    /// It is queued for the link.
     Queued,
     /// The target prepares its process, and may receive pages while the match runs.
     Preparing,
@@ -116,7 +116,7 @@ impl Replica {
     /// Starts a transfer to `host`. No other is in progress.
     pub(super) fn start_transfer<E: Environment>(
         &mut self,
-        turn: &mut Turn<'_, E>,
+        context: &mut AdvanceContext<'_, E>,
         host: HostIdentity,
         kind: TransferKind,
     ) {
@@ -135,18 +135,18 @@ impl Replica {
             kind,
             replaced: replaced.map(|(_, replica)| replica),
             is_incremental: spare.is_some_and(Spare::has_most_pages),
-            prerequisites: self.execution.facts.get_prerequisites(),
+            prerequisites: self.execution.metadata.get_prerequisites(),
         };
         self.provisioning.transfer = Some(Transfer {
             target: Member { replica: request.replica, host: request.target.clone() },
             kind,
             is_incremental: request.is_incremental,
             phase: if kind.is_queued() { Phase::Queued } else { Phase::Preparing },
-            advanced_at: turn.now,
-            frozen_at: turn.now,
+            advanced_at: context.now,
+            frozen_at: context.now,
             freeze: Duration::ZERO,
         });
-        turn.environment.perform_action(Action::StartTransfer(Box::new(request)));
+        context.environment.perform_action(Action::StartTransfer(Box::new(request)));
     }
 
     /// Stops the transfer in progress. Its target keeps the pages for a short time.
@@ -246,7 +246,7 @@ impl Replica {
             let holding = Holding::Following {
                 replica: *replica,
                 progress: Box::new(FollowerProgress::new(now, position)),
-                catch_up_step: self.execution.facts.committed_step.max(position.step),
+                catch_up_step: self.execution.metadata.committed_step.max(position.step),
                 snapshot_step: Some(position.step),
             };
             self.spares.set_holding(host, holding).cost =
@@ -265,22 +265,22 @@ impl Replica {
     }
 
     /// Abandons a transfer that cannot complete, and orders the snapshot of one that waits for it.
-    pub(super) fn advance_transfer<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    pub(super) fn advance_transfer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Some(transfer) = &self.provisioning.transfer else { return };
         let (agent, phase) = (transfer.target.host.agent, transfer.phase);
-        let has_host_failed = turn.environment.get_health(agent) == PeerHealth::Failed;
+        let has_host_failed = context.environment.get_health(agent) == PeerHealth::Failed;
         let stall_timeout = match transfer.kind {
             // A longer timeout after each stall lets a transfer complete between hosts that are only slow.
             TransferKind::Foreground => STALL_TIMEOUT * (1 << self.provisioning.stall_count.min(2)),
             _ => BACKGROUND_STALL_TIMEOUT,
         };
         let has_stalled = matches!(phase, Phase::Preparing | Phase::Reading(_) | Phase::Sending(_))
-            && turn.is_due(transfer.advanced_at.max(self.observing_since) + stall_timeout);
+            && context.is_due(transfer.advanced_at.max(self.observing_since) + stall_timeout);
         let has_outgrown_log = transfer.get_snapshot_position().is_some_and(|position| {
             self.log.get_end().offset - position.offset > MAX_BUFFERED_BYTES as u64
         });
         if has_host_failed || has_stalled || has_outgrown_log {
-            let transfer = self.cancel_transfer(turn.environment).expect("it was just examined");
+            let transfer = self.cancel_transfer(context.environment).expect("it was just examined");
             let host = &transfer.target.host.name;
             tracing::warn!(name = self.descriptor.name, epoch = %self.epoch, host, has_host_failed, has_stalled, "transfer abandoned");
             if !transfer.kind.is_queued() {
@@ -289,19 +289,19 @@ impl Replica {
             }
             if has_host_failed {
                 // The host still holds the pages if it was only paused.
-                self.keep_partial_copy(&transfer).unresponsive_since.get_or_insert(turn.now);
+                self.keep_partial_copy(&transfer).unresponsive_since.get_or_insert(context.now);
             } else {
-                self.spares.exclude_host(turn.now, agent);
+                self.spares.exclude_host(context.now, agent);
             }
         } else if phase == Phase::Quiescing && self.execution.is_idle() {
-            self.order_snapshot(turn);
+            self.order_snapshot(context);
         }
     }
 
-    fn order_snapshot<E: Environment>(&mut self, turn: &mut Turn<'_, E>) {
+    fn order_snapshot<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Some(transfer) = &mut self.provisioning.transfer else { return };
         let (replica, position) = (transfer.target.replica, self.log.get_end());
-        (transfer.phase, transfer.advanced_at) = (Phase::Listing(position), turn.now);
+        (transfer.phase, transfer.advanced_at) = (Phase::Listing(position), context.now);
         let state = encode_value(&ReplicaSnapshot {
             descriptor: self.descriptor.clone(),
             epoch: self.epoch,
@@ -309,12 +309,12 @@ impl Replica {
             other_member: self.role.get_peer().map(|peer| peer.member.clone()),
             replica,
             position,
-            facts: &self.execution.facts,
+            metadata: &self.execution.metadata,
             sessions: &self.sessions.encode_state(),
         });
-        let prerequisites = self.execution.facts.get_prerequisites();
+        let prerequisites = self.execution.metadata.get_prerequisites();
         let action = Action::SendSnapshot { replica, step: position.step, state, prerequisites };
-        turn.environment.perform_action(action);
+        context.environment.perform_action(action);
     }
 }
 

@@ -36,14 +36,14 @@ pub type Message = Option<Vec<u8>>;
 
 /// What a step did to the session with some salt.
 #[derive(Debug, Clone)]
-pub enum Fact {
+pub enum Effect {
     Joined,
     Consumed(Message),
     Sent(Message),
 }
 
-/// The facts of a step, each with the salt of its session.
-pub type StepFacts = Vec<([u8; 16], Fact)>;
+/// The effects of a step, each with the salt of its session.
+pub type StepEffects = Vec<([u8; 16], Effect)>;
 
 #[derive(Debug, Clone)]
 struct Player {
@@ -77,15 +77,15 @@ impl Game {
         self.players.values().map(|player| player.unread_inputs.len()).sum()
     }
 
-    /// Returns the encoded step output and its facts.
-    pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, StepFacts) {
+    /// Returns the encoded step output and its effects.
+    pub fn run_step(&mut self, record_bytes: &[u8]) -> (Vec<u8>, StepEffects) {
         let record = Record::decode_bytes(record_bytes).unwrap();
         self.state_hash = twox_hash::XxHash3_64::oneshot_with_seed(self.state_hash, record_bytes);
         let mut output =
             encode_value(&StepStatus { step: record.header.step, ..Default::default() });
-        let mut facts = Vec::new();
+        let mut effects = Vec::new();
         for event in record.iterate_events() {
-            facts.extend(self.apply_event(event.unwrap()).map(|salt| (salt, Fact::Joined)));
+            effects.extend(self.apply_event(event.unwrap()).map(|salt| (salt, Effect::Joined)));
         }
         let is_tick = self.is_tick_due(record.header.time.0);
         self.tick = record.header.time.0 / TICK_NANOSECONDS;
@@ -107,7 +107,7 @@ impl Game {
                 state.consumed_count += 1;
                 let input_count = state.consumed_count;
                 encode_into(&Output::InputsConsumed { player, input_count }, &mut output);
-                facts.push((state.salt, Fact::Consumed(input.clone())));
+                effects.push((state.salt, Effect::Consumed(input.clone())));
                 is_closed = input.as_deref() == Some(CLOSE_COMMAND);
                 if behavior.echoes_inputs && !is_closed {
                     state.sent_bytes += input.as_ref().map_or(0, Vec::len) as u64;
@@ -119,15 +119,15 @@ impl Game {
                     Some(payload) => encode_into(&Output::Update { player, payload }, &mut output),
                     None => encode_into(&Output::UpdateEnd { player }, &mut output),
                 }
-                facts.push((state.salt, Fact::Sent(update)));
+                effects.push((state.salt, Effect::Sent(update)));
             }
             if is_closed {
                 encode_into(&Output::Closed { player }, &mut output);
-                facts.push((state.salt, Fact::Sent(None)));
+                effects.push((state.salt, Effect::Sent(None)));
             }
             !is_closed
         });
-        (output, facts)
+        (output, effects)
     }
 
     /// Returns the salt of a player that joins.

@@ -22,7 +22,7 @@ use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 use understudy_protocol::token::{ClusterKey, ConnectToken, TokenClaims, issue_token};
 
-use super::game::{Behavior, Fact, Game, Message, StepFacts};
+use super::game::{Behavior, Effect, Game, Message, StepEffects};
 use super::network::{Conditions, Nat, Network, Packet};
 use crate::authority::{CommittedStep, SendLease};
 use crate::session::{PlayerSessions, Urgency};
@@ -46,12 +46,12 @@ pub struct Replica {
 }
 
 impl Replica {
-    fn run_record(&mut self, bytes: &[u8]) -> StepFacts {
-        let (output, facts) = self.game.run_step(bytes);
+    fn run_record(&mut self, bytes: &[u8]) -> StepEffects {
+        let (output, effects) = self.game.run_step(bytes);
         let record = Record::decode_bytes(bytes).unwrap();
         self.sessions.apply_step(&record, &StepOutput::decode_bytes(&output).unwrap()).unwrap();
         self.step = record.header.step;
-        facts
+        effects
     }
 }
 
@@ -131,7 +131,7 @@ pub struct World {
     pub cluster_key: ClusterKey,
     pub descriptor: MatchDescriptor,
     unreplicated_records: VecDeque<(HostTime, Vec<u8>)>,
-    unconfirmed_steps: VecDeque<(HostTime, Step, StepFacts)>,
+    unconfirmed_steps: VecDeque<(HostTime, Step, StepEffects)>,
     used_nonces: HashSet<(bool, SessionId, Epoch, u64)>,
 }
 
@@ -271,33 +271,33 @@ impl World {
     }
 
     fn replicate_record(&mut self, record: &[u8]) {
-        let facts = self.backup.run_record(record);
-        self.unconfirmed_steps.push_back((self.now + REPLICATION_DELAY, self.backup.step, facts));
+        let effects = self.backup.run_record(record);
+        self.unconfirmed_steps.push_back((self.now + REPLICATION_DELAY, self.backup.step, effects));
     }
 
     fn commit_steps(&mut self, until: HostTime) {
-        while let Some((_, step, facts)) =
+        while let Some((_, step, effects)) =
             self.unconfirmed_steps.pop_front_if(|entry| entry.0 <= until)
         {
             self.get_primary().sessions.commit_step(CommittedStep(step));
-            for (salt, fact) in facts {
+            for (salt, effect) in effects {
                 // Hand-written clients of the security tests have no entry.
                 let Some(player) = self.players.get_mut(u128::from_le_bytes(salt) as usize) else {
                     continue;
                 };
-                match fact {
-                    Fact::Joined => {
+                match effect {
+                    Effect::Joined => {
                         assert!(!player.is_join_committed, "a session joined twice");
                         player.is_join_committed = true;
                     }
-                    Fact::Consumed(input) => {
+                    Effect::Consumed(input) => {
                         assert_eq!(
                             player.sent_inputs.get(player.committed_input_count),
                             Some(&input)
                         );
                         player.committed_input_count += 1;
                     }
-                    Fact::Sent(update) => player.committed_updates.push((self.now, update)),
+                    Effect::Sent(update) => player.committed_updates.push((self.now, update)),
                 }
             }
         }

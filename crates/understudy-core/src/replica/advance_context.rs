@@ -3,13 +3,13 @@
 use understudy_protocol::time::HostTime;
 
 /// The time, the environment, and the earliest deadline that any part of the replica has checked.
-pub(super) struct Turn<'a, E> {
+pub(super) struct AdvanceContext<'a, E> {
     pub now: HostTime,
     pub environment: &'a mut E,
     pub next_deadline: Option<HostTime>,
 }
 
-impl<E> Turn<'_, E> {
+impl<E> AdvanceContext<'_, E> {
     /// Returns whether `deadline` has passed. If not, the replica advances again at `deadline`.
     pub fn is_due(&mut self, deadline: HostTime) -> bool {
         let is_due = deadline <= self.now;
