@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
+use understudy_core::replica::TRANSFER_PROGRESS_INTERVAL;
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{AgentId, ContentHash};
@@ -26,8 +27,7 @@ use understudy_supervisor::{Progress, TreePart};
 
 use super::messages::{Reply, Request};
 use crate::disk::{
-    FILE_TIMEOUT, PROGRESS_POLL_INTERVAL, URGENT_FILE_TIMEOUT, run_file_operation,
-    start_file_operation, wait_with_progress,
+    FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
 };
 use crate::host::Host;
 
@@ -320,22 +320,23 @@ impl ContentSource {
     async fn wait_for_source<T>(
         &self,
         exchange: impl Future<Output = T>,
-        mut monitor: Option<&mut LinkMonitor>,
+        monitor: Option<&mut LinkMonitor>,
         progress: &Progress,
     ) -> anyhow::Result<T> {
-        let (mut exchange, name) = (pin!(exchange), &self.source.name);
-        for _ in 0..SOURCE_TIMEOUT.as_millis() / PROGRESS_POLL_INTERVAL.as_millis() {
-            if let Ok(result) = timeout(PROGRESS_POLL_INTERVAL, &mut exchange).await {
-                progress.record_advance();
-                return Ok(result);
-            }
-            let has_link_advanced = monitor.as_mut().map_or(Ok(false), |it| it.take_progress())?;
-            if self.host.scheduler.is_path_advancing(self.source.agent, has_link_advanced) {
+        let (HostIdentity { agent, name, .. }, mut waiting_time) = (&self.source, Duration::ZERO);
+        let mut check_source = move |is_advancing| {
+            if is_advancing {
                 progress.record_advance();
             }
-            let health = self.host.membership.get_health(self.source.agent);
+            waiting_time += TRANSFER_PROGRESS_INTERVAL;
+            ensure!(waiting_time < SOURCE_TIMEOUT, "host {name} was silent for {SOURCE_TIMEOUT:?}");
+            let health = self.host.membership.get_health(*agent);
             ensure!(health != PeerHealth::Failed, "host {name} has failed");
-        }
-        Err(anyhow!("host {name} was silent for {SOURCE_TIMEOUT:?}"))
+            Ok(())
+        };
+        let report_path = |is_advancing| std::future::ready(check_source(is_advancing));
+        let output = self.host.scheduler.watch_path(*agent, monitor, exchange, report_path).await?;
+        progress.record_advance();
+        Ok(output)
     }
 }

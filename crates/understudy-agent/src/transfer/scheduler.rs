@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_core::transfer::{TransferPriority, TransferQueue};
+use understudy_network::link::LinkMonitor;
 use understudy_protocol::ids::{AgentId, ReplicaId};
 
 use crate::clock::read_host_time;
@@ -82,9 +83,32 @@ impl TransferScheduler {
         tokio::task::yield_now().await;
     }
 
+    /// Waits for `exchange`, which uses the link of `monitor`. Meanwhile it tells `report_path` at
+    /// intervals whether the path to `agent` has moved data. An error of `report_path` ends the wait.
+    pub(super) async fn watch_path<T, F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        agent: AgentId,
+        mut monitor: Option<&mut LinkMonitor>,
+        exchange: impl Future<Output = T>,
+        mut report_path: impl FnMut(bool) -> F,
+    ) -> anyhow::Result<T> {
+        let poll_path = async {
+            loop {
+                tokio::time::sleep(TRANSFER_PROGRESS_INTERVAL).await;
+                let has_advanced = monitor.as_mut().map_or(Ok(false), |it| it.take_progress())?;
+                report_path(self.is_path_advancing(agent, has_advanced)).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = exchange => Ok(output),
+            error = poll_path => error,
+        }
+    }
+
     /// Returns whether any link to `agent` has just moved data, given whether that of the caller has.
     /// Links share their path, so one of many can stand still for long while the path works.
-    pub(super) fn is_path_advancing(&self, agent: AgentId, has_link_advanced: bool) -> bool {
+    fn is_path_advancing(&self, agent: AgentId, has_link_advanced: bool) -> bool {
         let mut paths = self.path_progress.lock();
         paths.retain(|_, advanced_at| advanced_at.elapsed() <= TRANSFER_PROGRESS_INTERVAL);
         paths.extend(has_link_advanced.then(|| (agent, Instant::now())));

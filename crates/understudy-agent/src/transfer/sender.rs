@@ -13,7 +13,7 @@ use understudy_core::replica::{
     TransferRequest,
 };
 use understudy_core::transfer::{IncomingTransfer, Refusal, TransferPriority};
-use understudy_network::link::{Link, LinkMonitor, Priority};
+use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
@@ -72,7 +72,7 @@ pub(crate) async fn send_transfer(
         let is_urgent = request.kind == TransferKind::Foreground;
         let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
         let link = source.host.links.open_link(&request.target, priority).await?;
-        let monitor = link.create_monitor()?;
+        let mut monitor = link.create_monitor()?;
         let transfer = Transfer {
             source: source.clone(),
             kind: request.kind,
@@ -81,11 +81,17 @@ pub(crate) async fn send_transfer(
             artifact_lengths: [0; 2],
             byte_count: 0,
         };
-        tokio::select! {
-            biased;
-            result = transfer.run_transfer(request, order, &report_progress) => result,
-            error = watch_path(source, &request.target, monitor, &report_progress) => error,
-        }
+        // The replica ends a transfer that stalls.
+        let report_progress = &report_progress;
+        let report_path = |is_advancing| async move {
+            if is_advancing {
+                report_progress(TransferProgress::Advanced).await;
+            }
+            Ok(())
+        };
+        let transfer = transfer.run_transfer(request, order, report_progress);
+        let (scheduler, agent) = (&source.host.scheduler, request.target.agent);
+        scheduler.watch_path(agent, Some(&mut monitor), transfer, report_path).await?
     };
     if !request.kind.is_queued() {
         return transfer.await;
@@ -93,21 +99,6 @@ pub(crate) async fn send_transfer(
     let priority =
         TransferPriority::new(request.is_incremental, source.snapshots.read_private_bytes());
     source.host.scheduler.run_queued(request.replica, priority, transfer).await
-}
-
-/// Reports for as long as the path to `target` moves data. The replica ends a transfer that stalls.
-async fn watch_path<T>(
-    source: &Source,
-    target: &HostIdentity,
-    mut monitor: LinkMonitor,
-    report_progress: &impl AsyncFn(TransferProgress),
-) -> anyhow::Result<T> {
-    loop {
-        tokio::time::sleep(TRANSFER_PROGRESS_INTERVAL).await;
-        if source.host.scheduler.is_path_advancing(target.agent, monitor.take_progress()?) {
-            report_progress(TransferProgress::Advanced).await;
-        }
-    }
 }
 
 /// Runs local `work`, during which the link is idle, and reports that the transfer advances.
