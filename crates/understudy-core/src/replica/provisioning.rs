@@ -112,6 +112,7 @@ impl Replica {
             && !has_other_replica
             && !self.spares.is_excluded(context.now, agent)
             && (!is_stable || self.is_useful_spare_host(context, &offer.host));
+        tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = offer.host.name, is_useful, is_prefix = offer.position.is_some_and(|it| self.log.can_continue_from(it)), "spare offered");
         if !is_useful {
             if is_stable {
                 let channel = self.get_sender().open_channel(replica, &offer.host);
@@ -337,6 +338,7 @@ impl Replica {
         };
         if get_ready_agent(&location) != get_ready_agent(published) {
             self.is_status_stale = true;
+            tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = location.as_ref().map(|it| it.host.name.as_str()), is_ready = get_ready_agent(&location).is_some(), "spare changed");
         }
         state.configuration_version += 1;
         state.next_configuration_at = now;

@@ -137,6 +137,7 @@ impl Replica {
             is_incremental: spare.is_some_and(Spare::has_most_pages),
             prerequisites: self.execution.metadata.get_prerequisites(),
         };
+        tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = request.target.name, ?kind, request.is_incremental, "transfer requested");
         self.provisioning.transfer = Some(Transfer {
             target: Member { replica: request.replica, host: request.target.clone() },
             kind,
@@ -178,6 +179,9 @@ impl Replica {
     ) {
         let transfer = self.provisioning.transfer.take_if(|it| it.target.replica == replica);
         let Some(mut transfer) = transfer else { return };
+        if progress != TransferProgress::Advanced || transfer.phase == Phase::Queued {
+            tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = transfer.target.host.name, ?progress, "transfer advanced");
+        }
         transfer.phase = match (progress, transfer.phase) {
             (TransferProgress::Delivered { byte_count }, _) => {
                 return self.complete_transfer(now, &transfer, byte_count);
