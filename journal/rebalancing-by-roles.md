@@ -58,3 +58,35 @@ Both ran with spares that only stage pages, where a migration does not always le
 
 One match had the long freeze, and its cause is not known. Pauses now often coincide with a migration, which is the likely one. A second storm, of 20 pauses with 160
 matches and 948 migrations, had no freeze over 0.15 s, and two more with 50 pauses each had none over 0.31 s.
+
+## Forty real hosts under constant pauses
+
+With a pause of 2 s every 2 s, 40 real hosts ended with 0 to 445 primaries each, where the mean was 150. I suspected the 0.5 s without moves after each failure, and
+copies that block changes of roles. The logs of that run show another cause. During the pauses, the fleet had about 190 failovers and 35 moves a second. A change of roles took
+63 ms at the median and 171 ms at p90, before the notice to the leaving member, where the simulation assumed 25 ms. Four times that duration gave a median of 0.57 s between two moves of a host.
+
+A host gains primaries at every pause of a partner, and loses them only by its own pause or by a move. The host that has not paused for longest thus ends with
+all its 450 processes as primaries, unless it sheds about two a second.
+
+`slow_moves_keep_up_with_a_pause_every_2_seconds` simulates that fleet for 100 pauses, with changes of roles of 60 to 250 ms and copies of 1 to 5 s. Each cell gives two runs: a paused host
+returns as the spare of all its matches, or of half. There are 28,800 failovers in each.
+
+| Rule | Most primaries on a host | Moves |
+|---|---|---|
+| One move at a time (former) | 310, 421 | 9,039, 7,732 |
+| Copies and slow moves block no change of roles | 305, 386 | 8,972, 8,985 |
+| And no interval by duration for a host with 15% too many primaries or members | 194, 196 | 16,258, 25,165 |
+| The same for 15% too many primaries only | 195, 190 | 15,374, 21,086 |
+| For 25% too many primaries or members | 206, 202 | 12,021, 19,651 |
+| **For 25% too many primaries only** | 207, 205 | 12,006, 16,031 |
+
+Each move holds the output of a match for one claim, so I chose the rule with the fewest moves that bounds the excess. Paused hosts are still refilled at the former rate: 5 of the 40
+are below half of the mean at any time.
+
+In another run on those machines, one host had 32% steal time. Most partners judged it failed every 20 to 60 s, which is too rare for the avoidance of the detector to grow,
+and the rebalancer refilled it each time. Placement now remembers failures for 3 minutes. The count is compared with the other partners, since in a storm every host has several.
+
+## Five matches a host
+
+`bench storm` with 40 matches on 8 hosts ended 20% from balance. That is one primary or two members. In 20 simulated seeds, hosts ended with 2 to 7 primaries, because hosts with a mean below 10 must differ by 4 for a move.
+Lowering that to 2 after 30 s gave 3 to 6 primaries, and exact balance in 6 seeds. It would also answer most ends of a match on a lightly loaded cluster with a move, so I did not keep it.

@@ -341,9 +341,9 @@ impl Membership {
         self.work.shared.lock_placement().advise_rebalance(read_host_time(), members)
     }
 
-    /// Records the end of the advised move.
-    pub fn complete_move(&self) {
-        self.work.shared.lock_cached_placement().complete_move(read_host_time());
+    /// Records the end of an advised move.
+    pub fn complete_move(&self, advice: &RebalanceAdvice) {
+        self.work.shared.lock_cached_placement().complete_move(read_host_time(), advice);
     }
 }
 

@@ -1,10 +1,11 @@
-//! Makes the moves that placement advises, one at a time.
+//! Makes the moves that placement advises.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tokio::task::JoinSet;
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::MovableMember;
+use understudy_core::placement::{MovableMember, RebalanceAdvice};
 use understudy_core::replica::Role;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::HostIdentity;
@@ -37,25 +38,48 @@ impl Node {
     pub(super) async fn run_rebalancer(self) {
         let membership = &self.host.membership;
         let mut skipped_ids = VecDeque::new();
+        // Placement bounds the number of moves in progress.
+        let (mut moves, mut moving_ids) = (JoinSet::new(), BTreeSet::new());
         loop {
-            tokio::time::sleep(membership.get_next_rebalance_time() - read_host_time()).await;
-            let members = collect_from_replicas(&self.host, describe_movable_member).await;
-            let (match_ids, members): (Vec<_>, Vec<_>) =
-                members.into_iter().flatten().filter(|(id, _)| !skipped_ids.contains(id)).unzip();
-            if let Some(advice) = membership.advise_rebalance(&members) {
-                let id = match_ids[advice.member_index];
-                if let Err(error) =
-                    self.move_member(id, members[advice.member_index].peer, advice.target).await
-                {
-                    tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
-                    if matches!(error, CommandError::MigrationTimeout) {
+            let delay = membership.get_next_rebalance_time() - read_host_time();
+            tokio::select! {
+                biased;
+                Some(Ok((id, has_timed_out))) = moves.join_next() => {
+                    moving_ids.remove(&id);
+                    if has_timed_out {
                         skipped_ids.push_front(id);
                         skipped_ids.truncate(MAX_SKIPPED_MATCH_COUNT);
                     }
+                    continue;
                 }
-                membership.complete_move();
+                () = tokio::time::sleep(delay) => {}
+            }
+            let members = collect_from_replicas(&self.host, describe_movable_member).await;
+            let (match_ids, members): (Vec<_>, Vec<_>) = (members.into_iter().flatten())
+                .filter(|(id, _)| !skipped_ids.contains(id) && !moving_ids.contains(id))
+                .unzip();
+            if let Some(advice) = membership.advise_rebalance(&members) {
+                let (id, peer) =
+                    (match_ids[advice.member_index], members[advice.member_index].peer);
+                moving_ids.insert(id);
+                moves.spawn(self.clone().follow_advice(id, peer, advice));
             }
         }
+    }
+
+    /// Returns `id`, and whether the move has timed out.
+    async fn follow_advice(
+        self,
+        id: MatchId,
+        peer: AgentId,
+        advice: RebalanceAdvice,
+    ) -> (MatchId, bool) {
+        let result = self.move_member(id, peer, advice.target.clone()).await;
+        self.host.membership.complete_move(&advice);
+        if let Err(error) = &result {
+            tracing::warn!(match_id = %id, %error, "cannot rebalance a replica");
+        }
+        (id, matches!(result, Err(CommandError::MigrationTimeout)))
     }
 
     /// Withdraws the move if `target` fails, or if the other member is no longer on `peer`.

@@ -22,6 +22,12 @@ const CHOICE_LIFETIME: Duration = Duration::from_secs(1);
 /// oldest is dropped.
 const MAX_CHOICE_COUNT: usize = 4096;
 
+/// How long a failure counts as recent.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(180);
+
+/// The number of recent failures per host. On overflow the oldest is dropped.
+const MAX_FAILURE_COUNT: usize = 64;
+
 #[derive(Debug)]
 struct Choice {
     chosen_at: HostTime,
@@ -46,6 +52,8 @@ pub(super) struct Host {
     pub(super) report: Option<PeerReport>,
     /// The end of the avoidance that follows a restart.
     pub(super) avoided_until: HostTime,
+    /// The times of its latest failures, oldest first.
+    failure_times: VecDeque<HostTime>,
     reported_load: HostLoad,
     /// The reported load plus `choices`.
     expected_load: HostLoad,
@@ -91,6 +99,7 @@ impl Host {
             liveness_missing_since: None,
             report: None,
             avoided_until,
+            failure_times: VecDeque::new(),
             reported_load: HostLoad::default(),
             expected_load: HostLoad::default(),
             choices: VecDeque::new(),
@@ -122,6 +131,18 @@ impl Host {
         let choice = Choice { chosen_at: now, purpose, memory_bytes };
         choice.add_to_load(&mut self.expected_load);
         self.choices.push_back(choice);
+    }
+
+    pub(super) fn record_failure(&mut self, now: HostTime) {
+        if self.failure_times.len() == MAX_FAILURE_COUNT {
+            self.failure_times.pop_front();
+        }
+        self.failure_times.push_back(now);
+    }
+
+    /// Returns the number of failures within `FAILURE_LIFETIME`.
+    pub(super) fn count_failures(&self, now: HostTime) -> usize {
+        self.failure_times.iter().filter(|&&time| now - time < FAILURE_LIFETIME).count()
     }
 
     pub(super) fn get_choice_count(&self) -> usize {

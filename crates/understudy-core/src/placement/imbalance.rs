@@ -17,6 +17,10 @@ const MAX_TOLERANCE: f64 = 0.1;
 /// Starts and ends do not cause a deviation beyond this many times the tolerance and the noise.
 const SEVERE_DEVIATION_FACTOR: f64 = 3.0;
 
+/// A host sheds primaries at the highest rate while it has this fraction more than the mean. A lower
+/// value takes many more moves for little gain; see journal/rebalancing-by-roles.md.
+const URGENT_EXCESS: f64 = 0.25;
+
 /// The fraction of the deviation of a host that its partners together correct in one poll. They
 /// decide from the same loads, so each moves a replica only with a matching probability.
 const CORRECTION_FRACTION: f64 = 0.5;
@@ -161,6 +165,12 @@ impl ImbalanceTracker {
         source.excess - target.excess + 1e-6 >= min_difference
             && ((is_due(source) && source.excess > min_excess)
                 || (is_due(target) && -target.excess > self.drawn_deviation))
+    }
+
+    /// Returns whether `agent` has far more than its share of the primaries.
+    pub(super) fn has_urgent_excess(&self, agent: AgentId) -> bool {
+        let deviation = self.deviations.get(&(LoadMetric::Primaries, agent));
+        deviation.is_some_and(|it| it.excess > URGENT_EXCESS * it.mean && it.is_severe())
     }
 
     /// Returns whether `shift` would leave its source below the tolerance.

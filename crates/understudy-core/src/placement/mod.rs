@@ -270,6 +270,7 @@ impl Placement {
             match (was_failed, report.health == PeerHealth::Failed) {
                 (false, true) => {
                     self.repairs_end_at = now + REPAIR_DURATION;
+                    host.record_failure(now);
                     self.rebalance_schedule.handle_failure(now, host);
                 }
                 (true, false) => self.rebalance_schedule.handle_recovery(agent),

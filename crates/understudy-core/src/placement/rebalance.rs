@@ -28,6 +28,11 @@ const ROLE_CORRECTION_TIME: Duration = Duration::from_secs(60);
 const ROLE_COPY_DELAY: CorrectionDelay =
     CorrectionDelay { mild: ROLE_CORRECTION_TIME, severe: ROLE_CORRECTION_TIME };
 
+/// A host keeps failing if its recent failures reach this count, and this multiple of the mean of the
+/// other partners.
+const MIN_REPEATED_FAILURE_COUNT: usize = 3;
+const REPEATED_FAILURE_FACTOR: usize = 3;
+
 /// The number of random targets that are considered for the copy of each member.
 const COPY_TARGET_COUNT: usize = 4;
 
@@ -53,6 +58,8 @@ pub struct RebalanceAdvice {
     pub target: HostIdentity,
     /// Whether `target` holds the spare, so that nothing is copied.
     pub is_role_change: bool,
+    /// The start of the move.
+    pub advised_at: HostTime,
 }
 
 /// Why a move is made, in increasing order of priority.
@@ -125,8 +132,8 @@ impl Placement {
         self.rebalance_schedule.get_next_turn()
     }
 
-    /// Returns the move that this host should make now, if any. The caller makes one move at a time,
-    /// and calls [`Self::complete_move`] after each.
+    /// Returns the move that this host should make now, if any. Moves overlap, so the caller leaves
+    /// the members that are moving out of `members`. It calls [`Self::complete_move`] after each move.
     pub fn advise_rebalance(
         &mut self,
         now: HostTime,
@@ -137,7 +144,8 @@ impl Placement {
         }
         let mut random = self.random.fork();
         let mut imbalance = std::mem::take(&mut self.imbalance);
-        let hosts: Vec<_> = self.list_open_partners().chain([self.get_local_host()]).collect();
+        let hosts: Vec<_> =
+            self.list_open_partners(now).into_iter().chain([self.get_local_host()]).collect();
         imbalance.measure_hosts(now, &mut random, &hosts);
         self.imbalance = imbalance;
 
@@ -145,24 +153,35 @@ impl Placement {
             member_index: chosen.member_index,
             target: chosen.target.record.identity.clone(),
             is_role_change: chosen.is_role_change(),
+            advised_at: now,
         });
         match &advice {
-            Some(advice) => {
-                self.rebalance_schedule.start_move(now, !advice.is_role_change, self.hosts.len())
-            }
+            Some(advice) => self.rebalance_schedule.start_move(advice, self.hosts.len()),
             None => self.rebalance_schedule.skip_turn(now),
         }
         advice
     }
 
-    /// Records the end of the advised move, whose duration determines the time of the next.
-    pub fn complete_move(&mut self, now: HostTime) {
-        self.rebalance_schedule.complete_move(now);
+    /// Records the end of an advised move, whose duration determines the time of the next.
+    pub fn complete_move(&mut self, now: HostTime, advice: &RebalanceAdvice) {
+        self.rebalance_schedule.complete_move(now, advice);
     }
 
-    fn list_open_partners(&self) -> impl Iterator<Item = &Host> {
+    /// Returns the partners among which the load is balanced. A host that keeps failing is none of
+    /// them, since its next failure would freeze every match that had moved to it.
+    fn list_open_partners(&self, now: HostTime) -> Vec<&Host> {
+        let total_count: usize = self.list_partner_hosts().map(|it| it.count_failures(now)).sum();
+        let keeps_failing = |host: &Host| {
+            let count = host.count_failures(now);
+            count >= MIN_REPEATED_FAILURE_COUNT
+                && count * (self.partners.len() - 1)
+                    >= REPEATED_FAILURE_FACTOR * (total_count - count)
+        };
         self.list_partner_hosts()
-            .filter(|host| host.is_heard() && Purpose::Primary.allows_host(host))
+            .filter(|host| {
+                host.is_heard() && Purpose::Primary.allows_host(host) && !keeps_failing(host)
+            })
+            .collect()
     }
 
     /// Returns the possible move with the most important reason, and then with the largest gain.
@@ -176,11 +195,20 @@ impl Placement {
             let gain: f64 =
                 candidate.list_shifts().map(|shift| self.imbalance.compute_gain(shift)).sum();
             let reason = self.find_reason(now, &candidate, gain)?;
-            candidate.is_possible().then_some((reason, gain, candidate))
+            (self.is_move_due(now, &candidate) && candidate.is_possible())
+                .then_some((reason, gain, candidate))
         });
         let best =
             moves.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(.., chosen)| chosen)
+    }
+
+    /// Every pause of a partner adds primaries to this host, and only its own pause or a move takes
+    /// them away. At the usual rate of moves, a host that never pauses would end with only primaries.
+    fn is_move_due(&self, now: HostTime, candidate: &Move<'_>) -> bool {
+        let is_urgent =
+            candidate.member.is_primary && self.imbalance.has_urgent_excess(self.local_agent);
+        !candidate.is_role_change() || self.rebalance_schedule.allows_role_change(now, is_urgent)
     }
 
     /// Returns the move of each member to its spare, and to some random hosts if a copy is due.
@@ -193,7 +221,8 @@ impl Placement {
         let local = self.get_local_host();
         let ignores_avoidance = self.is_avoidance_general(now);
         let targets: Vec<_> = self
-            .list_open_partners()
+            .list_open_partners(now)
+            .into_iter()
             .filter(|host| ignores_avoidance || !host.is_avoided(now))
             .collect();
         let target_agents: BTreeSet<_> = targets.iter().map(|host| host.get_agent()).collect();

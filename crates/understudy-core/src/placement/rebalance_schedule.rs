@@ -6,6 +6,7 @@ use std::time::Duration;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::time::HostTime;
 
+use super::RebalanceAdvice;
 use super::host::{Host, count_replicas};
 
 /// The time that an agent has to learn the loads after its start, and that new spares have the
@@ -30,16 +31,26 @@ const MIN_COPY_INTERVAL: Duration = Duration::from_secs(1);
 /// rebalancers to 1,000 a second.
 const MIN_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
 
-/// Each is at least this multiple of the duration of the latest move of its kind, up to
-/// `MAX_MOVE_INTERVAL`. A large match, a slow link or a busy arbiter thus lowers the rate.
+/// Each is at least this multiple of the duration of the latest move of its kind, up to the maximum
+/// for that kind. A large match, a slow link or a busy arbiter thus lowers the rate.
 const MOVE_DURATION_FACTOR: u32 = 4;
-const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_ROLE_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_COPY_INTERVAL: Duration = Duration::from_secs(20);
+
+/// The changes of roles that one host may have in progress, beside one copy. An urgent one waits only
+/// for this limit and for the shortest interval.
+const MAX_ROLE_CHANGE_COUNT: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct RebalanceSchedule {
-    next_turn_at: HostTime,
+    /// No move of any kind starts before this time.
+    earliest_move_at: HostTime,
+    /// The time of the next search, after one that found no move.
+    next_poll_at: HostTime,
+    next_role_change_at: HostTime,
     next_copy_at: HostTime,
-    move_started_at: HostTime,
+    latest_role_change_at: HostTime,
+    role_change_count: usize,
     is_copying: bool,
     latest_failure_at: Option<HostTime>,
     /// The watched hosts that have failed lately and have not answered since.
@@ -49,9 +60,12 @@ pub(super) struct RebalanceSchedule {
 impl RebalanceSchedule {
     pub(super) fn new(now: HostTime) -> Self {
         Self {
-            next_turn_at: now + SETTLING_TIME,
+            earliest_move_at: now + SETTLING_TIME,
+            next_poll_at: now,
+            next_role_change_at: now,
             next_copy_at: now,
-            move_started_at: now,
+            latest_role_change_at: now,
+            role_change_count: 0,
             is_copying: false,
             latest_failure_at: None,
             failed_at: BTreeMap::new(),
@@ -64,7 +78,7 @@ impl RebalanceSchedule {
         if count_replicas(host.get_reported_load()) > 0 {
             self.failed_at.insert(host.record.identity.agent, now);
             self.latest_failure_at = Some(now);
-            self.next_turn_at = self.next_turn_at.max(now + CLAIM_BURST_DURATION);
+            self.earliest_move_at = self.earliest_move_at.max(now + CLAIM_BURST_DURATION);
         }
     }
 
@@ -73,14 +87,19 @@ impl RebalanceSchedule {
     }
 
     pub(super) fn get_next_turn(&self) -> HostTime {
-        self.next_turn_at
+        self.earliest_move_at.max(self.next_poll_at)
+    }
+
+    pub(super) fn allows_role_change(&self, now: HostTime, is_urgent: bool) -> bool {
+        self.role_change_count < MAX_ROLE_CHANGE_COUNT
+            && (is_urgent || now >= self.next_role_change_at)
     }
 
     /// Returns whether a copy is due, and no matches of a dead host may still be copying to new spares.
     pub(super) fn allows_copy(&self, now: HostTime) -> bool {
         let is_restoring =
             |&time: &HostTime| (MAX_PAUSE_DURATION..SETTLING_TIME).contains(&(now - time));
-        now >= self.next_copy_at && !self.failed_at.values().any(is_restoring)
+        !self.is_copying && now >= self.next_copy_at && !self.failed_at.values().any(is_restoring)
     }
 
     pub(super) fn has_recent_failure(&self, now: HostTime) -> bool {
@@ -88,23 +107,38 @@ impl RebalanceSchedule {
     }
 
     pub(super) fn skip_turn(&mut self, now: HostTime) {
-        self.next_turn_at = now + POLL_INTERVAL;
-        if now < self.next_copy_at {
-            self.next_turn_at = self.next_turn_at.min(self.next_copy_at);
-        }
+        let due_times = [self.next_role_change_at, self.next_copy_at];
+        self.next_poll_at =
+            due_times.into_iter().filter(|&time| now < time).fold(now + POLL_INTERVAL, Ord::min);
     }
 
-    pub(super) fn start_move(&mut self, now: HostTime, is_copying: bool, host_count: usize) {
-        (self.move_started_at, self.is_copying) = (now, is_copying);
-        self.next_turn_at = now + MIN_MOVE_INTERVAL.max(MIN_INTERVAL_PER_HOST * host_count as u32);
-    }
-
-    pub(super) fn complete_move(&mut self, now: HostTime) {
-        let interval = MAX_MOVE_INTERVAL.min((now - self.move_started_at) * MOVE_DURATION_FACTOR);
-        if self.is_copying {
-            self.next_copy_at = self.move_started_at + interval.max(MIN_COPY_INTERVAL);
+    pub(super) fn start_move(&mut self, advice: &RebalanceAdvice, host_count: usize) {
+        let now = advice.advised_at;
+        self.earliest_move_at =
+            now + MIN_MOVE_INTERVAL.max(MIN_INTERVAL_PER_HOST * host_count as u32);
+        if advice.is_role_change {
+            self.role_change_count += 1;
+            self.latest_role_change_at = now;
+            self.next_role_change_at = now + MAX_ROLE_CHANGE_INTERVAL;
         } else {
-            self.next_turn_at = self.next_turn_at.max(self.move_started_at + interval);
+            self.is_copying = true;
         }
+    }
+
+    pub(super) fn complete_move(&mut self, now: HostTime, advice: &RebalanceAdvice) {
+        let started_at = advice.advised_at;
+        let interval = (now - started_at) * MOVE_DURATION_FACTOR;
+        let due_at = if advice.is_role_change {
+            self.role_change_count = self.role_change_count.saturating_sub(1);
+            if started_at == self.latest_role_change_at {
+                self.next_role_change_at = started_at + interval.min(MAX_ROLE_CHANGE_INTERVAL);
+            }
+            self.next_role_change_at
+        } else {
+            self.is_copying = false;
+            self.next_copy_at = started_at + interval.clamp(MIN_COPY_INTERVAL, MAX_COPY_INTERVAL);
+            self.next_copy_at
+        };
+        self.next_poll_at = self.next_poll_at.min(due_at);
     }
 }

@@ -256,8 +256,13 @@ impl Fleet {
         seeded_counts
     }
 
-    /// Returns the index of the match that `host` advises to move now, and the advice.
-    pub fn advise_move(&mut self, host: usize) -> Option<(usize, RebalanceAdvice)> {
+    /// Returns the index of the match that `host` advises to move now, and the advice. It is
+    /// moving those at `moving_indexes` already.
+    pub fn advise_move(
+        &mut self,
+        host: usize,
+        moving_indexes: &[usize],
+    ) -> Option<(usize, RebalanceAdvice)> {
         if self.now < self.placements[host].get_next_rebalance_time() {
             return None;
         }
@@ -269,7 +274,7 @@ impl Fleet {
                 spare_host: placed.spare.map(|spare| self.records[spare].identity.name.clone()),
                 memory_bytes: MATCH_MEMORY_BYTES,
             });
-            Some((index, member?))
+            Some((index, member.filter(|_| !moving_indexes.contains(&index))?))
         };
         let (indexes, members): (Vec<_>, Vec<_>) =
             self.matches.iter().enumerate().filter_map(describe_member).unzip();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use understudy_core::detector::PeerHealth;
 use understudy_protocol::records::HostLoad;
 
-use crate::workload::Workload;
+use crate::workload::{MoveDurations, Workload};
 
 const MATCHES_PER_HOST: usize = 150;
 
@@ -79,6 +79,53 @@ fn a_storm_that_replaces_the_spares_of_paused_hosts_concentrates_no_load() {
         ));
         assert!(process_count as usize <= MATCHES_PER_HOST * 3 * 2, "{process_count}");
     }
+}
+
+/// The durations are those of 40 real hosts whose links and cores were busy.
+#[test]
+fn slow_moves_keep_up_with_a_pause_every_2_seconds() {
+    for retained_fraction in [1.0, 0.5] {
+        let mut workload = create_loaded_workload(40, 20, 1);
+        workload.move_durations =
+            MoveDurations { role_change_milliseconds: 60..=250, copy_milliseconds: 1_000..=5_000 };
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut max_primary_count, mut low_host_count, mut failover_count) = (0, 0, 0);
+        const PAUSE_COUNT: usize = 100;
+        for _ in 0..PAUSE_COUNT {
+            let (host, loads) = (random.usize(..40), workload.fleet.compute_loads());
+            for primary_count in loads.iter().map(|load| load.primary_count as usize) {
+                max_primary_count = primary_count.max(max_primary_count);
+                low_host_count += usize::from(primary_count < MATCHES_PER_HOST / 2);
+            }
+            failover_count += loads[host].primary_count + loads[host].backup_count;
+            workload.pause_host(host, retained_fraction);
+            // The host that has just returned is avoided for 2 s.
+            workload.fleet.unstable_hosts = vec![host];
+        }
+        let (low_host_count, move_count) = (low_host_count / PAUSE_COUNT, workload.count_moves());
+        println!(
+            "{retained_fraction} retained: at most {max_primary_count} primaries, {low_host_count} \
+             hosts below half of the mean, {move_count} moves for {failover_count} failovers"
+        );
+        assert!(max_primary_count * 2 <= MATCHES_PER_HOST * 3, "{max_primary_count}");
+        assert!(move_count * 3 <= failover_count as usize * 2, "{move_count}");
+    }
+}
+
+#[test]
+fn refills_a_host_that_paused_once_but_not_one_that_keeps_pausing() {
+    let mut workload = create_loaded_workload(12, 12, 1);
+    let count_primaries =
+        |workload: &Workload| workload.fleet.compute_loads()[0].primary_count as usize;
+    for (pause_count, is_refilled) in (1..).zip([true, true, false, false, false]) {
+        workload.pause_host(0, 1.0);
+        workload.run_rebalancer(40);
+        let expected_counts = if is_refilled { 135..=165 } else { 0..=0 };
+        let count = count_primaries(&workload);
+        assert!(expected_counts.contains(&count), "{count} primaries after {pause_count} pauses");
+    }
+    workload.run_rebalancer(180);
+    workload.fleet.assert_balanced("220 s after the last pause");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Drives a fleet with the timing of real agents and of `bench load`.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
+use understudy_core::placement::RebalanceAdvice;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostLiveness, HostLoad};
 use understudy_protocol::time::HostTime;
@@ -22,20 +24,24 @@ const BOOT_STEP_COUNT: usize = 10 * STEPS_PER_SECOND;
 const CHURN_LIFETIME_STEP_COUNT: usize = 5 * STEPS_PER_SECOND;
 const DEFAULT_REPLICA_CAPACITY: u32 = 512;
 
-/// The duration of a move. The loads reflect it only at the next step after its end.
-const ROLE_CHANGE_DURATION: Duration = Duration::from_millis(25);
-const COPY_DURATION: Duration = Duration::from_millis(250);
+/// The durations of moves. The loads reflect a move only at the next step after its end.
+#[derive(Clone)]
+pub struct MoveDurations {
+    pub role_change_milliseconds: RangeInclusive<u64>,
+    pub copy_milliseconds: RangeInclusive<u64>,
+}
 
 struct PendingMove {
     match_index: usize,
     /// The hosts of the match when the move started. It fails if they change.
     placed: Match,
-    target: usize,
+    advice: RebalanceAdvice,
     ends_at: HostTime,
 }
 
 pub struct Workload {
     pub fleet: Fleet,
+    pub move_durations: MoveDurations,
     pub role_change_count: usize,
     pub copy_count: usize,
     /// The starts whose primary is outside the cell of their entry host.
@@ -46,8 +52,9 @@ pub struct Workload {
     scan_phases: Vec<usize>,
     /// The requests of each host since its latest scan.
     request_counts: Vec<usize>,
-    /// The move that each host is making.
-    moves: Vec<Option<PendingMove>>,
+    /// The moves that each host is making.
+    moves: Vec<Vec<PendingMove>>,
+    random: fastrand::Rng,
     start_count: usize,
     step: usize,
 }
@@ -75,9 +82,13 @@ impl Workload {
         let first_scan_step = random.usize(..host_count);
         Self {
             fleet: Fleet::new(records, seed),
+            move_durations: MoveDurations {
+                role_change_milliseconds: 25..=25,
+                copy_milliseconds: 250..=250,
+            },
             role_change_count: 0,
             copy_count: 0,
-            moves: (0..host_count).map(|_| None).collect(),
+            moves: (0..host_count).map(|_| Vec::new()).collect(),
             remote_start_count: 0,
             shares: (0..share_count).map(list_share).collect(),
             liveness: (0..host_count as u64)
@@ -89,6 +100,7 @@ impl Workload {
             request_counts: vec![0; host_count],
             start_count: 0,
             step: 0,
+            random,
         }
     }
 
@@ -159,36 +171,43 @@ impl Workload {
         }
     }
 
+    fn start_advised_move(&mut self, host: usize) {
+        let moving_indexes: Vec<_> = self.moves[host].iter().map(|it| it.match_index).collect();
+        let Some((match_index, advice)) = self.fleet.advise_move(host, &moving_indexes) else {
+            return;
+        };
+        let milliseconds = match self.move_durations.clone() {
+            durations if advice.is_role_change => durations.role_change_milliseconds,
+            durations => durations.copy_milliseconds,
+        };
+        self.moves[host].push(PendingMove {
+            match_index,
+            placed: self.fleet.matches[match_index],
+            advice,
+            ends_at: self.fleet.now + Duration::from_millis(self.random.u64(milliseconds)),
+        });
+    }
+
     fn run_rebalancing_step(&mut self) {
         for host in 0..self.moves.len() {
-            if self.moves[host].is_none()
-                && self.fleet.health[host] == PeerHealth::Alive
-                && let Some((match_index, advice)) = self.fleet.advise_move(host)
-            {
-                let duration =
-                    if advice.is_role_change { ROLE_CHANGE_DURATION } else { COPY_DURATION };
-                self.moves[host] = Some(PendingMove {
-                    match_index,
-                    placed: self.fleet.matches[match_index],
-                    target: advice.target.agent.0 as usize,
-                    ends_at: self.fleet.now + duration,
-                });
+            if self.fleet.health[host] == PeerHealth::Alive {
+                self.start_advised_move(host);
             }
         }
         let step_ends_at = self.fleet.now + STEP_DURATION;
-        for host in 0..self.moves.len() {
-            let Some(pending) = self.moves[host].take_if(|it| it.ends_at <= step_ends_at) else {
-                continue;
-            };
-            let PendingMove { match_index, placed, target, ends_at } = pending;
-            if self.fleet.matches.get(match_index) == Some(&placed)
-                && self.fleet.health[target] == PeerHealth::Alive
-            {
-                self.fleet.move_member(match_index, host, target);
-                self.role_change_count += usize::from(placed.spare == Some(target));
-                self.copy_count += usize::from(placed.spare != Some(target));
+        for (host, moves) in self.moves.iter_mut().enumerate() {
+            for pending in moves.extract_if(.., |it| it.ends_at <= step_ends_at) {
+                let PendingMove { match_index, placed, advice, ends_at } = pending;
+                let target = advice.target.agent.0 as usize;
+                if self.fleet.matches.get(match_index) == Some(&placed)
+                    && self.fleet.health[target] == PeerHealth::Alive
+                {
+                    self.fleet.move_member(match_index, host, target);
+                    self.role_change_count += usize::from(advice.is_role_change);
+                    self.copy_count += usize::from(!advice.is_role_change);
+                }
+                self.fleet.placements[host].complete_move(ends_at, &advice);
             }
-            self.fleet.placements[host].complete_move(ends_at);
         }
         self.run_step();
     }
