@@ -45,3 +45,22 @@ its primaries, 20 ms apart: after an outage of the arbiter all hosts do that at 
 while it was listed as lost. Until the returning primary reaches the arbiter, two members that both return still serve players.
 
 A program whose SIGTERM could not be committed gets no SIGKILL either, which would wait just as long. Its files are saved as they are.
+
+## Late starts
+
+A host that paused after it had launched a program, and before its first claim, recreated the match when it woke: the client had started
+it elsewhere, and had stopped and removed it. The first claim only required an absent record. `late_starts.rs` showed it at the first run. The same held for a
+claim whose reply was lost, and for a request that waited in the socket of a paused agent.
+
+| Option | Result |
+|---|---|
+| A deadline in the request | It needs equal clocks on clients and hosts, and a pause can follow the check |
+| The existing fence of the key, from the start of the request | A fence is shared by 1/4,096 of all keys. At 50 deletes a second, half of the starts that take a minute would fail |
+| A tombstone for each name | Unbounded, or it needs a collector and a limit on the length of a pause |
+| A log of the last eight removals for each of 4,096 hashes | Chosen. It is bounded, and exact for about half an hour of the largest fleet. An older start is refused, which is safe |
+
+The client reads the generation before its first attempt, since any agent may be the one that pauses. That adds one request and two reads to a start, and a
+read and a write to a removal. The check of the log and the creation are atomic through the fence, because a removal is logged before its delete.
+
+All other writes of a match record expect a revision, and revisions never repeat. The status did not: a late one could outlive its match, or replace that of a
+later match with the name. Its writer now reads the match record unless the stored status is its own.

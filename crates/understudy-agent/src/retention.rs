@@ -92,7 +92,7 @@ async fn delete_records(arbiter: &Arbiter, match_id: MatchId, name: &str) -> any
         && record.value.descriptor.id == match_id
         && record.value.end.is_some()
     {
-        arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?;
+        arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use understudy_arbiter::{Arbiter, ArbiterError, Versioned};
 use understudy_protocol::ids::{Epoch, Revision};
-use understudy_protocol::records::{MatchStatus, ReconfigurationReport};
+use understudy_protocol::records::{MatchRecord, MatchStatus, ReconfigurationReport};
 
 use crate::host::Host;
 use crate::match_history::{archive_history, merge_history, split_history};
@@ -82,7 +82,21 @@ async fn write_status(
     name: &str,
     status: &MatchStatus,
 ) -> Result<(), ArbiterError> {
-    replace_status(arbiter, name, status, arbiter.get_record(name).await?).await
+    let stored = arbiter.get_record(name).await?;
+    if stored.is_none() && !is_current_match(arbiter, name, status).await? {
+        return Ok(());
+    }
+    replace_status(arbiter, name, status, stored).await
+}
+
+/// Returns whether the match of `status` still has `name`.
+async fn is_current_match(
+    arbiter: &Arbiter,
+    name: &str,
+    status: &MatchStatus,
+) -> Result<bool, ArbiterError> {
+    let record = arbiter.get_record::<MatchRecord>(name).await?;
+    Ok(record.is_some_and(|record| record.value.descriptor.id == status.id))
 }
 
 /// Stores `status` with the history of earlier primaries, unless a later primary has written.
@@ -104,6 +118,13 @@ async fn replace_status(
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }
+        }
+        // A host that was paused may hold the status of a match that has been removed.
+        if previous.is_none()
+            && stored.is_some()
+            && !is_current_match(arbiter, name, status).await?
+        {
+            return Ok(());
         }
         let older_reports = split_history(&mut merged.history);
         archive_history(arbiter, name, status.id, &older_reports).await?;

@@ -86,12 +86,35 @@ impl Arbiter {
         expected: Revision,
         record: &T,
     ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        self.write_record(name, expected, None, record).await
+    }
+
+    /// Like [`Self::compare_and_swap`] for an absent `name`, but stores nothing if that name was removed
+    /// after [`Self::get_generation`] returned `generation`. Only then can the result be `None`.
+    pub async fn create_record<T: StoredRecord + Clone>(
+        &self,
+        name: &str,
+        generation: u64,
+        record: &T,
+    ) -> Result<Option<Versioned<T>>, ArbiterError> {
+        self.write_record(name, Revision(0), Some(generation), record).await
+    }
+
+    async fn write_record<T: StoredRecord + Clone>(
+        &self,
+        name: &str,
+        expected: Revision,
+        generation: Option<u64>,
+        record: &T,
+    ) -> Result<Option<Versioned<T>>, ArbiterError> {
         let key = format_checked_key::<T>(name)?;
         let value = encode_checked_record(&key, record)?;
         let call = self.start_call(Queue::Claims).await;
         let outcome = match expected {
             Revision(0) => {
-                self.shards.create_key(call, record.get_shard_index(), &key, &value).await?
+                self.shards
+                    .create_key(call, record.get_shard_index(), &key, &value, generation)
+                    .await?
             }
             _ => self.shards.replace_key(call, &key, expected, Some(&value)).await?,
         };

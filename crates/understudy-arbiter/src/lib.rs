@@ -11,6 +11,7 @@ mod client;
 mod error;
 pub mod etcd;
 mod listing;
+mod removals;
 mod request;
 mod shards;
 mod store;

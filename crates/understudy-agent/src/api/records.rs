@@ -157,6 +157,6 @@ impl ApiState {
         let descriptor = &record.value.descriptor;
         let name = &descriptor.name;
         delete_status(&self.arbiter, descriptor.id, name).await?;
-        Ok(self.arbiter.delete_record::<MatchRecord>(name, Some(record.revision)).await?)
+        Ok(self.arbiter.remove_record::<MatchRecord>(name, record.revision).await?)
     }
 }

@@ -30,6 +30,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
     info(title = "Understudy operator API", description = "Any agent serves any request."),
     paths(
         start::start_match,
+        start::get_generation,
         listing::list_matches,
         listing::get_match,
         overview::get_overview,
@@ -85,6 +86,7 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
     Router::new()
         .route("/v1/matches", get(listing::list_matches).post(start::start_match))
         .route("/v1/matches/{name}", get(listing::get_match).delete(commands::remove_match))
+        .route("/v1/matches/{name}/generation", get(start::get_generation))
         .route("/v1/matches/{name}/stop", post(stop::stop_match))
         .route("/v1/matches/{name}/signal", post(signals::signal_match))
         .route("/v1/matches/{name}/migrate", post(commands::migrate_match))

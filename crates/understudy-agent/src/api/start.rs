@@ -12,15 +12,18 @@ use rustix::fs::{Access, access};
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::{HostSummary, PlacementRequest, Purpose};
 use understudy_core::replica::LISTEN_TIMEOUT;
-use understudy_operator::api::{ErrorCode, MatchInfo, MatchState, StartMatchRequest};
+use understudy_operator::api::{
+    ErrorCode, MatchInfo, MatchState, NameGeneration, StartMatchRequest,
+};
 use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor};
+use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor, MatchRecord};
 use understudy_protocol::token::generate_random_bytes;
+use utoipa::IntoParams;
 
 use super::downloads::read_console_tail;
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, JsonBody, UrlQuery};
+use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
 use super::records::MatchView;
@@ -42,14 +45,23 @@ const CONSOLE_TAIL_BYTES: u64 = 2_000;
 /// The longest interval between reads of a match that is starting, which may take minutes.
 const MAX_STARTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The request with which an agent leaves the choice of the primary to a host of another cell. An
-/// earlier release ignores the query, and starts the match itself.
-const DELEGATED_START_PATH: &str = "/v1/matches?is_delegated=true";
-
-#[derive(serde::Deserialize)]
+/// An earlier release ignores this query, and starts the match itself.
+#[derive(serde::Serialize, serde::Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct StartQuery {
+    /// The start fails if a match with the name is removed after this generation was read. The default is
+    /// the generation when the request arrives.
+    generation: Option<u64>,
+    /// Whether an agent leaves the choice of the primary to this host, which is of another cell.
     #[serde(default)]
+    #[param(ignore)]
     is_delegated: bool,
+}
+
+/// A request, and the generation of its name from before any copy of it was sent.
+struct Start {
+    request: StartMatchRequest,
+    generation: u64,
 }
 
 /// The hosts among which this agent places a match.
@@ -59,12 +71,28 @@ enum PlacementScope {
     Cell,
 }
 
+/// Get the generation of a name.
+///
+/// Pass it to all attempts of one start. The name need not exist.
+#[utoipa::path(
+    get, path = "/v1/matches/{name}/generation", params(("name" = String, Path)),
+    responses((status = OK, description = "The generation", body = NameGeneration)),
+)]
+pub(super) async fn get_generation(
+    State(state): SharedState,
+    PathName(name): PathName,
+) -> ApiResult<Json<NameGeneration>> {
+    Ok(Json(NameGeneration {
+        generation: state.arbiter.get_generation::<MatchRecord>(&name).await?,
+    }))
+}
+
 /// Start a match.
 ///
 /// Returns once the match is listening, protected, and staged if there is a third rack. An equal
 /// request returns the same match.
 #[utoipa::path(
-    post, path = "/v1/matches", request_body = StartMatchRequest,
+    post, path = "/v1/matches", params(StartQuery), request_body = StartMatchRequest,
     responses((status = OK, description = "The match runs", body = MatchInfo)),
 )]
 pub(super) async fn start_match(
@@ -74,12 +102,17 @@ pub(super) async fn start_match(
     JsonBody(request): JsonBody<StartMatchRequest>,
 ) -> ApiResult<Json<MatchInfo>> {
     request.validate_values().map_err(RequestError::reject_request)?;
+    let generation = match query.generation {
+        Some(generation) => generation,
+        None => state.arbiter.get_generation::<MatchRecord>(&request.name).await?,
+    };
+    let start @ Start { request, .. } = &Start { request, generation };
     if is_forwarded && !query.is_delegated {
-        return start_locally(&state, &request).await.map(Json);
+        return start_locally(&state, start).await.map(Json);
     }
     // The chosen host looks for an earlier start too, but a named host may have failed since.
     if (request.primary_host.is_some() || request.backup_host.is_some())
-        && let Some(summary) = find_earlier_start(&state, &request).await?
+        && let Some(summary) = find_earlier_start(&state, request).await?
     {
         return Ok(Json(summary));
     }
@@ -93,11 +126,11 @@ pub(super) async fn start_match(
             if let Some(backup_host) = &backup_host {
                 require_same_class(&host, backup_host)?;
             }
-            start_on_host(&state, &host, &request, LONG_PROBE_TIMEOUT).await?
+            start_on_host(&state, &host, start, LONG_PROBE_TIMEOUT).await?
         }
         None => {
             let scope = if is_forwarded { PlacementScope::Cell } else { PlacementScope::Fleet };
-            place_match(&state, &request, backup_host, scope).await?
+            place_match(&state, start, backup_host, scope).await?
         }
     };
     Ok(Json(summary))
@@ -190,10 +223,10 @@ fn append_console_tail(message: &mut String, console_tail: &str) {
 }
 
 /// Offers the match to one host after another. If an abandoned host starts it after all, the
-/// compare-and-swap of the first epoch admits only one of the copies.
+/// compare-and-swap of the first epoch admits only one of the copies, and none after a removal.
 async fn place_match(
     state: &Arc<ApiState>,
-    request: &StartMatchRequest,
+    start @ Start { request, .. }: &Start,
     backup_host: Option<HostRecord>,
     scope: PlacementScope,
 ) -> ApiResult<MatchInfo> {
@@ -222,9 +255,9 @@ async fn place_match(
         placement.exclude_agents.push(identity.agent);
         let Some(host) = membership.find_host(identity.agent) else { continue };
         let result = if scope == PlacementScope::Cell || membership.is_in_cell(identity.agent) {
-            start_on_host(state, &host, request, SHORT_PROBE_TIMEOUT).await
+            start_on_host(state, &host, start, SHORT_PROBE_TIMEOUT).await
         } else {
-            forward_start(state, &host, DELEGATED_START_PATH, request, SHORT_PROBE_TIMEOUT).await
+            forward_start(state, &host, start, true, SHORT_PROBE_TIMEOUT).await
         };
         match result {
             Err(error)
@@ -270,23 +303,25 @@ async fn choose_primary(
 async fn start_on_host(
     state: &Arc<ApiState>,
     host: &HostRecord,
-    request: &StartMatchRequest,
+    start: &Start,
     probe_timeout: Duration,
 ) -> ApiResult<MatchInfo> {
     if host.identity.name == state.host_name {
-        return start_locally(state, request).await;
+        return start_locally(state, start).await;
     }
-    forward_start(state, host, "/v1/matches", request, probe_timeout).await
+    forward_start(state, host, start, false, probe_timeout).await
 }
 
 async fn forward_start(
     state: &ApiState,
     host: &HostRecord,
-    path: &str,
-    request: &StartMatchRequest,
+    start: &Start,
+    is_delegated: bool,
     probe_timeout: Duration,
 ) -> ApiResult<MatchInfo> {
-    let request = ApiRequest::new(Method::POST, path).set_body(request);
+    let query = StartQuery { generation: Some(start.generation), is_delegated };
+    let request =
+        ApiRequest::new(Method::POST, "/v1/matches").set_query(&query).set_body(&start.request);
     Ok(decode_body(state.forward_request(host, request, probe_timeout).await?.body())?)
 }
 
@@ -297,7 +332,10 @@ fn choose_arbiter_shard(state: &ApiState) -> u8 {
     state.arbiter.choose_shard((cell_index as f64 + fastrand::f64()) / cell_count as f64)
 }
 
-async fn start_locally(state: &Arc<ApiState>, request: &StartMatchRequest) -> ApiResult<MatchInfo> {
+async fn start_locally(
+    state: &Arc<ApiState>,
+    Start { request, generation }: &Start,
+) -> ApiResult<MatchInfo> {
     if let Some(summary) = find_earlier_start(state, request).await? {
         return Ok(summary);
     }
@@ -331,7 +369,13 @@ async fn start_locally(state: &Arc<ApiState>, request: &StartMatchRequest) -> Ap
     let program = request.create_program_spec();
     let error = match state
         .node
-        .start_match(descriptor, program, request.backup_host.clone(), request.spare_mode)
+        .start_match(
+            descriptor,
+            *generation,
+            program,
+            request.backup_host.clone(),
+            request.spare_mode,
+        )
         .await
     {
         Ok((record, status)) => {
@@ -348,6 +392,7 @@ async fn start_locally(state: &Arc<ApiState>, request: &StartMatchRequest) -> Ap
             Some(summary) => return Ok(summary),
             None => (ErrorCode::NameTaken, ""),
         },
+        StartError::NameRemoved => (ErrorCode::Conflict, ""),
         StartError::NoCapacity(_) => (ErrorCode::NoCapacity, ""),
         StartError::HostUnusable(_) => (ErrorCode::HostUnavailable, ""),
         StartError::ArbiterUnavailable => (ErrorCode::ArbiterUnavailable, ""),

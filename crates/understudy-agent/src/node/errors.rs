@@ -10,6 +10,9 @@ pub enum StartError {
     /// The record of another match has the name.
     #[error("a match named {:?} exists already", .0.descriptor.name)]
     NameTaken(Box<MatchRecord>),
+    /// A match with the name was removed after the request was made.
+    #[error("a match with this name was removed after the request was made")]
+    NameRemoved,
     /// No host has room for the primary or for the backup.
     #[error("no capacity: {0}")]
     NoCapacity(String),
@@ -48,6 +51,7 @@ impl From<StartFailure> for StartError {
     fn from(failure: StartFailure) -> Self {
         match failure {
             StartFailure::NameTaken(record) => Self::NameTaken(record),
+            StartFailure::NameRemoved => Self::NameRemoved,
             StartFailure::ProgramEnded { status, console_tail } => {
                 Self::ProgramEnded { status, console_tail }
             }

@@ -11,7 +11,6 @@ mod startup;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
 use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::overload::OverloadReport;
@@ -115,9 +114,11 @@ impl Node {
 
     /// Starts a match with this host as its primary. Returns once the program listens and the match is
     /// protected, and has a spare if a host has room for one. The start continues if the caller stops waiting.
+    /// It fails if a match with the name is removed after `name_generation`.
     pub async fn start_match(
         &self,
         descriptor: MatchDescriptor,
+        name_generation: u64,
         program: ProgramSpec,
         backup_host: Option<String>,
         spare_mode: SpareMode,
@@ -126,7 +127,8 @@ impl Node {
         if let Some(fault) = host.membership.get_local_record().fault {
             return Err(StartError::HostUnusable(fault));
         }
-        let result = self.start_primary(descriptor, program, backup_host, spare_mode).await;
+        let result =
+            self.start_primary(descriptor, name_generation, program, backup_host, spare_mode).await;
         // A broken host can look like a broken program, and only the former is worth another host.
         if let Err(StartError::ProgramEnded { .. } | StartError::ProcessFailed(_)) = result
             && let Some(fault) = host.checker.check_host().await
@@ -139,6 +141,7 @@ impl Node {
     async fn start_primary(
         &self,
         descriptor: MatchDescriptor,
+        name_generation: u64,
         program: ProgramSpec,
         backup_host: Option<String>,
         spare_mode: SpareMode,
@@ -177,15 +180,11 @@ impl Node {
             &host.create_replica_context(),
             request,
         ));
-        let (start_reply, result) = oneshot::channel();
-        let hosted = Box::new(HostedProcess::new(process, reservation));
-        mailbox
-            .send_command(Command::AddReplica { replica, hosted, start_reply: Some(start_reply) })
-            .await;
+        let hosted = HostedProcess::new(process, reservation);
+        let result = mailbox.start_replica(replica, hosted, name_generation).await;
 
-        let (record, status) = result
-            .await
-            .map_err(|_| StartError::ProcessFailed("the replica was removed".into()))??;
+        let (record, status) =
+            result.ok_or_else(|| StartError::ProcessFailed("the replica was removed".into()))??;
         // The publisher repeats this write, so its failure only delays the spare in listings.
         // For a match with destinations it also tells whether the program listened, and what failed.
         if record.end.is_none() || !record.descriptor.destinations.is_empty() {

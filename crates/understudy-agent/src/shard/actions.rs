@@ -6,7 +6,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{Action, ReplicaEvent, TransferProgress, TransferRequest};
-use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport};
 
 use super::mailbox::Command;
@@ -57,8 +57,14 @@ impl Slot {
                     .spawn_operation(async move { host.read_match_record(&descriptor).await });
             }
             Action::SwapRecord { expected, record } => {
+                let start_reply = self.start_reply.as_ref().filter(|_| epoch == Epoch(0));
+                let name_generation = start_reply.map(|reply| reply.name_generation);
                 return_path.host.clone().claims.send_claim(async move {
-                    return_path.send_event(host.swap_match_record(expected, &record).await).await
+                    let event = match name_generation {
+                        Some(generation) => host.create_match_record(generation, &record).await,
+                        None => host.swap_match_record(expected, &record).await,
+                    };
+                    return_path.send_event(event).await
                 });
             }
             Action::ResolveFile { program, request } => {

@@ -24,6 +24,19 @@ impl Host {
         convert_result(name, self.arbiter.get_record_from_shard(*arbiter_shard, name).await)
     }
 
+    /// Stores the first `record` of a match, unless its name is taken or was removed after `generation`.
+    pub(super) async fn create_match_record(
+        &self,
+        generation: u64,
+        record: &MatchRecord,
+    ) -> ReplicaEvent {
+        let name = &record.descriptor.name;
+        match self.arbiter.create_record(name, generation, record).await {
+            Ok(None) => ReplicaEvent::ArbiterReply(ArbiterReply::NameRemoved),
+            result => convert_result(name, result),
+        }
+    }
+
     /// Stores `record` if the stored record of its match has the revision `expected`.
     pub(super) async fn swap_match_record(
         &self,

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use understudy_core::replica::{Replica, ReplicaEvent};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 
-use super::slot::{Slot, StartReply};
+use super::slot::{Slot, StartReply, StartResult};
 use crate::host::Host;
 use crate::spare_pool::HostedProcess;
 
@@ -45,6 +45,20 @@ impl Mailbox {
             Self { commands, has_health_changed: AtomicBool::new(false), wake_descriptor },
             receiver,
         ))
+    }
+
+    /// Adds the first `replica` of a match, and waits for its start. Returns `None` if it is removed first.
+    pub async fn start_replica(
+        &self,
+        replica: Box<Replica>,
+        hosted: HostedProcess,
+        name_generation: u64,
+    ) -> Option<StartResult> {
+        let (sender, result) = oneshot::channel();
+        let start_reply = Some(StartReply { name_generation, sender });
+        self.send_command(Command::AddReplica { replica, hosted: Box::new(hosted), start_reply })
+            .await;
+        result.await.ok()
     }
 
     pub async fn send_command(&self, command: Command) {

@@ -43,8 +43,15 @@ const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time of the shard for one update.
 const UPDATE_COST: Duration = Duration::from_micros(10);
 
-/// Receives the first record and status of a match once it is protected and has its spare.
-pub(crate) type StartReply = oneshot::Sender<Result<(MatchRecord, MatchStatus), StartFailure>>;
+/// The first record and status of a match once it is protected and has its spare.
+pub(super) type StartResult = Result<(MatchRecord, MatchStatus), StartFailure>;
+
+/// The request that waits for the start of a match.
+pub(crate) struct StartReply {
+    /// The generation of the name when the request was made. It conditions the first claim.
+    pub name_generation: u64,
+    pub sender: oneshot::Sender<StartResult>,
+}
 
 pub(super) struct TransferTask {
     pub replica: ReplicaId,
@@ -58,7 +65,7 @@ pub(crate) struct Slot {
     pub(super) hosted: Option<HostedProcess>,
     /// Told when the replica is removed, by being dropped. Closed ones are removed on each push.
     removal_waiters: Vec<oneshot::Sender<()>>,
-    start_reply: Option<StartReply>,
+    pub(super) start_reply: Option<StartReply>,
     gateway_search: GatewaySearch,
     expected_claim: Option<ExpectedClaim>,
     cost_meter: CostMeter,
@@ -334,7 +341,7 @@ impl Slot {
                 .status_publisher
                 .as_ref()
                 .map_or_else(|| self.replica.get_status(), StatusPublisher::get_status);
-            let _ = reply.send(Ok((record.clone(), status)));
+            let _ = reply.sender.send(Ok((record.clone(), status)));
         }
     }
 
@@ -349,7 +356,7 @@ impl Slot {
         match completion {
             Completion::StartFailed(failure) => {
                 if let Some(reply) = self.start_reply.take() {
-                    let _ = reply.send(Err(failure));
+                    let _ = reply.sender.send(Err(failure));
                 }
             }
             Completion::Retired => {

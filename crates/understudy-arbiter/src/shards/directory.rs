@@ -17,6 +17,7 @@ use understudy_protocol::ids::Revision;
 
 use super::{Shards, join_revision, split_revision};
 use crate::error::ArbiterError;
+use crate::removals::has_removal_since;
 use crate::request::{Entry, Outcome, Scan, Selection};
 use crate::store::{Call, Queue, create_write};
 
@@ -73,13 +74,14 @@ impl Shards {
         }
     }
 
-    /// Puts `value` in a shard, unless any shard holds `key`.
+    /// Puts `value` in a shard, unless any shard holds `key`, or it was removed after `generation`.
     pub(crate) async fn create_key(
         &self,
         call: Call,
         shard_index: u8,
         key: &str,
         value: &[u8],
+        generation: Option<u64>,
     ) -> Result<Outcome, ArbiterError> {
         let store = self.get_store(call, shard_index).await?;
         let pointer = encode_pointer(shard_index);
@@ -87,22 +89,29 @@ impl Shards {
         let mut expected = Revision(0);
         loop {
             let observed = store.get_observed_revision();
-            expected =
-                match self.root.write_key(call, key, Some(expected), Some(root_value)).await? {
-                    written @ Outcome::Written(_) if shard_index == 0 => return Ok(written),
-                    Outcome::Written(revision) => {
-                        let creation = create_write(key, Some(Revision(0)), observed, Some(value));
-                        match store.execute_transaction(call, creation).await? {
-                            Outcome::Read(None) => revision,
-                            outcome => return Ok(tag_outcome(shard_index, outcome)),
-                        }
+            // A removal that the log does not show yet deletes after this revision, which fails the write.
+            let root_revision = self.root.get_observed_revision();
+            if let Some(generation) = generation
+                && has_removal_since(&self.root, call, key, generation).await?
+            {
+                return Ok(Outcome::Read(self.read_key(call, 0, key).await?));
+            }
+            let root_write = create_write(key, Some(expected), root_revision, Some(root_value));
+            expected = match self.root.execute_transaction(call, root_write).await? {
+                written @ Outcome::Written(_) if shard_index == 0 => return Ok(written),
+                Outcome::Written(revision) => {
+                    let creation = create_write(key, Some(Revision(0)), observed, Some(value));
+                    match store.execute_transaction(call, creation).await? {
+                        Outcome::Read(None) => revision,
+                        outcome => return Ok(tag_outcome(shard_index, outcome)),
                     }
-                    Outcome::Read(None) => Revision(0),
-                    Outcome::Read(Some(entry)) => match self.fence_pointer(call, &entry).await? {
-                        Some(record) => return Ok(Outcome::Read(Some(record))),
-                        None => entry.revision,
-                    },
-                };
+                }
+                Outcome::Read(None) => Revision(0),
+                Outcome::Read(Some(entry)) => match self.fence_pointer(call, &entry).await? {
+                    Some(record) => return Ok(Outcome::Read(Some(record))),
+                    None => entry.revision,
+                },
+            };
         }
     }
 
@@ -212,7 +221,8 @@ mod tests {
             assert!(shards.read_key(create_call(), 0, key).await.unwrap().is_none());
 
             if is_replaced {
-                let outcome = shards.create_key(create_call(), 0, key, b"rival").await.unwrap();
+                let outcome =
+                    shards.create_key(create_call(), 0, key, b"rival", None).await.unwrap();
                 assert!(matches!(outcome, Outcome::Written(_)), "{outcome:?}");
             } else {
                 assert!(shards.release_pointer(create_call(), key).await.unwrap());

@@ -35,6 +35,7 @@ macro_rules! run_on_both_backends {
 run_on_both_backends!(
     swaps_only_expected_revision,
     deletes_and_recreates_record,
+    refuses_creation_from_before_a_removal,
     elects_one_winner_per_epoch,
     separates_concurrent_writes_to_one_key,
     splits_batches_of_large_records,
@@ -95,6 +96,10 @@ async fn deletes_and_recreates_record(config: &ArbiterConfig) {
     assert_eq!(read_claim(&arbiter, "m").await.unwrap().value, create_claim(7, "c"));
     assert!(delete_claim(&connect_client(config).await, "m", None).await);
     assert_eq!(read_claim(&arbiter, "m").await, None);
+}
+
+async fn refuses_creation_from_before_a_removal(config: &ArbiterConfig) {
+    assert_removal_refuses_creation(&connect_client(config).await, &create_claim(1, "a")).await;
 }
 
 async fn elects_one_winner_per_epoch(config: &ArbiterConfig) {

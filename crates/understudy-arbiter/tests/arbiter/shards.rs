@@ -203,3 +203,9 @@ async fn adds_each_cluster_once_and_refuses_one_in_use() {
     expected.insert(first_index.into(), new_endpoints);
     assert_eq!(retry_call(|| arbiter.list_shards()).await, expected);
 }
+
+#[tokio::test]
+async fn refuses_creation_in_a_shard_from_before_a_removal() {
+    let (_clusters, arbiter) = start_shards().await;
+    assert_removal_refuses_creation(&arbiter, &Sharded { shard_index: 1, epoch: 1 }).await;
+}

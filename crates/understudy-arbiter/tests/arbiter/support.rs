@@ -109,3 +109,26 @@ pub async fn put_claim(arbiter: &Arbiter, name: &str, claim: &Claim) {
 pub async fn delete_claim(arbiter: &Arbiter, name: &str, expected: Option<Revision>) -> bool {
     retry_call(|| arbiter.delete_record::<Claim>(name, expected)).await
 }
+
+/// Creates and removes `record` twice, and asserts that only the current generation can create it.
+pub async fn assert_removal_refuses_creation<T: StoredRecord + Clone>(
+    arbiter: &Arbiter,
+    record: &T,
+) {
+    let create_record =
+        |generation| retry_call(move || arbiter.create_record("m", generation, record));
+    let remove_record = |revision| retry_call(move || arbiter.remove_record::<T>("m", revision));
+    let read_generation = || retry_call(|| arbiter.get_generation::<T>("m"));
+    let first_generation = read_generation().await;
+    let first_revision = create_record(first_generation).await.unwrap().revision;
+    assert!(remove_record(first_revision).await);
+    assert!(create_record(first_generation).await.is_none());
+
+    let second_generation = read_generation().await;
+    // A duplicate of the removal is no further removal.
+    assert!(remove_record(first_revision).await);
+    let second_revision = create_record(second_generation).await.unwrap().revision;
+    assert_eq!(create_record(first_generation).await.unwrap().revision, second_revision);
+    assert!(remove_record(second_revision).await);
+    assert!(create_record(second_generation).await.is_none());
+}

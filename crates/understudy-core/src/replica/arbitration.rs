@@ -129,6 +129,10 @@ impl Replica {
             // The request may predate the first record of this match.
             _ if !is_current_request => {}
             _ if self.epoch > Epoch(0) => self.completion = Some(Completion::MatchOver),
+            ArbiterReply::NameRemoved => {
+                self.arbiter.claim = None;
+                self.completion = Some(Completion::StartFailed(StartFailure::NameRemoved));
+            }
             ArbiterReply::Found(record, _) if matches!(self.role, RoleState::Starting) => {
                 self.arbiter.claim = None;
                 self.completion = Some(Completion::StartFailed(StartFailure::NameTaken(record)));

@@ -186,6 +186,8 @@ pub enum ArbiterReply {
     Found(Box<MatchRecord>, Revision),
     /// No record has the name of the match.
     Missing,
+    /// The first claim was refused, since a match with this name was removed after the start began.
+    NameRemoved,
     /// No answer arrived in time. A compare-and-swap may still take effect.
     Unavailable,
 }
@@ -247,6 +249,8 @@ impl Completion {
 pub enum StartFailure {
     /// The record of another match has the name.
     NameTaken(Box<MatchRecord>),
+    /// A match with the name was removed after this start began. It may have come from the same request.
+    NameRemoved,
     /// The program ended first.
     ProgramEnded {
         /// How it ended.

@@ -14,7 +14,7 @@ pub use matches::{
     TokenList,
 };
 pub use overview::{FailedHost, Overview, RecentFailover, RecentMatch};
-pub use start::StartMatchRequest;
+pub use start::{NameGeneration, StartMatchRequest};
 
 /// The response header of a log request that is `true` if no output follows the returned bytes.
 pub const LOG_COMPLETE_HEADER: &str = "understudy-log-complete";

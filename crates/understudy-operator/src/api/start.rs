@@ -17,6 +17,13 @@ const MAX_LABEL_VALUE_BYTES: usize = 128;
 const MAX_COMMAND_BYTES: usize = 128 << 10;
 const MIN_MEMORY_BYTES: u64 = 1_000_000;
 
+/// Keeps a delayed start from bringing back a match that was removed after this was read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NameGeneration {
+    /// A number that rises with each removal of a match with the name.
+    pub generation: u64,
+}
+
 /// A request to start a match. Repeating an equal request starts no second match.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -18,8 +18,8 @@ use self::transport::{ApiRequest, Transport, decode_body, read_body};
 use crate::AdminConfig;
 use crate::api::{
     ApiError, ErrorCode, HostInfo, IssueTokensRequest, MatchDetails, MatchInfo, MatchQuery,
-    MigrateRequest, ReplicaInfo, SignalRequest, StartMatchRequest, StopRequest, TokenList,
-    validate_name,
+    MigrateRequest, NameGeneration, ReplicaInfo, SignalRequest, StartMatchRequest, StopRequest,
+    TokenList, validate_name,
 };
 
 /// The reason why a call failed.
@@ -101,7 +101,16 @@ impl ApiClient {
     /// Starts a match, and returns once it is listening, protected and, if possible, staged.
     pub async fn start_match(&self, request: &StartMatchRequest) -> Result<MatchInfo, ClientError> {
         request.validate_values().map_err(ClientError::InvalidInput)?;
-        self.fetch_json(ApiRequest::new(Method::POST, "/v1/matches").set_body(request)).await
+        let start = ApiRequest::new(Method::POST, "/v1/matches").set_body(request);
+        let query = ApiRequest::new(Method::GET, format_match_path(&request.name, "/generation")?);
+        match self.fetch_json::<NameGeneration>(query).await {
+            Ok(generation) => self.fetch_json(start.set_query(&generation)).await,
+            // During an upgrade, an agent of an earlier release may answer.
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                self.fetch_json(start).await
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the state and the failover history of a match.

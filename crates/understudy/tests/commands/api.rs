@@ -91,7 +91,7 @@ fn every_documented_operation_exists_and_requires_its_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 22);
+    assert_eq!(operation_count, 23);
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");

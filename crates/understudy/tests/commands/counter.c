@@ -5,7 +5,7 @@
 //   ignoring   ignores SIGTERM
 //   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
-// It first prints $PADDING_BYTES spaces, if that is set.
+// It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
 #include <netinet/in.h>
 #include <poll.h>
 #include <signal.h>
@@ -46,6 +46,7 @@ int main(int argument_count, char **arguments) {
     if (getenv("PADDING_BYTES")) printf("%*s", atoi(getenv("PADDING_BYTES")), "");
     mkdir("saves", 0755);
     write_file("saves/greeting.txt", getenv("GREETING") ? getenv("GREETING") : "none");
+    if (getenv("LISTEN_DELAY_SECONDS")) sleep((unsigned)atoi(getenv("LISTEN_DELAY_SECONDS")));
 
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
     struct pollfd descriptor = {.fd = socket(AF_INET, SOCK_DGRAM, 0), .events = POLLIN};

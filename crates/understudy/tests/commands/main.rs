@@ -6,6 +6,7 @@ mod classes;
 mod cluster;
 mod configuration;
 mod hosts;
+mod late_starts;
 mod matches;
 mod placement;
 mod results;
