@@ -128,6 +128,7 @@ pub(super) struct Link {
     /// Why the session ends now. The player learns it when the leave is committed.
     pub(super) leave_reason: Option<CloseReason>,
     next_check_at: HostTime,
+    is_period_short: bool,
     /// Whether the checks are suspended until a ping has left.
     has_unsent_ping: bool,
     pub(super) idle_check_count: u8,
@@ -167,6 +168,7 @@ impl Link {
             leave_reason: None,
             next_check_at: compute_next_check(now, CHECK_INTERVAL),
             has_unsent_ping: false,
+            is_period_short: false,
             idle_check_count: 0,
             stalled_check_count: 0,
             logged_failed_checks: FailedChecks::default(),
@@ -303,14 +305,17 @@ impl Link {
     /// Notes that a lease has let the link send at `now`.
     pub(super) fn resume_checks(&mut self, now: HostTime) {
         if self.is_accepted && std::mem::take(&mut self.has_unsent_ping) {
-            self.next_check_at = compute_next_check(now, self.get_check_interval());
+            self.start_period(now);
         }
     }
 
-    /// A takeover repeats the period in progress, so the periods of a silent gateway are short.
-    fn get_check_interval(&self) -> Duration {
-        let is_silent_gateway = self.identity.is_gateway() && self.idle_check_count > 1;
-        if is_silent_gateway { CHECK_GRANULARITY } else { CHECK_INTERVAL }
+    /// A takeover repeats the period in progress, so the periods of a gateway are short while it is silent
+    /// or has not answered the new primary.
+    fn start_period(&mut self, now: HostTime) {
+        let is_silent = self.idle_check_count > 1 || self.announcement.is_some();
+        self.is_period_short = self.identity.is_gateway() && is_silent;
+        let interval = if self.is_period_short { CHECK_GRANULARITY } else { CHECK_INTERVAL };
+        self.next_check_at = compute_next_check(now, interval);
     }
 
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
@@ -318,7 +323,12 @@ impl Link {
         if now < self.next_check_at {
             return;
         }
-        self.next_check_at = compute_next_check(now, self.get_check_interval());
+        // A gateway that has answered gets the rest of a full period to read its updates.
+        if std::mem::take(&mut self.is_period_short) && self.idle_check_count == 0 {
+            self.next_check_at = compute_next_check(now, CHECK_INTERVAL - CHECK_GRANULARITY);
+            return;
+        }
+        self.start_period(now);
         if self.has_unsent_ping {
             return;
         }

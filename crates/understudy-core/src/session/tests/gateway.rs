@@ -119,6 +119,21 @@ fn failovers_do_not_restart_the_timeout_of_a_dead_gateway() {
 }
 
 #[test]
+fn failovers_within_one_check_interval_do_not_keep_a_dead_gateway() {
+    for period in [600, 1000].map(Duration::from_millis) {
+        let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+        connect_gateway(&mut world);
+        let start = world.now;
+        run_failovers_until(&mut world, period, |world| world.now - start > 20 * period);
+        assert!(world.players[0].connection.is_connected() && world.backup.sessions.has_gateway());
+        world.players[0].is_running = false;
+        let delay =
+            run_failovers_until(&mut world, period, |world| !world.backup.sessions.has_gateway());
+        assert!((4..12).contains(&delay.as_secs()), "{period:?}: {delay:?}");
+    }
+}
+
+#[test]
 fn failovers_do_not_restart_the_timeout_of_a_dead_player() {
     let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(UDP_PORT, 2);
