@@ -171,3 +171,12 @@ The soak of 500 matches passed all three growth checks. The agent that never fai
 34 minutes, and now rises by about 0.09 MiB a minute to the end, while its players rose by a third. The ended sessions of its 110 replicas are bounded by 9 MiB and would
 fill at about that rate, but I did not check that they are the cause. In three alternating runs on an idle VM, the worst CPU ratio of a draining game was 2.43 to 2.59 with
 these changes and 2.47 to 2.53 without.
+
+## Fast bins
+
+`tests/heap.rs` of the agent failed in 2 of 2,300 runs on a busy machine, with 10 and 11 MiB resident after the trim. glibc applies
+the trim threshold to a secondary arena only in `free`. A small chunk in a fast bin can separate free blocks from the end of the
+arena. `malloc_trim` then merges them all into that end, and releases only the end of the main arena. An idle agent keeps this memory.
+
+A test that frees small chunks after 28 MiB of blocks kept the memory in 49 of 50 runs, and in none of 50 with `M_MXFAST` at 0,
+which is now set. The thread cache still serves small allocations without a lock. The effect on CPU was not measured.

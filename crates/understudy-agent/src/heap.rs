@@ -62,6 +62,9 @@ pub fn configure_allocator(shard_count: usize) {
         libc::mallopt(libc::M_ARENA_MAX, arena_count);
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPING_THRESHOLD_BYTES);
         libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
+        // `malloc_trim` merges the chunks in fast bins and their free neighbours into the end of an
+        // arena without applying the threshold.
+        libc::mallopt(libc::M_MXFAST, 0);
     }
 }
 

@@ -14,6 +14,13 @@ fn read_anonymous_bytes() -> usize {
     value.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
 }
 
+#[track_caller]
+fn assert_trimmed(initial_bytes: usize) {
+    trim_heap();
+    let retained_bytes = read_anonymous_bytes().saturating_sub(initial_bytes);
+    assert!(retained_bytes < 8 << 20, "{retained_bytes} bytes stay resident");
+}
+
 #[test]
 fn a_burst_on_many_threads_leaves_little_resident_memory() {
     configure_allocator(1);
@@ -29,7 +36,17 @@ fn a_burst_on_many_threads_leaves_little_resident_memory() {
         }
     };
     std::thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| drop(scope.spawn(use_blocks))));
-    trim_heap();
-    let retained_bytes = read_anonymous_bytes().saturating_sub(initial_bytes);
-    assert!(retained_bytes < 8 << 20, "{retained_bytes} bytes stay resident");
+    assert_trimmed(initial_bytes);
+
+    // Small chunks separate the blocks from the end of the arena, and are freed after them. The first
+    // ones that are freed, from before the blocks, fill the cache of the thread.
+    let free_small_chunks_last = || {
+        let allocate_chunks = || black_box([(); 1_000].map(|()| Box::new(0u8)));
+        let earlier_chunks = allocate_chunks();
+        let blocks = black_box([(); THREAD_COUNT].map(|()| vec![1u8; BLOCK_BYTES]));
+        let later_chunks = allocate_chunks();
+        drop((blocks, earlier_chunks, later_chunks));
+        assert_trimmed(initial_bytes);
+    };
+    std::thread::scope(|scope| drop(scope.spawn(free_small_chunks_last)));
 }
