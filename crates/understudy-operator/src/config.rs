@@ -301,6 +301,10 @@ pub(crate) fn resolve_paths(
         path::absolute(config_path).map_err(SetupError::describe_io("find", config_path))?;
     let directory = absolute_path.parent().expect("a readable file has a parent");
     for path in paths {
+        if path.as_os_str().is_empty() {
+            let reason = "a path is \"\"; expected a file or a directory, such as \".\"";
+            return Err(SetupError::reject_file(config_path, reason));
+        }
         *path = directory.join(&*path);
     }
     Ok(())

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use understudy_operator::ApiClient;
 use understudy_operator::api::IssueTokensRequest;
 use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
+use understudy_operator::files::read_text;
 use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::token::ConnectToken;
@@ -159,8 +160,7 @@ fn load_tokens(texts: &[String], path: Option<&Path>) -> Result<Vec<ConnectToken
         tokens.push(text.parse().context("invalid --token or UNDERSTUDY_TOKEN")?);
     }
     if let Some(path) = path {
-        let content = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the token file {}", path.display()))?;
+        let content = read_text(path).context("cannot load the token file")?;
         for (index, line) in content.lines().enumerate().filter(|(_, line)| !line.trim().is_empty())
         {
             let context = || format!("invalid token on line {} of {}", index + 1, path.display());
@@ -234,6 +234,19 @@ mod tests {
         assert_eq!(select_ports("duel=127.0.0.1:9").unwrap(), ["udp/1", "tcp/3"]);
         assert_eq!(select_ports("duel=[::1]:2").unwrap(), ["udp/2", "tcp/3"]);
         assert_eq!(select_ports("duel:2=127.0.0.1:1").unwrap(), ["udp/2"]);
+    }
+
+    #[test]
+    fn reads_a_token_file_that_windows_has_saved() {
+        let token = "ust1.iI6YqMDggIEBBGR1ZWwBALjaAQEAwAACAdg2B8CEPQItNefrEL1t6exAhJE7jp0WjwDTaLQhsB9xXm5bpDflRg";
+        let text = format!("\u{feff}{token}\r\n\r\n {token} \r\n");
+        let utf16_bytes: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for bytes in [text.as_bytes(), &utf16_bytes] {
+            std::fs::write(&file, bytes).unwrap();
+            let tokens = load_tokens(&[], Some(file.path())).unwrap();
+            assert_eq!(tokens.iter().map(ToString::to_string).collect::<Vec<_>>(), [token; 2]);
+        }
     }
 
     #[test]

@@ -57,6 +57,7 @@ fn names_the_cause_of_a_bad_agent_config() {
         ("retention", "failure_timeout", "failure_timeout is 5400s"),
         ("advertised_ip", "# advertised_ip", "advertised_ip must be"),
         ("rack =", "public_ip = \"0.0.0.0\"\nrack =", "public_ip is 0.0.0.0"),
+        ("\"state\"", "\"\"", "a path is \"\""),
         ("http:", "https:", "arbiter.tls"),
         ("[limits]", "[limits", "line 11"),
         ("[limits]", "[limits]", "credentials/ca.pem"),
