@@ -3,16 +3,13 @@
 //! A running agent loses that record if it cannot reach the arbiter, and an etcd leader that resumes from
 //! a pause can revoke the records of a whole fleet. See journal/scale.md.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::http::Method;
-use foldhash::HashMap;
 use futures_util::{StreamExt, stream};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostRecord;
 
 use super::ApiState;
@@ -23,23 +20,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Few enough TLS handshakes for one core to complete within `PROBE_TIMEOUT`.
 const PROBE_CONCURRENCY: usize = 64;
-
-/// How long a failed probe is not repeated, so that the pages of a listing share it.
-const FAILURE_LIFETIME: Duration = Duration::from_secs(2);
-
-/// The time of each probe that failed within `FAILURE_LIFETIME`: at most one for each agent.
-#[derive(Default)]
-pub(super) struct ProbeFailures(Mutex<HashMap<AgentId, Instant>>);
-
-impl ProbeFailures {
-    fn remove_expired_failures(&self) {
-        self.0.lock().retain(|_, failed_at| failed_at.elapsed() < FAILURE_LIFETIME);
-    }
-
-    fn has_failed(&self, agent: AgentId) -> bool {
-        self.0.lock().contains_key(&agent)
-    }
-}
 
 impl ApiState {
     /// Marks the `entries` with an expired liveness record as live if their agents answer.
@@ -69,7 +49,7 @@ impl ApiState {
         let response = self.transport.send_request(host.api_address, &request);
         let is_running = matches!(timeout(PROBE_TIMEOUT, response).await, Ok(Ok(_)));
         if !is_running {
-            self.probe_failures.0.lock().insert(agent, Instant::now());
+            self.probe_failures.record_failure(agent);
         }
         is_running
     }

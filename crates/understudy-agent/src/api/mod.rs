@@ -13,6 +13,7 @@ mod match_scan;
 mod monitoring;
 mod overview;
 mod page_encoder;
+mod probe_failures;
 mod records;
 mod routes;
 mod server;
@@ -36,7 +37,7 @@ use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
 pub use self::downloads::run_repairs;
-use self::host_probe::ProbeFailures;
+use self::probe_failures::ProbeFailures;
 pub use self::server::serve_api;
 use self::upgrade_gate::UpgradeGate;
 use crate::match_locks::MatchLocks;

@@ -3,13 +3,11 @@
 mod segments;
 
 use std::collections::HashSet;
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -19,7 +17,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_supervisor::{Progress, SnapshotPort};
 
 pub(crate) use self::segments::Segments;
-use self::segments::write_segment;
+use self::segments::{create_private_directory, write_segment};
 use crate::disk::{
     DiskTimeout, FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation,
     wait_with_progress,
@@ -102,10 +100,6 @@ pub(crate) struct MatchStore {
     queue_space: Arc<Semaphore>,
     writer: Arc<WriterState>,
     export_locks: MatchLocks,
-}
-
-fn create_private_directory(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// Creates a directory beside `path`, so that it can be renamed to `path`.

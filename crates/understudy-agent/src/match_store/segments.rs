@@ -4,13 +4,11 @@
 //! offset `N`. Their names and lengths therefore say which bytes are stored, also after a restart, and
 //! a failed write needs no further write to record it. Segments may overlap.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-
-use super::create_private_directory;
 
 /// The bound on the segments of one file. A write that would need another one fails.
 const MAX_SEGMENT_COUNT: usize = 256;
@@ -105,6 +103,11 @@ pub(super) fn write_segment(path: &Path, offset: u64, bytes: &[u8]) -> io::Resul
         fs::remove_file(segment_path)?;
     }
     result.map(|()| adjacent.is_none() && start > 0)
+}
+
+/// Creates `path` and its missing ancestors, accessible to the owner only.
+pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 #[cfg(test)]
