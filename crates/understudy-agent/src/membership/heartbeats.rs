@@ -16,7 +16,7 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::token::ClusterKey;
 
-use super::Shared;
+use super::shared::Shared;
 use crate::clock::read_host_time;
 
 /// The datagram channel of this thread. Shards number theirs from 0.

@@ -3,11 +3,11 @@
 mod heartbeats;
 pub(crate) mod host_check;
 mod registry;
+mod shared;
 
-use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -24,6 +24,8 @@ use understudy_protocol::time::HostTime;
 use understudy_protocol::token::ClusterKey;
 
 use self::registry::HostListFollower;
+pub use self::shared::FaultSource;
+use self::shared::Shared;
 use crate::clock::read_host_time;
 
 /// The interval at which introductions become partners and links to partners are reopened.
@@ -34,15 +36,6 @@ const PASSES_PER_LINK_MAINTENANCE: u32 = 10;
 
 /// The length to which a fault is cut, so that a heartbeat with the host record fits one packet.
 const MAX_FAULT_BYTES: usize = 300;
-
-/// The part of a host that has failed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum FaultSource {
-    /// The state directory does not answer, or returns errors.
-    Disk,
-    /// A match process cannot be started, run or restored.
-    Processes,
-}
 
 /// The inputs of [`Membership::join_cluster`].
 pub struct MembershipConfig {
@@ -67,43 +60,6 @@ pub enum MembershipError {
     /// The arbiter did not accept the registration or return the host list.
     #[error("cannot register the host: {0}")]
     Registration(#[from] ArbiterError),
-}
-
-/// The state that the handles, the tasks and the heartbeat thread share.
-struct Shared {
-    /// Held only briefly, since the heartbeat thread needs it every few milliseconds.
-    detector: Mutex<Detector>,
-    /// Locked before `detector`, and never by the heartbeat thread.
-    placement: Mutex<Placement>,
-    /// The current faults of this host. Locked before `detector`.
-    faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
-    link_pool: LinkPool,
-    /// Requests a write of the host record.
-    record_changed: Notify,
-    /// Reports that the stored host record is missing or belongs to another agent.
-    registration_lost: Notify,
-    /// The primaries chosen since the loads of the fleet were last read.
-    primary_choice_count: AtomicUsize,
-    is_stopped: AtomicBool,
-}
-
-impl Shared {
-    fn lock_detector(&self) -> MutexGuard<'_, Detector> {
-        self.detector.lock().expect("no code panics while it holds the detector lock")
-    }
-
-    /// Returns the placement state as of its latest synchronization with the detector.
-    fn lock_cached_placement(&self) -> MutexGuard<'_, Placement> {
-        self.placement.lock().expect("no code panics while it holds the placement lock")
-    }
-
-    /// Returns the placement state, with the current verdicts and loads of the detector.
-    fn lock_placement(&self) -> MutexGuard<'_, Placement> {
-        let mut placement = self.lock_cached_placement();
-        let mut detector = self.lock_detector();
-        placement.synchronize_detector(read_host_time(), &mut detector);
-        placement
-    }
 }
 
 /// Stops the tasks and the heartbeat thread when dropped.

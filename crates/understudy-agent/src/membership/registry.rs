@@ -10,7 +10,7 @@ use understudy_core::placement::LIVENESS_RENEWAL_INTERVAL;
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{HostLiveness, HostRecord};
 
-use super::Shared;
+use super::shared::Shared;
 use crate::clock::read_host_time;
 
 /// A liveness record survives two missed renewals.

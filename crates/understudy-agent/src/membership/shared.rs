@@ -1,0 +1,58 @@
+//! The detector and the placement state of a host, behind their locks.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, MutexGuard};
+
+use tokio::sync::Notify;
+use understudy_core::detector::Detector;
+use understudy_core::placement::Placement;
+use understudy_network::link::LinkPool;
+
+use crate::clock::read_host_time;
+
+/// The part of a host that has failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultSource {
+    /// The state directory does not answer, or returns errors.
+    Disk,
+    /// A match process cannot be started, run or restored.
+    Processes,
+}
+
+/// The state that the handles, the tasks and the heartbeat thread share.
+pub(super) struct Shared {
+    /// Held only briefly, since the heartbeat thread needs it every few milliseconds.
+    pub detector: Mutex<Detector>,
+    /// Locked before `detector`, and never by the heartbeat thread.
+    pub placement: Mutex<Placement>,
+    /// The current faults of this host. Locked before `detector`.
+    pub faults: parking_lot::Mutex<BTreeMap<FaultSource, String>>,
+    pub link_pool: LinkPool,
+    /// Requests a write of the host record.
+    pub record_changed: Notify,
+    /// Reports that the stored host record is missing or belongs to another agent.
+    pub registration_lost: Notify,
+    /// The primaries chosen since the loads of the fleet were last read.
+    pub primary_choice_count: AtomicUsize,
+    pub is_stopped: AtomicBool,
+}
+
+impl Shared {
+    pub fn lock_detector(&self) -> MutexGuard<'_, Detector> {
+        self.detector.lock().expect("no code panics while it holds the detector lock")
+    }
+
+    /// Returns the placement state as of its latest synchronization with the detector.
+    pub fn lock_cached_placement(&self) -> MutexGuard<'_, Placement> {
+        self.placement.lock().expect("no code panics while it holds the placement lock")
+    }
+
+    /// Returns the placement state, with the current verdicts and loads of the detector.
+    pub fn lock_placement(&self) -> MutexGuard<'_, Placement> {
+        let mut placement = self.lock_cached_placement();
+        let mut detector = self.lock_detector();
+        placement.synchronize_detector(read_host_time(), &mut detector);
+        placement
+    }
+}
