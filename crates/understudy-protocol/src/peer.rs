@@ -110,6 +110,9 @@ pub enum FollowerRole {
     /// The leader has sealed its epoch and may name the receiver in its claim. The receiver must
     /// therefore stay until it learns of a later epoch.
     Candidate,
+    /// The leader has sent a claim that names the receiver, and the other member may lack these records.
+    /// The receiver drops them if it is a candidate of that member too.
+    Nominee,
     /// The record of the epoch of the leader names it.
     Backup,
 }
@@ -189,7 +192,7 @@ pub struct Acknowledgement {
     pub is_fetching_content: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
-    /// Whether the follower stays until it learns of a later epoch, as [`FollowerRole::Candidate`] asks.
+    /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.
     pub is_candidate: bool,
     /// The `version` of the latest [`Configuration`] that has arrived, or 0.
     pub configuration_version: u32,

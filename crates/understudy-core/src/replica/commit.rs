@@ -168,6 +168,7 @@ impl Replica {
     }
 
     /// Sends each spare the records that both members hold. Either member can then continue its log.
+    /// The spare that a sent claim names gets all records, and keeps a lease ready for the next epoch.
     pub(super) fn send_to_spares<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if self.spares.spares.is_empty() {
             return;
@@ -175,7 +176,7 @@ impl Replica {
         let (sender, sealed_step) = (self.get_sender(), self.stage.get_sealed_step());
         let committed_step = self.execution.metadata.committed_step;
         let is_stable = self.stage.is_stable();
-        let mut leader = LeaderState {
+        let leader = LeaderState {
             log: &self.log,
             last_step: sealed_step.unwrap_or(match self.role {
                 RoleState::Backup(_) => self.execution.submitted_step,
@@ -205,9 +206,21 @@ impl Replica {
                 Holding::Following { replica, progress, .. } => {
                     let is_candidate =
                         progress.get_acknowledgement().is_some_and(|it| it.is_candidate);
-                    leader.needs_answer = sealed_step.is_some()
-                        && (!is_candidate
-                            || context.now.max(progress.lease_expiry) < self.granted_lease_expiry);
+                    let leader = if self.stage.get_nominee() == Some(*replica) {
+                        let lead = self.base_lease_duration.as_nanos() as u64 / 2;
+                        let renew_at = HostTime(progress.lease_expiry.0.saturating_sub(lead));
+                        LeaderState {
+                            last_step: self.execution.submitted_step,
+                            role: FollowerRole::Nominee,
+                            needs_answer: context.is_due(renew_at),
+                            ..leader
+                        }
+                    } else {
+                        let knows_leases =
+                            self.granted_lease_expiry <= context.now.max(progress.lease_expiry);
+                        let needs_answer = sealed_step.is_some() && !(is_candidate && knows_leases);
+                        LeaderState { needs_answer, ..leader }
+                    };
                     progress.send_appends(
                         context,
                         sender.open_channel(*replica, &spare.host),

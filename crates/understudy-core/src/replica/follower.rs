@@ -142,6 +142,11 @@ impl FollowerProgress {
         (self.should_flush, self.should_probe) = (true, true);
     }
 
+    /// Sends the unacknowledged records again in this call.
+    pub fn request_retransmission(&mut self, now: HostTime) {
+        self.sender.rewind_stream(now, Duration::ZERO);
+    }
+
     /// Returns the bytes of `log` that the follower has not acknowledged.
     pub fn count_missing_bytes(&self, log: &RetainedLog) -> u64 {
         log.get_end().offset - self.sender.get_acknowledged_offset()

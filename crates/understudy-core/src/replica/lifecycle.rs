@@ -170,7 +170,11 @@ impl Replica {
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
         if end.is_some_and(|end| end.outcome != MatchOutcome::Lost) {
             if self.are_executed_steps_final() {
-                self.execution.metadata.artifacts.release_bytes(Step(u64::MAX), environment);
+                // The step that a backup has run during its claim is not part of the log.
+                let sealed_step =
+                    self.stage.get_sealed_step().filter(|_| self.get_role() == Role::Backup);
+                let last_step = sealed_step.unwrap_or(Step(u64::MAX));
+                self.execution.metadata.artifacts.release_bytes(last_step, environment);
             }
             self.export_files_once(environment);
         }

@@ -9,6 +9,7 @@
 mod advance_context;
 mod arbitration;
 mod artifacts;
+mod candidacy;
 mod channel;
 mod commit;
 mod console_quota;
@@ -340,7 +341,9 @@ impl Replica {
             Err(error) => return self.fail_process(format!("invalid step output: {error}")),
         };
         let status = &self.execution.metadata.status;
-        if let Some(replay) = self.role.get_replay_mut() {
+        // A backup has appended the step after its seal itself.
+        let is_replayed = self.stage.get_sealed_step().is_none_or(|step| status.step <= step);
+        if let Some(replay) = self.role.get_replay_mut().filter(|_| is_replayed) {
             replay.was_preempted |= status.was_preempted;
             return;
         }

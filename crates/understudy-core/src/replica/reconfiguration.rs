@@ -84,6 +84,14 @@ impl Stage {
         }
     }
 
+    /// Returns the spare that the sent claim names.
+    pub fn get_nominee(&self) -> Option<ReplicaId> {
+        match self {
+            Self::Claiming { backup, .. } => Some(*backup),
+            Self::Stable | Self::CatchingUp(_) | Self::Sealed { .. } => None,
+        }
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.get_sealed_step().is_some()
     }
@@ -300,6 +308,7 @@ impl Replica {
         let Some(backup) = self.spares.spares.iter().find_map(find_backup) else { return };
         self.cancel_transfer(context.environment);
         self.stage = Stage::Claiming { timeline, step, backup: backup.replica, confirmed_at: now };
+        self.sequencer.postpone_memory_digest(now);
         let previous = self.arbiter.get_current_record();
         let count_cause = |cause| u32::from(timeline.cause == cause);
         self.arbiter.claim = Some(Box::new(MatchRecord {
@@ -376,7 +385,6 @@ impl Replica {
             ..Provisioning::default()
         };
         self.migration_plan = None;
-        self.sequencer.postpone_memory_digest(now);
         self.epoch = epoch;
         self.epoch_started_at = now;
         self.observing_since = now;
@@ -387,6 +395,8 @@ impl Replica {
         {
             self.spares.set_holding(&peer.member.host, Holding::create_pages(true));
         }
+        // A candidate of both members has dropped the records that it got during the claim.
+        progress.request_retransmission(now);
         progress.request_answer();
         progress.memory_drift_step = None;
         self.role = RoleState::Primary(PrimaryState {
@@ -404,6 +414,8 @@ impl Replica {
         self.sessions.activate_epoch(now, epoch);
         self.sessions.commit_step(CommittedStep(self.execution.metadata.committed_step));
         self.update_route();
+        // Any other message of the new epoch would make the spare read the record.
+        self.send_to_backup(context, false);
     }
 
     /// Reports the won claim, once output that the reconfiguration has held up has left.

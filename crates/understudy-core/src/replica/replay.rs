@@ -197,11 +197,11 @@ impl Replica {
             RoleState::Spare(state) => {
                 let has_run_all =
                     execution.is_idle() && state.replay.receiver.queue.get_bytes().is_empty();
-                let is_candidate = state.is_candidate();
                 for leader in &mut state.leaders {
                     let Some(upstream) = &mut leader.upstream else { continue };
                     if upstream.is_answer_due || (upstream.is_awaiting_steps && has_run_all) {
                         upstream.is_awaiting_steps &= !has_run_all;
+                        let is_candidate = state.candidacy.is_open_to(leader.member.replica);
                         acknowledge(&state.replay, upstream, &leader.member, is_candidate, 0);
                     }
                 }

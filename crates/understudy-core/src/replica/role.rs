@@ -6,6 +6,7 @@ use understudy_protocol::records::Member;
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
+use super::candidacy::Candidacy;
 use super::follower::FollowerProgress;
 use super::replay::Replay;
 use super::timeouts::{NOTICE_INTERVAL, REPLACEMENT_REQUEST_LIFETIME};
@@ -67,8 +68,7 @@ pub(super) struct SpareState {
     /// The members of the epoch that this spare knows: at most two.
     pub leaders: Vec<Leader>,
     pub replay: Replay,
-    /// Since when a claim on the next epoch may name this replica. It then never discards itself.
-    pub candidate_since: Option<HostTime>,
+    pub candidacy: Candidacy,
     /// When a leader last sent records or asked for the position.
     pub heard_at: HostTime,
     pub next_offer_at: HostTime,
@@ -84,14 +84,14 @@ impl SpareState {
         Self {
             leaders: members.into_iter().map(|member| Leader { member, upstream: None }).collect(),
             replay: Replay::new(position),
-            candidate_since: None,
+            candidacy: Candidacy::default(),
             heard_at: now,
             next_offer_at: now,
         }
     }
 
     pub fn is_candidate(&self) -> bool {
-        self.candidate_since.is_some()
+        self.candidacy.since.is_some()
     }
 
     /// Returns the attached leader that was heard last.

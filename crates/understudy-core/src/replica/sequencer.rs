@@ -236,10 +236,12 @@ impl Replica {
         if !self.execution.is_idle() || self.execution.metadata.status.exit_status.is_some() {
             return;
         }
-        if self.get_role() != Role::Primary || self.is_paused(context.now) {
-            return;
-        }
-        let Some(trigger) = self.find_trigger(context) else { return };
+        let trigger = match self.get_role() {
+            Role::Primary if !self.is_paused(context.now) => self.find_trigger(context),
+            Role::Backup if self.is_takeover_step_due(context) => Some(Trigger::Timer),
+            _ => None,
+        };
+        let Some(trigger) = trigger else { return };
 
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
         let urgency = self.sessions.get_pending_urgency();
@@ -360,6 +362,16 @@ impl Replica {
             && self.get_tick_interval().is_some()
             && deadline - now <= MAX_COLLECTING_TIME
             && (!status.wakes_on_input || self.sequencer.can_inputs_wait(deadline))
+    }
+
+    /// Returns whether a backup that has sent its claim runs its overdue timer, so that the first update
+    /// is verified when the claim is decided. It is one step, since a backup accepts no inputs.
+    fn is_takeover_step_due<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
+        let status = &self.execution.metadata.status;
+        self.stage.get_nominee().is_some()
+            && self.stage.get_sealed_step() == Some(self.execution.submitted_step)
+            && status.file_request.is_none()
+            && status.next_timer.is_some_and(|it| context.is_due(self.clock.get_due_time(it)))
     }
 
     fn is_paused(&self, now: HostTime) -> bool {

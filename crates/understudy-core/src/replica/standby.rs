@@ -1,7 +1,7 @@
 //! The life of a spare: it finds its leaders, learns that it has been named, or retires.
 //!
 //! It takes records only in the latest epoch that it knows, and only from a member that has checked
-//! its position. All such records are on both members, so it can serve either in a takeover.
+//! its position. Until a claim names it, all such records are on both members, so it can serve either.
 
 use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::peer::{FollowerRole, Offer, PeerBody, PeerMessage};
@@ -95,8 +95,8 @@ impl Replica {
 
     /// Returns whether this spare has just become a candidate, so that a claim will probably name it.
     pub(crate) fn is_awaiting_claim(&self, now: HostTime) -> bool {
-        matches!(&self.role, RoleState::Spare(SpareState { candidate_since: Some(since), .. })
-            if now < *since + SEALED_PEER_TIMEOUT)
+        matches!(&self.role, RoleState::Spare(state)
+            if state.candidacy.since.is_some_and(|since| now < since + SEALED_PEER_TIMEOUT))
     }
 
     /// Retires this replica so that a transfer can use its process, unless it is or may become a member.
@@ -177,13 +177,10 @@ impl Replica {
                 return self.handle_message(now, message);
             }
             (PeerBody::Append(append), Some(Leader { upstream: Some(upstream), .. }))
-                if !is_later =>
+                if !is_later && state.candidacy.admit_append(now, message.sender, append.role) =>
             {
                 let expiry = state.replay.handle_append(now, upstream, append);
                 self.granted_lease_expiry = self.granted_lease_expiry.max(expiry);
-                if append.role == FollowerRole::Candidate {
-                    state.candidate_since.get_or_insert(now);
-                }
                 state.heard_at = now;
             }
             _ if is_later => self.arbiter.request_read(),

@@ -114,6 +114,11 @@ fn spare_that_takes_unacknowledged_records_loses_released_state() {
 }
 
 #[test]
+fn candidate_of_both_members_that_follows_one_claimant_loses_released_state() {
+    assert_violation(Mutation::RecordsOfContestedClaim, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
 fn spare_that_follows_an_earlier_epoch_loses_released_state() {
     assert_violation(Mutation::RecordsFromEarlierEpoch, MEMBERS_HOLD_RELEASED_STATE);
 }

@@ -31,6 +31,8 @@ pub enum Mutation {
     NoInheritedWait,
     /// A spare takes records that the backup has not acknowledged.
     UnacknowledgedRecords,
+    /// A spare takes the further records of a claimant, although it has confirmed for the other member too.
+    RecordsOfContestedClaim,
     /// A spare takes records from a member of an earlier epoch.
     RecordsFromEarlierEpoch,
     /// A member that has not claimed dismisses a spare that has confirmed a seal.

@@ -31,7 +31,7 @@ pub enum Action {
         leader: Id,
         drifts: bool,
     },
-    /// The primary receives an output digest and a lease from its backup.
+    /// The primary receives an output digest and a lease from its backup, which may not know its role.
     Acknowledge(Id),
     ExpireLease(Id),
     ExpireGrants(Id),
@@ -96,9 +96,9 @@ impl Protocol {
                 replica.log.push_step(Step { writer, has_drifted: drifts });
                 state.has_drifted |= drifts;
             }
-            Action::Replay { follower: id, leader, drifts } => {
-                let [follower, leader] = borrow_pair(replicas, id, leader)?;
-                let record = self.take_record(follower, id, leader)?;
+            Action::Replay { follower: id, leader: leader_id, drifts } => {
+                let [follower, leader] = borrow_pair(replicas, id, leader_id)?;
+                let record = self.take_record(follower, id, leader, leader_id)?;
                 follower.log.push_step(Step { has_drifted: drifts, ..record });
                 state.has_drifted |= drifts;
             }
@@ -122,7 +122,7 @@ impl Protocol {
                         .any(|member| member.confirmed_spare == Some(id) && member.claim.is_none());
                 let is_expired = self.has_mutation(Mutation::CandidateTimeout);
                 require_condition(spare.role == Role::Spare)?;
-                require_condition(!spare.has_confirmed || is_dismissed || is_expired)?;
+                require_condition(spare.confirmed_members == 0 || is_dismissed || is_expired)?;
                 replicas[usize::from(id)].end_role(Role::Discarded);
             }
             Action::Rejoin { deposed, primary } => {
@@ -141,9 +141,10 @@ impl Protocol {
                 member.sealed_length = Some(member.get_acknowledged_length());
                 member.has_lease = false;
             }
-            Action::Confirm { spare: id, member } => {
-                let [spare, member] = borrow_pair(replicas, id, member)?;
+            Action::Confirm { spare: id, member: member_id } => {
+                let [spare, member] = borrow_pair(replicas, id, member_id)?;
                 self.confirm_seal(spare, id, member)?;
+                spare.confirmed_members |= 1 << member_id;
             }
             Action::Claim(id) => {
                 let member = &mut replicas[usize::from(id)];
@@ -201,7 +202,13 @@ impl Protocol {
     }
 
     /// Returns the next record of `leader`, if the replica `id` may run it.
-    fn take_record(&self, follower: &mut Replica, id: Id, leader: &Replica) -> Option<Step> {
+    fn take_record(
+        &self,
+        follower: &mut Replica,
+        id: Id,
+        leader: &Replica,
+        leader_id: Id,
+    ) -> Option<Step> {
         require_condition(leader.is_member() && follower.can_follow(&leader.log))?;
         let mut records = &*leader.log;
         if follower.role == Role::Backup {
@@ -212,7 +219,10 @@ impl Protocol {
             let takes_any_epoch = self.has_mutation(Mutation::RecordsFromEarlierEpoch);
             require_condition(leader.epoch >= follower.epoch || takes_any_epoch)?;
             follower.learn_epoch(leader.epoch);
-            if !self.has_mutation(Mutation::UnacknowledgedRecords) {
+            let is_nominee = leader.claim.is_some_and(|claim| claim.backup == id)
+                && (follower.confirmed_members == 1 << leader_id
+                    || self.has_mutation(Mutation::RecordsOfContestedClaim));
+            if !is_nominee && !self.has_mutation(Mutation::UnacknowledgedRecords) {
                 records = &records[..leader.get_acknowledged_length().into()];
             }
         }
@@ -224,7 +234,8 @@ impl Protocol {
         let backup = replicas[usize::from(id)].peer;
         let [primary, backup] = borrow_pair(replicas, id, backup)?;
         require_condition(primary.role == Role::Primary && primary.sealed_length.is_none())?;
-        require_condition(backup.is_member() && backup.epoch >= primary.epoch)?;
+        // The winner of a claim uses the acknowledgements that its backup has sent as a spare.
+        require_condition(backup.is_live())?;
         let is_sealed = backup.sealed_length.is_some() || backup.epoch > primary.epoch;
         require_condition(!is_sealed || self.has_mutation(Mutation::GrantAfterSeal))?;
         primary.has_lease = self.has_leases;
@@ -255,7 +266,6 @@ impl Protocol {
         };
         require_condition(holds_sealed_state && can_follow)?;
         spare.learn_epoch(member.epoch);
-        spare.has_confirmed = true;
         member.confirmed_spare = Some(id);
         if !self.has_mutation(Mutation::NoInheritedWait) {
             spare.awaited_leases |= member.awaited_leases;

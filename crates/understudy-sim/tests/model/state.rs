@@ -93,8 +93,8 @@ pub struct Replica {
     pub claim: Option<Record>,
     /// The length of the prefix that this primary may release.
     pub committed_length: u8,
-    /// Whether this spare has confirmed a seal of `epoch`.
-    pub has_confirmed: bool,
+    /// The members whose seal of `epoch` this spare has confirmed, as a bit set.
+    pub confirmed_members: u8,
     /// Whether the hash chain of this replica was copied instead of computed from its records.
     pub has_copied_chain: bool,
     /// Whether this primary holds an unexpired lease.
@@ -128,7 +128,7 @@ impl Replica {
     /// Lets a spare learn of `epoch`. A later epoch ends its confirmation.
     pub fn learn_epoch(&mut self, epoch: u8) {
         if epoch > self.epoch {
-            (self.epoch, self.has_confirmed) = (epoch, false);
+            (self.epoch, self.confirmed_members) = (epoch, 0);
         }
     }
 
