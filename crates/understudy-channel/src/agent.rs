@@ -19,7 +19,7 @@ use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentServer;
-use crate::control::MAX_CHUNK_PAYLOAD_BYTES;
+use crate::control::{ControlRequest, MAX_CHUNK_PAYLOAD_BYTES, write_message};
 use crate::descriptors::send_descriptors;
 use crate::frames::{FrameError, FrameReader, FrameWriter};
 use crate::shared_memory::SharedMemory;
@@ -31,6 +31,8 @@ const MAX_BACKLOG_BYTES: usize = 128 << 20;
 const MAX_DIAGNOSTIC_BYTES: usize = 128 << 10;
 /// Lets a whole chunk be written with one wake-up of the reader. Memory is used only while it is full.
 const CONTROL_BUFFER_BYTES: usize = 2 * MAX_CHUNK_PAYLOAD_BYTES;
+/// With the largest header, such a payload fits into the 416 KiB that the default `wmem_max` grants.
+const MAX_UNANNOUNCED_BYTES: usize = 64 << 10;
 const PIPE_READ_BYTES: usize = 4096;
 /// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
 /// written later, and so raises another readiness event.
@@ -286,11 +288,29 @@ pub struct ControlEnd {
 }
 
 impl ControlEnd {
-    /// Makes the process read one request, and returns the stream to write that request to.
-    pub fn announce_request(&mut self) -> &UnixStream {
+    /// Sends `request` and `payload`.
+    ///
+    /// The process runs no step from the announcement until it has read the request. A request that
+    /// fits into the socket is therefore written first, so that no tick waits for a preempted caller.
+    pub fn send_request(&mut self, request: &ControlRequest, payload: &[u8]) -> io::Result<()> {
+        if payload.len() > MAX_UNANNOUNCED_BYTES {
+            self.announce_request();
+            return write_message(&self.stream, request, &[payload]);
+        }
+        let result = write_message(&self.stream, request, &[payload]);
+        self.announce_request();
+        result
+    }
+
+    /// Returns the stream that carries requests and replies.
+    pub fn get_stream(&self) -> &UnixStream {
+        &self.stream
+    }
+
+    /// Makes the process read one request.
+    pub(crate) fn announce_request(&mut self) {
         self.shared.memory.control_request_count.fetch_add(1, SeqCst);
         self.shared.memory.wake_process();
-        &self.stream
     }
 
     /// Discards the records that have not started, and the outputs of all records submitted so far.

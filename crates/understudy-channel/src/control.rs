@@ -53,6 +53,15 @@ pub struct StagingCursor {
     pub layout_hash: Option<u64>,
 }
 
+/// What follows a staging pass. It decides the treatment of pages that change often.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StagingPurpose {
+    /// No snapshot is imminent. Such pages are sent only if the target lacks them, and stay writable.
+    Refresh,
+    /// A snapshot is imminent. They are sent and write-protected, so that it need not read them again.
+    Snapshot,
+}
+
 /// A message to the process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
@@ -75,6 +84,8 @@ pub enum ControlRequest {
         cursor: StagingCursor,
         /// The end of the pages that the manifest describes.
         end_page: u64,
+        /// What follows the pass.
+        purpose: StagingPurpose,
     },
     /// Sends all that differs from the manifest in the payload. The final reply is [`Reply::Step`].
     TakeSnapshot,

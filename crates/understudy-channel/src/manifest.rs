@@ -6,9 +6,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use understudy_protocol::codec::{DecodeError, decode_value, encode_into};
 
-/// The version of manifests and chunks, which is the first byte of each.
+use crate::control::PAGE_BYTES;
+
+/// The version of manifests and chunks, which is the first byte of each. It covers [`hash_page`].
 pub const SNAPSHOT_FORMAT_VERSION: u8 = 1;
 /// The largest encoded manifest. It describes up to 64 GiB of pages.
 pub const MAX_MANIFEST_BYTES: usize = 64 << 20;
@@ -54,6 +57,11 @@ impl Manifest {
         Self { salt, ..Self::default() }
     }
 
+    /// Returns a manifest with the same salt and no pages.
+    pub fn create_empty_copy(&self) -> Self {
+        Self::new(self.salt)
+    }
+
     /// Decodes and validates `bytes`. Empty `bytes` give a manifest without pages.
     pub fn decode_bytes(bytes: &[u8]) -> Result<Self, ManifestError> {
         let manifest: Self = match bytes {
@@ -74,6 +82,11 @@ impl Manifest {
             return Err(ManifestError::Inconsistent);
         }
         Ok(manifest)
+    }
+
+    /// Returns the number of pages.
+    pub fn get_page_count(&self) -> usize {
+        self.fingerprints.len() / 4
     }
 
     /// Returns the encoding.
@@ -112,11 +125,17 @@ impl Manifest {
     /// Returns a manifest of at most `page_count` pages from index `first_page` on, and the end of
     /// the range that it describes completely.
     pub fn extract_slice(&self, first_page: u64, page_count: usize) -> (Self, u64) {
-        let mut slice = Self::new(self.salt);
+        let mut slice = self.create_empty_copy();
         let mut pages = self.iterate_pages(first_page);
         pages.by_ref().take(page_count).for_each(|page| slice.push_page(page));
         (slice, pages.next().map_or(u64::MAX, |page| page.index))
     }
+}
+
+/// Returns the hash of a page. It is never 0, and its two low bits are 0.
+#[inline]
+pub fn hash_page(content: &[u8; PAGE_BYTES]) -> u64 {
+    XxHash3_64::oneshot(content) & !3 | 4
 }
 
 /// Adds `index` to ascending `ranges`, extending the last range if it is adjacent.

@@ -37,8 +37,8 @@ impl RawChunk {
         Ok(Self { bytes, payload_offset })
     }
 
-    pub(crate) fn get_length(&self) -> usize {
-        self.bytes.len()
+    pub(crate) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Returns the chunk to send, compressed if that saves a fifth of the payload.

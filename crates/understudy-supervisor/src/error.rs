@@ -31,6 +31,9 @@ pub enum SnapshotError {
     /// The chunk argument is invalid.
     #[error("invalid snapshot chunk: {0}")]
     InvalidChunk(String),
+    /// A [`crate::PageBuffer`] would exceed its bound, which is this number of pages.
+    #[error("the snapshot exceeds {0} pages")]
+    BufferFull(usize),
     /// An exported file could not be written.
     #[error("cannot write the exported files: {0}")]
     Export(io::Error),

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use understudy_channel::control::{ControlRequest, PAGE_BYTES, Reply, StagingCursor, count_pages};
+use understudy_channel::control::{
+    ControlRequest, PAGE_BYTES, Reply, StagingCursor, StagingPurpose, count_pages,
+};
 use understudy_channel::manifest::Manifest;
 use understudy_protocol::ids::Step;
 
@@ -35,10 +37,6 @@ impl PendingChunk {
             Self::Listed(pages) => port.read_pages(pages),
         }
     }
-
-    fn read_chunk(self, port: &SnapshotPort) -> Result<ChunkBuffer, SnapshotError> {
-        self.copy_chunk(port).map(RawChunk::compress_chunk)
-    }
 }
 
 /// Removes and reads the first of `chunks`, unless that would wait for the process.
@@ -58,19 +56,17 @@ fn try_read_first_chunk(
 
 /// The difference between a manifest and the state after one step.
 ///
-/// The process must run no step until [`Self::get_uncopied_bytes`] is zero. Otherwise the target
-/// refuses the snapshot.
+/// The process must run no step until all chunks have been read. Otherwise the target refuses
+/// the snapshot.
 pub struct Snapshot {
     port: SnapshotPort,
     step: Step,
     chunks: VecDeque<PendingChunk>,
-    uncopied_bytes: usize,
 }
 
 impl Snapshot {
     pub(crate) fn new(port: SnapshotPort, step: Step, chunks: VecDeque<PendingChunk>) -> Self {
-        let uncopied_bytes = chunks.iter().map(PendingChunk::get_listed_bytes).sum();
-        Self { port, step, chunks, uncopied_bytes }
+        Self { port, step, chunks }
     }
 
     /// Returns the latest step that the state includes.
@@ -78,38 +74,23 @@ impl Snapshot {
         self.step
     }
 
-    /// Returns the bytes of the pages that are still in the process.
-    pub fn get_uncopied_bytes(&self) -> usize {
-        self.uncopied_bytes
-    }
-
     /// Returns whether all chunks have been read.
     pub fn is_finished(&self) -> bool {
         self.chunks.is_empty()
     }
 
-    /// Copies the remaining pages to the memory of this process, so that steps can resume.
-    pub fn copy_pages(&mut self) -> Result<(), SnapshotError> {
-        let chunks = self.chunks.drain(..).map(|chunk| chunk.copy_chunk(&self.port));
-        self.chunks =
-            chunks.map(|chunk| chunk.map(PendingChunk::Copied)).collect::<Result<_, _>>()?;
-        self.uncopied_bytes = 0;
-        Ok(())
-    }
-
     /// Returns the next chunk, or `None` after the last one.
     pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
-        let Some(chunk) = self.chunks.pop_front() else { return Ok(None) };
-        self.uncopied_bytes -= chunk.get_listed_bytes();
-        chunk.read_chunk(&self.port).map(Some)
+        Ok(self.read_raw_chunk()?.map(RawChunk::compress_chunk))
+    }
+
+    pub(crate) fn read_raw_chunk(&mut self) -> Result<Option<RawChunk>, SnapshotError> {
+        self.chunks.pop_front().map(|chunk| chunk.copy_chunk(&self.port)).transpose()
     }
 
     /// Like [`Self::read_chunk`], but also returns `None` where that would wait for the process.
     pub fn try_read_chunk(&mut self) -> Option<ChunkBuffer> {
-        let listed_bytes = self.chunks.front()?.get_listed_bytes();
-        let chunk = try_read_first_chunk(&self.port, &mut self.chunks)?;
-        self.uncopied_bytes -= listed_bytes;
-        Some(chunk)
+        try_read_first_chunk(&self.port, &mut self.chunks)
     }
 }
 
@@ -120,22 +101,28 @@ impl Snapshot {
 pub struct StagingPass {
     port: SnapshotPort,
     manifest: Manifest,
+    purpose: StagingPurpose,
     cursor: StagingCursor,
     /// The chunks of one request.
     chunks: VecDeque<PendingChunk>,
 }
 
 impl StagingPass {
-    pub(crate) fn new(port: SnapshotPort, manifest: Manifest) -> Self {
-        Self { port, manifest, cursor: StagingCursor::default(), chunks: VecDeque::new() }
+    pub(crate) fn new(port: SnapshotPort, manifest: Manifest, purpose: StagingPurpose) -> Self {
+        Self { port, manifest, purpose, cursor: StagingCursor::default(), chunks: VecDeque::new() }
     }
 
     /// Returns the next chunk, or `None` at the end of the pass.
     pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
+        Ok(self.read_raw_chunk()?.map(RawChunk::compress_chunk))
+    }
+
+    pub(crate) fn read_raw_chunk(&mut self) -> Result<Option<RawChunk>, SnapshotError> {
         while self.chunks.is_empty() && self.cursor.next_page != u64::MAX {
             let (slice, end_page) =
                 self.manifest.extract_slice(self.cursor.next_page, STAGING_MANIFEST_PAGES);
-            let request = ControlRequest::StagePages { cursor: self.cursor, end_page };
+            let request =
+                ControlRequest::StagePages { cursor: self.cursor, end_page, purpose: self.purpose };
             (self.cursor, self.chunks) =
                 match self.port.request_chunks(&request, &slice.encode_bytes())? {
                     (Reply::Staged(cursor), chunks) if cursor.next_page > self.cursor.next_page => {
@@ -144,7 +131,7 @@ impl StagingPass {
                     _ => return Err(create_unexpected_reply_error().into()),
                 };
         }
-        self.chunks.pop_front().map(|chunk| chunk.read_chunk(&self.port)).transpose()
+        self.chunks.pop_front().map(|chunk| chunk.copy_chunk(&self.port)).transpose()
     }
 
     /// Like [`Self::read_chunk`], but also returns `None` where that would wait for the process.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
     ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply,
-    count_pages, read_message, read_payload, write_message,
+    StagingPurpose, count_pages, read_message, read_payload,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
@@ -151,7 +151,11 @@ impl SnapshotPort {
 
     /// Starts an inconsistent copy of the pages that differ from `manifest`, while steps go on.
     pub fn begin_staging(&self, manifest: &[u8]) -> Result<StagingPass, SnapshotError> {
-        Ok(StagingPass::new(self.clone(), Manifest::decode_bytes(manifest)?))
+        Ok(StagingPass::new(
+            self.clone(),
+            Manifest::decode_bytes(manifest)?,
+            StagingPurpose::Refresh,
+        ))
     }
 
     /// Lists all that differs from `manifest` at the current step boundary. An empty `manifest`
@@ -229,7 +233,7 @@ impl SnapshotPort {
                         let chunk = RawChunk::build_chunk(&header, |bytes| {
                             read_payload(payload, MAX_CHUNK_PAYLOAD_BYTES, bytes)
                         })?;
-                        byte_count += chunk.get_length();
+                        byte_count += chunk.get_bytes().len();
                         PendingChunk::Copied(chunk)
                     }
                     Reply::ChangedPages(pages)
@@ -303,9 +307,10 @@ fn exchange_messages<T>(
     payload: &[u8],
     mut handle_reply: impl FnMut(Reply, &mut Take<&UnixStream>) -> io::Result<Option<T>>,
 ) -> Result<T, SnapshotError> {
-    let stream = control.end.announce_request();
-    let mut exchange = || {
-        write_message(stream, request, &[payload])?;
+    let result = control.end.send_request(request, payload);
+    let stream = control.end.get_stream();
+    let exchange = || {
+        result?;
         loop {
             let (reply, mut payload) = read_message(stream)?;
             let result = match reply {

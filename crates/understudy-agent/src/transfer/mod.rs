@@ -2,16 +2,15 @@
 //! of their own, so no shard copies pages.
 
 mod artifacts;
+mod buffering;
 mod content;
 mod idle_threads;
-mod local_copy;
 mod messages;
 mod pacer;
 mod receiver;
 mod runtime;
 mod scheduler;
 mod sender;
-mod snapshot_reader;
 
 pub(crate) use self::content::{ContentAcquisitions, fetch_content};
 pub(crate) use self::receiver::accept_links;

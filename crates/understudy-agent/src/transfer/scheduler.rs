@@ -118,7 +118,7 @@ impl TransferScheduler {
 
 /// Lets a match process run that is queued behind this thread. It never preempts one, and would
 /// otherwise wait for the end of a time slice.
-fn yield_core() {
+pub(super) fn yield_core() {
     let started_at = Instant::now();
     if started_at >= NEXT_CORE_YIELD_AT.get() {
         std::thread::yield_now();

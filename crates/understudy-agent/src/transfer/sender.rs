@@ -17,16 +17,15 @@ use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
-use understudy_supervisor::{ChunkBuffer, SnapshotPort};
+use understudy_supervisor::{ChunkBuffer, PageBuffer, SnapshotPort};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
+use super::buffering::{fill_buffer, needs_staging_pass, take_snapshot};
 use super::content::{ContentOffer, wait_for_contents};
 use super::idle_threads::run_at_idle_priority;
-use super::local_copy::LocalCopy;
 use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
 use super::pacer::StagingPacer;
 use super::runtime::RuntimeSource;
-use super::snapshot_reader::SnapshotReader;
 use crate::host::{Host, run_blocking};
 use crate::metrics::Traffic;
 
@@ -115,6 +114,17 @@ async fn report_while<T>(
     }
 }
 
+/// Asks the replica to suspend its process, and returns the `order` that it then sends.
+async fn request_order(
+    order: oneshot::Receiver<SnapshotOrder>,
+    report_progress: &impl AsyncFn(TransferProgress),
+) -> SnapshotOrder {
+    report_progress(TransferProgress::TargetReady).await;
+    // The sender of an order is dropped only together with this task.
+    let Ok(order) = order.await else { return pending().await };
+    order
+}
+
 pub(crate) async fn drop_pages(
     host: &Host,
     target: &HostIdentity,
@@ -144,43 +154,32 @@ impl Transfer {
         self.receive_inventory().await?;
         let mut manifest = self.receive_manifest().await?;
         self.send_artifacts(&request.prerequisites).await?;
-        if self.kind.is_queued() {
-            let (is_new_match, manifest) =
-                (self.source.epoch == Epoch(1), std::mem::take(&mut manifest));
+        let is_background = self.kind == TransferKind::Background;
+        if self.kind == TransferKind::Staging
+            || (is_background && needs_staging_pass(&self.source, &manifest)?)
+        {
+            let is_new_match = self.source.epoch == Epoch(1);
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
             // The start of a match waits for its first spare.
             self = if is_new_match { pass.await? } else { run_at_idle_priority(pass).await? };
-        }
-        if self.kind == TransferKind::Staging {
-            self.link.send_message(&Item::EndPass).await?;
-            return self.finish_transfer().await;
-        }
-        let mut local_copy = None;
-        if self.kind == TransferKind::Background {
+            tracing::debug!(name = self.source.descriptor.name, self.byte_count, "staging pass sent");
+            if !is_background {
+                self.link.send_message(&Item::EndPass).await?;
+                return self.finish_transfer().await;
+            }
             self.link.send_message(&Item::QueryManifest).await?;
             manifest = self.receive_manifest().await?;
-            let preparation = LocalCopy::prepare_copy(&self.source, &request.prerequisites);
-            local_copy = report_while(preparation, report_progress).await?;
         }
-        report_progress(TransferProgress::TargetReady).await;
-
-        // The sender of an order is dropped only together with this task.
-        let Ok(order) = order.await else { return pending().await };
-        let mut snapshots = self.source.snapshots.clone();
-        if let Some(copy) = &mut local_copy {
-            copy.copy_snapshot(&self.source, order.step, &order.prerequisites).await?;
-            report_progress(TransferProgress::SnapshotRead).await;
-            snapshots = copy.finish_copy().await?;
-        }
-        let snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
-        let step = snapshot.get_step();
-        ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
-        report_progress(TransferProgress::SnapshotListed).await;
-        // Unless the match plays, its output is held, so the process may as well wait for the link.
-        let should_buffer_pages = self.kind.is_queued() && local_copy.is_none();
-        let reader = SnapshotReader::new(snapshot, should_buffer_pages, report_progress);
-        self.send_snapshot(reader, &order.prerequisites).await?;
-        drop(local_copy);
+        let order = if is_background {
+            let buffer = report_while(fill_buffer(&self.source, manifest), report_progress).await?;
+            let order = request_order(order, report_progress).await;
+            self.send_buffered_snapshot(buffer, &order, report_progress).await?;
+            order
+        } else {
+            let order = request_order(order, report_progress).await;
+            self.stream_snapshot(manifest, &order, report_progress).await?;
+            order
+        };
         self.link.send_message(&Item::EndSnapshot { state_bytes: order.state.len() }).await?;
         for frame in order.state.chunks(FILE_FRAME_BYTES) {
             self.link.send_frame(frame).await?;
@@ -267,33 +266,68 @@ impl Transfer {
         Ok(())
     }
 
-    /// Sends the `prerequisites` that are new, and the chunks of `snapshot`.
-    async fn send_snapshot(
+    /// Sends the snapshot of a match that plays. Its process runs again before the link is used.
+    async fn send_buffered_snapshot(
         &mut self,
-        mut reader: SnapshotReader<'_, impl AsyncFn(TransferProgress)>,
-        prerequisites: &Prerequisites,
+        buffer: PageBuffer,
+        order: &SnapshotOrder,
+        report_progress: &impl AsyncFn(TransferProgress),
     ) -> anyhow::Result<()> {
-        reader.wait_for_link(self.send_new_prerequisites(prerequisites)).await?;
-        self.byte_count = 0;
-        while let Some(chunk) = reader.read_chunk().await? {
-            reader.wait_for_link(self.send_chunk(chunk)).await?;
-            if !reader.is_delaying_play() {
-                self.source.host.scheduler.yield_after_chunk(self.kind).await;
+        let mut snapshot = take_snapshot(buffer, report_progress).await?;
+        self.begin_snapshot(snapshot.get_step(), order).await?;
+        while let Some(chunk) = snapshot.read_chunk() {
+            self.send_snapshot_chunk(chunk).await?;
+        }
+        // Freeing takes about 0.1 ms for each MiB, and the claims of other matches share this thread.
+        tokio::task::spawn_blocking(|| drop(snapshot));
+        Ok(())
+    }
+
+    /// Sends the snapshot of a match whose output is held. Each chunk is read once the link takes it,
+    /// since filling a buffer would take as long as sending.
+    async fn stream_snapshot(
+        &mut self,
+        manifest: Vec<u8>,
+        order: &SnapshotOrder,
+        report_progress: &impl AsyncFn(TransferProgress),
+    ) -> anyhow::Result<()> {
+        let snapshots = self.source.snapshots.clone();
+        let mut snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
+        report_progress(TransferProgress::SnapshotListed).await;
+        self.begin_snapshot(snapshot.get_step(), order).await?;
+        while !snapshot.is_finished() {
+            let mut chunk = snapshot.try_read_chunk();
+            if chunk.is_none() {
+                (chunk, snapshot) =
+                    run_blocking(move || snapshot.read_chunk().map(|chunk| (chunk, snapshot)))
+                        .await?;
             }
-            reader.wait_for_link(async { Ok(self.link.wait_until_writable().await?) }).await?;
+            if snapshot.is_finished() {
+                report_progress(TransferProgress::SnapshotRead).await;
+            }
+            if let Some(chunk) = chunk {
+                self.send_snapshot_chunk(chunk).await?;
+            }
         }
         Ok(())
     }
 
-    async fn send_new_prerequisites(
-        &mut self,
-        prerequisites: &Prerequisites,
-    ) -> anyhow::Result<()> {
-        if prerequisites.contents.len() > self.content_count {
-            self.query_inventory(prerequisites).await?;
+    async fn send_snapshot_chunk(&mut self, chunk: ChunkBuffer) -> anyhow::Result<()> {
+        self.send_chunk(chunk).await?;
+        self.source.host.scheduler.yield_after_chunk(self.kind).await;
+        Ok(self.link.wait_until_writable().await?)
+    }
+
+    /// Checks that the snapshot of `step` is the one that `order` asks for, and sends its new prerequisites.
+    async fn begin_snapshot(&mut self, step: Step, order: &SnapshotOrder) -> anyhow::Result<()> {
+        ensure!(step == order.step, "snapshot is of step {step}, expected {}", order.step);
+        if order.prerequisites.contents.len() > self.content_count {
+            self.query_inventory(&order.prerequisites).await?;
             self.receive_inventory().await?;
         }
-        self.send_artifacts(prerequisites).await
+        self.send_artifacts(&order.prerequisites).await?;
+        self.byte_count = 0;
+        Ok(())
     }
 
     async fn send_staging_pass(&mut self, manifest: &[u8]) -> anyhow::Result<()> {

@@ -142,10 +142,12 @@ impl Replica {
                     (Mode::Running(snapshot.process), snapshot.digest_cursor);
                 Ok(Reply::Step(step))
             }
-            ControlRequest::StagePages { cursor, end_page } => {
+            ControlRequest::StagePages { cursor, end_page, purpose } => {
                 let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
-                source::send_staged_pages(stream, index, process, &manifest, cursor, end_page)
-                    .map(Reply::Staged)
+                source::send_staged_pages(
+                    stream, index, process, &manifest, cursor, end_page, purpose,
+                )
+                .map(Reply::Staged)
             }
             ControlRequest::TakeSnapshot => {
                 let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use twox_hash::XxHash3_64;
 use understudy_channel::control::PAGE_BYTES;
-use understudy_channel::manifest::push_page_index;
+use understudy_channel::manifest::{hash_page, push_page_index};
 use understudy_protocol::prefetch::prefetch_value;
 
 use super::pages::{PageAccess, get_region_pages, iterate_overlaps};
@@ -20,12 +19,11 @@ use crate::memory::{Backing, Region};
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
 
 const BLOCK_PAGES: u64 = 64;
-/// The low bits of an entry count the consecutive visits that found the page changed.
+/// An entry is a hash, or 0 for a page that is not stored. Its low bits count the consecutive visits
+/// that found the page changed.
 const CHANGE_COUNT_MASK: u64 = 3;
 /// The count at which a page is hot. A region of activity that moves on changes a page at two visits.
 const HOT_CHANGE_COUNT: u64 = 3;
-/// Set in every hash, so that an entry of zero means that the page is not stored.
-const STORED_BIT: u64 = 4;
 
 /// One resident private page.
 #[derive(Debug, Clone, Copy)]
@@ -55,6 +53,8 @@ impl PageState {
 pub enum Tracking {
     /// Protects the pages that are new or unchanged. Pages in active use thus take no faults.
     ProtectStable,
+    /// Protects all of them, so that the next visit reads only the pages that are written until then.
+    ProtectAll,
     /// Protects nothing, which keeps syscalls and faults out of a failover.
     Unchanged,
 }
@@ -116,9 +116,14 @@ impl PageIndex {
                     self.remove_entries(next_page..run.pages.start);
                     let mut stable_pages = Vec::new();
                     let flow = self.visit_run(region, &run, &mut stable_pages, &mut visitor);
+                    if tracking == Tracking::ProtectAll && !run.is_clean() {
+                        let end_page = flow.break_value().unwrap_or(run.pages.end);
+                        stable_pages.clear();
+                        stable_pages.push(run.pages.start..end_page);
+                    }
                     // File mappings have few private pages, and registering them would turn off
                     // the read-ahead of their page faults.
-                    if tracking == Tracking::ProtectStable && !is_file && !stable_pages.is_empty() {
+                    if tracking != Tracking::Unchanged && !is_file && !stable_pages.is_empty() {
                         if !run.is_registered && !is_region_registered {
                             self.tracker.register_pages(get_region_pages(region))?;
                             is_region_registered = true;
@@ -197,8 +202,4 @@ impl PageIndex {
 
 fn clip_to_block(pages: &Range<u64>, block: u64) -> Range<u64> {
     pages.start.max(block * BLOCK_PAGES)..pages.end.min((block + 1) * BLOCK_PAGES)
-}
-
-fn hash_page(content: &[u8; PAGE_BYTES]) -> u64 {
-    XxHash3_64::oneshot(content) & !CHANGE_COUNT_MASK | STORED_BIT
 }

@@ -6,7 +6,8 @@ use std::ops::{ControlFlow, Range};
 use std::os::unix::net::UnixStream;
 
 use understudy_channel::control::{
-    ChunkHeader, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, Reply, StagingCursor, write_message,
+    ChunkHeader, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, Reply, StagingCursor, StagingPurpose,
+    write_message,
 };
 use understudy_channel::manifest::{HeldPage, Manifest, push_page_index};
 
@@ -144,19 +145,23 @@ pub fn send_staged_pages(
     manifest: &Manifest,
     cursor: StagingCursor,
     end_page: u64,
+    purpose: StagingPurpose,
 ) -> io::Result<StagingCursor> {
+    let is_refresh = purpose == StagingPurpose::Refresh;
+    let tracking = if is_refresh { Tracking::ProtectStable } else { Tracking::ProtectAll };
     let regions = list_regions(process);
     let (mut delta, mut cost) = (begin_delta(manifest), 0);
     let pages = cursor.next_page..end_page;
-    let next_page = index.visit_pages(&regions, pages, Tracking::ProtectStable, |page| {
+    let next_page = index.visit_pages(&regions, pages, tracking, |page| {
         cost += if page.was_read { HASH_COST } else { VISIT_COST };
         if let Some(hash) = page.hash {
-            delta.compare_page(page.index, hash, page.is_hot);
+            delta.compare_page(page.index, hash, is_refresh && page.is_hot);
         }
         if cost < STAGING_BUDGET { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
     let mut layout_hash = cursor.layout_hash;
-    if !delta.stored.is_empty() || layout_hash.is_none() {
+    // A snapshot brings its own layout.
+    if is_refresh && (!delta.stored.is_empty() || layout_hash.is_none()) {
         let (layout, hash) = encode_description(&Description::Layout(&regions));
         if layout_hash.replace(hash) != Some(hash) {
             send_description(stream, &layout)?;

@@ -13,7 +13,7 @@ use understudy_supervisor::runner::{
     LocalHost, LocalRunner, RunnerError, RunnerOptions, stage_pages, transfer_snapshot,
 };
 use understudy_supervisor::{
-    ContentPolicy, Launcher, MatchProcess, ProcessError, SnapshotError, SnapshotPort,
+    ContentPolicy, Launcher, MatchProcess, PageBuffer, ProcessError, SnapshotError, SnapshotPort,
 };
 
 use self::fixture::{run_ticks, start_guest};
@@ -42,8 +42,16 @@ fn fail_over(runner: &mut LocalRunner, spare: MatchProcess) -> (MatchProcess, us
 
 /// Checks that `runner` goes on exactly like a run of `arguments` that never moved.
 fn assert_matches_plain_run(runner: &mut LocalRunner, arguments: &str) {
+    assert_matches_plain_run_with(runner, arguments, create_options());
+}
+
+fn assert_matches_plain_run_with(
+    runner: &mut LocalRunner,
+    arguments: &str,
+    options: RunnerOptions,
+) {
     run_ticks(runner, 20);
-    let mut reference = start_guest(arguments, create_options());
+    let mut reference = start_guest(arguments, options);
     while reference.get_transcript().status.step < runner.get_transcript().status.step {
         reference.run_step().unwrap();
     }
@@ -274,26 +282,81 @@ fn a_process_outlives_the_thread_that_spawned_it() {
 }
 
 #[test]
-fn a_snapshot_survives_steps_only_once_its_pages_are_copied() {
-    for should_copy in [false, true] {
-        let mut runner = start_guest(WRITING_GUEST, create_options());
-        let spare = spawn_spare(&runner);
-        let manifest = spare.snapshots.begin_load().unwrap();
-        let mut snapshot = get_port(&runner).take_snapshot(&manifest).unwrap();
-        assert!(snapshot.get_uncopied_bytes() > 16384 * KIB);
-        if should_copy {
-            snapshot.copy_pages().unwrap();
-            assert_eq!(snapshot.get_uncopied_bytes(), 0);
+fn a_streamed_snapshot_is_refused_if_steps_precede_its_chunks() {
+    let mut runner = start_guest(WRITING_GUEST, create_options());
+    let spare = spawn_spare(&runner);
+    let manifest = spare.snapshots.begin_load().unwrap();
+    let mut snapshot = get_port(&runner).take_snapshot(&manifest).unwrap();
+    run_ticks(&mut runner, 3);
+    while let Some(chunk) = snapshot.read_chunk().unwrap() {
+        spare.snapshots.load_chunk(&chunk).unwrap();
+    }
+    assert!(matches!(spare.snapshots.finish_load(), Err(SnapshotError::Refused(_))));
+}
+
+fn create_buffer(runner: &LocalRunner, target: &MatchProcess, max_bytes: usize) -> PageBuffer {
+    let manifest = target.snapshots.begin_load().unwrap();
+    PageBuffer::new(get_port(runner).clone(), &manifest, max_bytes as u64).unwrap()
+}
+
+#[test]
+fn a_buffer_that_was_filled_during_steps_gives_an_exact_copy() {
+    let mut random = fastrand::Rng::with_seed(11);
+    let mut runner = start_guest("remap", create_options());
+    let mut spare = spawn_spare(&runner);
+    for _ in 0..150 {
+        run_ticks(&mut runner, random.u32(..4));
+        let mut buffer = create_buffer(&runner, &spare, usize::MAX);
+        for _ in 0..random.u8(..3) {
+            let run_steps = || {
+                run_ticks(&mut runner, random.u32(..2));
+                random.u8(..16) > 0
+            };
+            buffer.copy_changed_pages(run_steps).unwrap();
         }
-        run_ticks(&mut runner, 3);
-        while let Some(chunk) = snapshot.read_chunk().unwrap() {
+        run_ticks(&mut runner, random.u32(..3));
+        let mut snapshot = buffer.take_snapshot(|| ()).unwrap();
+        while let Some(chunk) = snapshot.read_chunk() {
             spare.snapshots.load_chunk(&chunk).unwrap();
         }
-        match spare.snapshots.finish_load() {
-            Ok(step) => assert!(should_copy && step == snapshot.get_step()),
-            Err(error) => assert!(!should_copy && matches!(error, SnapshotError::Refused(_))),
-        }
+        assert_eq!(spare.snapshots.finish_load().unwrap(), snapshot.get_step());
+        let retired = runner.replace_process(spare);
+        spare = if random.u8(..10) == 0 { spawn_spare(&runner) } else { retired };
     }
+    assert_matches_plain_run(&mut runner, "remap");
+}
+
+#[test]
+fn a_buffered_snapshot_needs_its_process_only_for_the_pages_of_the_last_steps() {
+    let mut runner = start_guest(WRITING_GUEST, RunnerOptions::default());
+    let spare = spawn_spare(&runner);
+    stage_pages(get_port(&runner), &spawn_spare(&runner).snapshots).unwrap();
+    let mut buffer = create_buffer(&runner, &spare, usize::MAX);
+    for _ in 0..3 {
+        run_ticks(&mut runner, 2);
+        assert!(get_port(&runner).count_written_bytes().unwrap() >= 256 * KIB as u64);
+        buffer.copy_changed_pages(|| true).unwrap();
+        // The private pages of file mappings are never write-protected.
+        let written_bytes = get_port(&runner).count_written_bytes().unwrap();
+        assert!(written_bytes < 128 * KIB as u64, "{written_bytes}");
+    }
+    let mut snapshot = buffer.take_snapshot(|| ()).unwrap();
+    drop(runner.replace_process(spawn_spare(&runner)));
+    let chunks: Vec<_> =
+        std::iter::from_fn(|| snapshot.read_chunk().map(|it| it.to_vec())).collect();
+    let byte_count: usize = chunks.iter().map(Vec::len).sum();
+    assert!((16384 * KIB..16700 * KIB).contains(&byte_count), "{byte_count}");
+    load_snapshot(&spare.snapshots, &chunks).unwrap();
+    runner.replace_process(spare);
+    assert_matches_plain_run_with(&mut runner, WRITING_GUEST, RunnerOptions::default());
+}
+
+#[test]
+fn a_buffer_refuses_more_pages_than_its_bound() {
+    let runner = start_guest(WRITING_GUEST, create_options());
+    let mut buffer = create_buffer(&runner, &spawn_spare(&runner), 1024 * KIB);
+    let error = buffer.copy_changed_pages(|| true).unwrap_err();
+    assert!(error.to_string().contains("exceeds 256 pages"), "{error}");
 }
 
 #[test]
