@@ -60,7 +60,7 @@ class Client:
         fields = self.connection.recv(2048).split(b"\\")
         require_equal(int(fields[fields.index(b"challenge") + 1]), self.request_count)
 
-    def apply_input(self) -> None:
+    def apply_input(self, record_update: Callable[[], None] = lambda: None) -> None:
         """Sends an input to a tick server, and reads updates until one includes it."""
         self.request_count += 1
         self.input_digest = (self.input_digest * 31 + self.request_count) % MODULUS
@@ -70,6 +70,7 @@ class Client:
             tick, _, _, input_count, digest = map(int, self.connection.recv(256).split())
             require_equal(tick, tick if self.tick is None else self.tick + 1)
             self.tick = tick
+            record_update()
         require_equal((input_count, digest), (self.request_count, self.input_digest))
 
 
@@ -213,6 +214,14 @@ def measure_pair(server: Server, options: argparse.Namespace, directory: str) ->
     return f"{row}{len(latencies):9}"
 
 
+def enter_namespaces() -> None:
+    """Restarts this script in private network and PID namespaces, unless it runs in them."""
+    if os.getpid() != 1:
+        namespaces = ["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
+        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
+    run_command("ip", "link", "set", "lo", "up")
+
+
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", nargs="+", choices=SERVER_NAMES, default=SERVER_NAMES)
@@ -223,10 +232,7 @@ def run_benchmark() -> None:
     options = parser.parse_args()
     if options.matches < 1 or options.runs < 1 or options.duration < 2:
         parser.error("--matches and --runs must be at least 1, and --duration at least 2")
-    if os.getpid() != 1:
-        namespaces = ["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
-        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
-    run_command("ip", "link", "set", "lo", "up")
+    enter_namespaces()
 
     print("CPU in cores; latency in ms, unprotected and added")
     print(

@@ -7,15 +7,20 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** The tick server in Java. Its noise depends on identity hashes, and each tick leaves garbage. */
+/**
+ * The tick server in Java. Its noise depends on identity hashes, and each tick leaves garbage. An
+ * optional second argument is the number of entities on its heap.
+ */
 public final class Server {
     private static final long MODULUS = 1_000_000_007;
 
@@ -25,10 +30,33 @@ public final class Server {
 
     private record Player(UpdateSender sender, long inputCount, long inputDigest) {}
 
+    private record Entity(String name, double[] position, long[] inventory) {}
+
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Map<Object, Player> players = new HashMap<>();
     private long tick;
     private long state;
+    private final Random random = new Random();
+    private final Entity[] entities;
+
+    private Server(int entityCount) {
+        entities = new Entity[entityCount];
+        Arrays.setAll(entities, this::createEntity);
+    }
+
+    private Entity createEntity(int index) {
+        long[] inventory = new long[16];
+        Arrays.setAll(inventory, slot -> random.nextInt(16));
+        return new Entity("entity " + index, new double[] {random.nextDouble(), 0, 0}, inventory);
+    }
+
+    /** In each tick, a tenth of the first twentieth of the entities is replaced. */
+    private void replaceEntities() {
+        for (int count = 0; count < entities.length / 200; count++) {
+            int index = random.nextInt(entities.length / 20);
+            entities[index] = createEntity(index);
+        }
+    }
 
     private synchronized void applyInput(Object source, String line, UpdateSender sender) {
         Player player = players.getOrDefault(source, new Player(sender, 0, 0));
@@ -58,6 +86,7 @@ public final class Server {
     }
 
     private synchronized void runTick() {
+        replaceEntities();
         long entropy = UUID.randomUUID().hashCode() + System.nanoTime() + new byte[256 << 10].hashCode();
         long noise = Math.floorMod(entropy, MODULUS);
         tick++;
@@ -74,7 +103,7 @@ public final class Server {
     }
 
     public static void main(String[] arguments) throws IOException {
-        Server server = new Server();
+        Server server = new Server(arguments.length > 1 ? Integer.parseInt(arguments[1]) : 0);
         int port = Integer.parseInt(arguments[0]);
         try (DatagramSocket socket = new DatagramSocket(port, InetAddress.getLoopbackAddress());
                 ServerSocket listener = new ServerSocket(port, 1024, InetAddress.getLoopbackAddress())) {

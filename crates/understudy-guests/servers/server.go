@@ -1,4 +1,5 @@
 // The tick server in Go. Its noise depends on map order, and each tick leaves garbage.
+// An optional second argument is the number of entities on its heap.
 package main
 
 import (
@@ -7,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log"
+	mathrand "math/rand"
 	"net"
 	"os"
 	"strconv"
@@ -27,7 +29,25 @@ type player struct {
 	inputCount, inputDigest uint64
 }
 
+type entity struct {
+	name      string
+	position  [3]float64
+	inventory []int
+}
+
 var garbage []byte
+
+func createEntity(index int) *entity {
+	return &entity{"entity " + strconv.Itoa(index), [3]float64{mathrand.Float64()}, mathrand.Perm(16)}
+}
+
+// In each tick, a tenth of the first twentieth of the entities is replaced.
+func replaceEntities(entities []*entity) {
+	for count := 0; count < len(entities)/200; count++ {
+		index := mathrand.Intn(len(entities) / 20)
+		entities[index] = createEntity(index)
+	}
+}
 
 func receiveDatagrams(socket net.PacketConn, inputs chan<- input) {
 	buffer := make([]byte, 64)
@@ -77,6 +97,16 @@ func createNoise(players map[string]*player) uint64 {
 }
 
 func main() {
+	var entities []*entity
+	if len(os.Args) > 2 {
+		entityCount, err := strconv.Atoi(os.Args[2])
+		if err != nil {
+			log.Fatal(err)
+		}
+		for index := 0; index < entityCount; index++ {
+			entities = append(entities, createEntity(index))
+		}
+	}
 	address := "localhost:" + os.Args[1]
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
@@ -108,6 +138,7 @@ func main() {
 			player.inputCount++
 			player.inputDigest = (player.inputDigest*31 + value) % modulus
 		case <-ticker.C:
+			replaceEntities(entities)
 			noise := createNoise(players)
 			tick++
 			state = (state*31 + noise) % modulus

@@ -1,5 +1,6 @@
 // The tick server on Node. Its noise comes from the thread pool and from code that is hot enough
-// for the optimising compiler, and each tick leaves garbage.
+// for the optimising compiler, and each tick leaves garbage. An optional second argument is the
+// number of entities on its heap.
 import { randomBytes } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
@@ -14,6 +15,21 @@ const MODULUS = 1_000_000_007;
 const TICK_MILLISECONDS = 1000 / 30;
 
 const players = new Map();
+
+function createEntity(index) {
+  const inventory = Array.from({ length: 16 }, () => Math.floor(Math.random() * 16));
+  return { name: `entity ${index}`, position: [Math.random(), 0, 0], inventory };
+}
+
+const entities = Array.from({ length: Number(argv[3] ?? 0) }, (_, index) => createEntity(index));
+
+// In each tick, a tenth of the first twentieth of the entities is replaced.
+function replaceEntities() {
+  for (let count = 0; count < entities.length / 200; count += 1) {
+    const index = Math.floor((Math.random() * entities.length) / 20);
+    entities[index] = createEntity(index);
+  }
+}
 
 function applyInput(source, line, sendUpdate) {
   const player = players.get(source) ?? { sendUpdate, inputCount: 0, inputDigest: 0 };
@@ -47,6 +63,7 @@ stdout.write("ready\n");
 const startTime = performance.now();
 for (let tick = 1, state = 0; ; tick += 1) {
   await setTimeout(Math.max(1, startTime + tick * TICK_MILLISECONDS - performance.now()));
+  replaceEntities();
   const noise = await createNoise();
   state = (state * 31 + noise) % MODULUS;
   for (const { sendUpdate, inputCount, inputDigest } of players.values()) {
