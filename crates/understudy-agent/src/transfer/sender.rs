@@ -162,7 +162,11 @@ impl Transfer {
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
             // The start of a match waits for its first spare.
             self = if is_new_match { pass.await? } else { run_at_idle_priority(pass).await? };
-            tracing::debug!(name = self.source.descriptor.name, self.byte_count, "staging pass sent");
+            tracing::debug!(
+                name = self.source.descriptor.name,
+                self.byte_count,
+                "staging pass sent"
+            );
             if !is_background {
                 self.link.send_message(&Item::EndPass).await?;
                 return self.finish_transfer().await;

@@ -321,7 +321,7 @@ impl Execution {
         Ok(summary)
     }
 
-    fn get_cumulative_update_bytes(&self) -> u64 {
+    pub fn get_cumulative_update_bytes(&self) -> u64 {
         self.history.back().map_or(0, |latest| latest.cumulative_update_bytes)
     }
 
