@@ -94,3 +94,15 @@ ran once, with three listings. Only the old build had link-time optimisation.
 The peak memory of the agent grew from 80 to 84 MiB to 95 to 98 MiB, and reaches 127 MiB without a link limit. A client that stops reading holds those batches until
 it disconnects. The roofline at 45 MiB/s is 0.87 s. The link probably idles while etcd prepares a batch, since a request needs the last key of the one before.
 The keys of the statuses could serve as split points; that was not built.
+
+## Figures of release 0.1.0
+
+`cargo bench -p understudy --bench listing`, as root, lists 60,000 generated matches of 400 hosts, a third of them with a
+failover. Three etcd members with TLS, one agent and the command share 4 cores of that VM. Both links have the given rate
+and no added delay. The agent reads 41 MB and sends 1.9 MB. Ranges span six listings.
+
+| Links | `match list --json` | `match list` |
+|---|---|---|
+| 100 MiB/s | 0.86 to 1.02 s | 0.78 to 0.99 s |
+| 45 MiB/s | 1.27 to 1.48 s | 1.27 to 1.42 s |
+| 45 MiB/s, with a busy loop on each core | 1.73 to 2.18 s | 1.65 to 2.14 s |

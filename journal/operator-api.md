@@ -60,3 +60,13 @@ took less than 267 ms. With 400 in flight it was 352 to 510. The source of that 
 Wrong guess: that random free ports among 22,000 would not collide. In the first run of 30 parallel tests, two clusters
 failed to start, because a port is free between its probe and the agent's bind. A new cluster could also take the port of
 another's dead agent. Each cluster now has a random address in 127.0.0.0/8 of its own, which needs no lock or retry.
+
+## Figures of release 0.1.0
+
+`cargo bench -p understudy --bench operator_api -- [--etcd]`, with 8 agents on one shared 32-core
+AMD EPYC VM. Ranges span all runs.
+
+| Measure | Built-in arbiter | etcd 3.4, three members |
+|---|---|---|
+| Starts a second of an idle server, each with a backup and a spare, with `--concurrency 400 --start-count 2000` | 458 to 510 | 352 to 436 |
+| Slowest `host list` while one agent is stopped | 0.42 s | 0.42 s |

@@ -61,3 +61,26 @@ costs updates where it cost inputs.
 A message costs 7 to 9 µs here. `sendmmsg` is 58 to 69% of that, `recvmmsg` 10%, and user code about 25%. Each update
 goes to its own client address, so it cannot share a segmented send, and one loopback send costs 6 µs on this machine.
 That is a floor of 1.8 cores for a host's 288,000 updates a second. No step is linear in the number of sessions.
+
+## Figures of release 0.1.0
+
+These are single runs over loopback, on a saturated 32-core AMD EPYC VM.
+
+`understudy bench cpu --via proxy --io drain --runs 1 --matches 30` measures the CPU of the proxy:
+
+| `full` matches | Threads | Inputs and updates offered per second | Cores used |
+|---|---|---|---|
+| 30 | 1 | 118,000 | 0.89 |
+| 30 | 8 | 118,000 | 1.70 |
+
+One thread carried about 120,000 messages a second.
+
+`redis-benchmark -t set,get` through the proxy measures Redis 7 as a protected match:
+
+| Options | SET per second | GET per second | Median latency of SET |
+|---|---|---|---|
+| `-c 1` | 1,060 | 1,120 | 0.7 ms |
+| `-c 50` | 20,100 | 21,800 | 2.0 ms |
+| `-c 50 -P 32` | 329,000 | 390,000 | 4.2 ms |
+| `-c 20 -k 0`, a session per request | 3,320 | 3,250 | 5.2 ms |
+| `-c 4 -d 200000` | 467 | 816 | 7.7 ms |
