@@ -153,6 +153,8 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         next_metrics_at: HostTime(0),
     };
     thread.spawn(move || {
+        // The default of 50 µs would delay every tick. A failure only loses the optimisation.
+        let _ = rustix::thread::set_current_timer_slack(Some(std::num::NonZero::<u64>::MIN));
         let mut events = Vec::with_capacity(MAX_EVENT_COUNT);
         loop {
             if let Err(error) = shard.run_iteration(&mut events) {
