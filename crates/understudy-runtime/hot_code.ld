@@ -12,14 +12,15 @@ SECTIONS {
     *(.[rt]*FrameReader*) *(.[rt]*decode_bytes*) *(.[rt]*SequenceDecoder*)
     *(.[rt]*Mode11get_process*) *(.[rt]*drop_in_place*log..Event*) *(.[rt]*try_take_varint*)
     *(.[rt]*serialize_bytes*) *(.[rt]*serialize_field*) *(.[rt]*understudy_protocol3ids*serialize*)
-    *(.[rt]*Iterator8try_fold*)
+    *(.[rt]*Iterator8try_fold*) *(.[rt]*8run_step*) *(.[rt]*drop_in_place*StepStatus*)
     /* Threads, timers and the switch to the guest. */
     *(.[rt]*understudy_switch*) *(.[rt]*run_current_thread*) *(.[rt]*handle_syscall*) *(.[rt]*attempt_syscall*)
     *(.[rt]*11computation*) *(.[rt]*get_cpu_nanoseconds*) *libc.a:syscall.o(.text*)
     *(.[rt]*finish_syscall*) *(.[rt]*begin_wait*) *(.[rt]*forward_to_kernel*)
     *(.[rt]*apply_temporary_mask*) *(.[rt]*get_deliverable_mask*) *(.[rt]*find_moved_instruction*)
     *(.[rt]*get_next_timer*) *(.[rt]*get_current*) *(.[rt]*11wake_thread*) *(.[rt]*consume_slice*)
-    *(.[rt]*wake_futex*) *(.[rt]*read_deadline*) *(.[rt]*read_clock*) *(.[rt]*read_memory*)
+    *(.[rt]*wake_futex*) *(.[rt]*read_deadline*) *(.[rt]*read_clock*) *(.[rt]*find_clock*)
+    *(.[rt]*handle_clock_gettime*) *(.[rt]*read_memory*)
     *(.[rt]*write_memory*) *(.[rt]*emit_output*) *(.[rt]*8get_time*)
     /* Waiting for descriptors. */
     *(.[rt]*apply_event*) *(.[rt]*finish_step*) *(.[rt]*advance_time*) *(.[rt]*wake_waiters*)

@@ -129,6 +129,10 @@ pub(crate) struct FrameReader {
 }
 
 impl FrameReader {
+    pub fn has_unread_bytes(&self, ring: Ring<'_>) -> bool {
+        ring.positions.written.load(SeqCst) != self.position
+    }
+
     /// Replaces the content of `buffer`, with the payload of the next frame if that is complete.
     pub fn read_frame(
         &mut self,

@@ -124,6 +124,11 @@ impl ProcessChannel {
         Ok(())
     }
 
+    /// Returns whether the agent has sent a record after the latest one that was received.
+    pub fn has_next_record(&self) -> bool {
+        self.records.has_unread_bytes(self.memory.get_record_ring())
+    }
+
     /// Returns the addresses that are prefetched whenever the process wakes.
     pub fn get_prefetch_list(&mut self) -> &mut PrefetchList {
         &mut self.prefetch_list

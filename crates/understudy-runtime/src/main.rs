@@ -70,6 +70,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         if channel.receive_request(&mut record)? == Request::Control {
             replica.serve_request(channel.get_control_stream(), &mut content)?;
         } else if let Some(process) = replica.get_running_process() {
+            // The record after a measured step holds its measurement, so it cannot exist yet.
+            process.set_profiling(!channel.has_next_record());
             let mut result =
                 process.run_step(&Record::decode_bytes(&record)?, &mut content, &mut outputs)?;
             if process.get_step().0.is_multiple_of(working_set::RENEWAL_STEP_COUNT) {

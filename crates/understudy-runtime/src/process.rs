@@ -96,6 +96,11 @@ impl Process {
         self.step
     }
 
+    /// Sets whether the next steps report their CPU time, which costs two syscalls a step or more.
+    pub fn set_profiling(&mut self, is_enabled: bool) {
+        self.profiler.is_suspended = !is_enabled;
+    }
+
     /// Runs `record` until every thread waits, and appends the encoded outputs to `outputs`.
     pub fn run_step(
         &mut self,

@@ -79,6 +79,8 @@ impl SegmentStatistics {
 
 #[derive(Debug, Default)]
 pub struct Profiler {
+    /// Whether steps report an empty measurement. It changes only between steps.
+    pub is_suspended: bool,
     /// The reads that the vDSO has answered in the current segment, and their estimates.
     batched_read_count: u64,
     batched_nanoseconds: u64,
@@ -105,7 +107,7 @@ pub struct Profiler {
 
 impl Profiler {
     pub fn begin_step(&mut self) {
-        self.step_start_nanoseconds = get_cpu_nanoseconds();
+        self.step_start_nanoseconds = if self.is_suspended { 0 } else { get_cpu_nanoseconds() };
         self.segment_start_nanoseconds = self.step_start_nanoseconds;
         self.segment_start_tick_count = get_tick_count();
         self.computed_nanoseconds = 0;
@@ -132,6 +134,10 @@ impl Profiler {
     }
 
     pub fn end_segment(&mut self, segment: Segment) {
+        if self.is_suspended {
+            (self.batched_read_count, self.batched_nanoseconds) = (0, 0);
+            return;
+        }
         let now = get_cpu_nanoseconds();
         let measured = now - std::mem::replace(&mut self.segment_start_nanoseconds, now);
         self.segment_start_tick_count = get_tick_count();
@@ -179,6 +185,9 @@ impl Profiler {
 
     /// Returns the measurement of a step whose last segment has ended, without its busiest thread.
     pub fn finish_step(&mut self, end: &StepEnd<'_>) -> StepMeasurement {
+        if self.is_suspended {
+            return StepMeasurement::default();
+        }
         let is_heavy = self.computed_nanoseconds >= HEAVY_STEP_NANOSECONDS;
         let update = CostUpdate {
             extends_prediction: is_heavy && end.needs_extension,
