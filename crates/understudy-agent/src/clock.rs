@@ -2,7 +2,6 @@
 
 use std::time::{Duration, SystemTime};
 
-use rustix::time::{ClockId, clock_gettime};
 use understudy_protocol::time::{HostTime, WallTime};
 
 /// The least time over which the rate of the time stamp counter is measured.
@@ -16,7 +15,9 @@ const RATE_TOLERANCE_DIVISOR: u32 = 100;
 /// Returns `CLOCK_BOOTTIME`. It also runs while the machine is suspended, so leases expire then. A
 /// hypervisor can stop it; see [`PauseDetector`].
 pub fn read_host_time() -> HostTime {
-    let time = clock_gettime(ClockId::Boottime);
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`. It goes through libc so that a preloaded library can stop the clock.
+    unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
     HostTime(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
 }
 

@@ -13,4 +13,5 @@ mod results;
 mod shards;
 mod signals;
 mod status_page;
+mod stopped_clock;
 mod support;

@@ -58,7 +58,11 @@ impl TestCluster {
     }
 
     pub fn restart_dead_agents(&self) {
-        self.run_command(&self.up_arguments);
+        expect_success(&mut self.create_up_command());
+    }
+
+    pub fn create_up_command(&self) -> Command {
+        self.create_command(&self.up_arguments)
     }
 
     pub fn get_path(&self, relative_path: impl AsRef<OsStr>) -> PathBuf {
