@@ -33,6 +33,9 @@ pub(super) const SPARE_LAG: Duration = from_milliseconds(100);
 /// The time that the spare should need for one batch: well within that from suspicion to decision.
 pub(super) const MAX_BATCH_DURATION: Duration = from_milliseconds(8);
 
+/// The longest time for which the snapshot for a new spare waits for the end of a tick.
+pub(super) const MAX_TICK_WAIT: Duration = from_milliseconds(60);
+
 /// The longest silence towards a follower.
 pub(super) const KEEPALIVE_INTERVAL: Duration = from_milliseconds(250);
 

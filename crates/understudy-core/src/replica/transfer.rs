@@ -7,7 +7,7 @@ use understudy_protocol::codec::encode_value;
 use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::peer::{LogPosition, TransferCost};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, Member};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -16,8 +16,8 @@ use super::follower::FollowerProgress;
 use super::log_stream::MAX_BUFFERED_BYTES;
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    BACKGROUND_STALL_TIMEOUT, FOREGROUND_RETRY_DELAY, MAX_REFRESH_INTERVAL, MIN_REFRESH_INTERVAL,
-    SPARE_REPLACEMENT_DELAY, STALL_TIMEOUT,
+    BACKGROUND_STALL_TIMEOUT, FOREGROUND_RETRY_DELAY, MAX_REFRESH_INTERVAL, MAX_TICK_WAIT,
+    MIN_REFRESH_INTERVAL, SPARE_REPLACEMENT_DELAY, STALL_TIMEOUT,
 };
 use crate::detector::PeerHealth;
 use crate::transfer::Refusal;
@@ -58,12 +58,32 @@ pub(super) struct ReplicaSnapshot<'a, Metadata> {
     pub sessions: &'a [u8],
 }
 
+/// The values that a tick of the program changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct TickMark {
+    update_bytes: u64,
+    next_timer: Option<GuestTime>,
+}
+
+impl TickMark {
+    /// Returns whether a tick has ended since `earlier`. A reply to an input is an update too, so a
+    /// program with a constant `tick_interval` must also have moved its timer.
+    fn is_after_tick(self, earlier: Self, tick_interval: Option<Duration>) -> bool {
+        let timers = self.next_timer.zip(earlier.next_timer);
+        self.update_bytes > earlier.update_bytes
+            && (tick_interval.zip(timers))
+                .is_none_or(|(interval, (timer, earlier))| timer - earlier >= interval / 2)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// It is queued for the link.
     Queued,
     /// The target prepares its process, and may receive pages while the match runs.
     Preparing,
+    /// The target is ready since this time and mark. A pause that follows a tick ends before the next.
+    AwaitingTick(HostTime, TickMark),
     /// No further record is submitted, so that the process becomes idle.
     Quiescing,
     /// The process lists the pages of its snapshot.
@@ -98,7 +118,7 @@ impl Transfer {
             Phase::Listing(position) | Phase::Reading(position) | Phase::Sending(position) => {
                 Some(position)
             }
-            Phase::Queued | Phase::Preparing | Phase::Quiescing => None,
+            Phase::Queued | Phase::Preparing | Phase::AwaitingTick(..) | Phase::Quiescing => None,
         }
     }
 
@@ -195,11 +215,7 @@ impl Replica {
             }
             (TransferProgress::Advanced, Phase::Queued) => Phase::Preparing,
             (TransferProgress::TargetReady, Phase::Queued | Phase::Preparing) => {
-                let tick_interval = self.get_tick_interval().unwrap_or_default();
-                transfer.frozen_at = self
-                    .committed_at
-                    .max(HostTime(now.0.saturating_sub(tick_interval.as_nanos() as u64)));
-                Phase::Quiescing
+                Phase::AwaitingTick(now, self.get_tick_mark())
             }
             (TransferProgress::SnapshotListed, Phase::Listing(position)) => {
                 Phase::Reading(position)
@@ -268,8 +284,36 @@ impl Replica {
         self.spares.set_holding(host, holding).is_ready = true;
     }
 
+    fn get_tick_mark(&self) -> TickMark {
+        TickMark {
+            update_bytes: self.execution.get_cumulative_update_bytes(),
+            next_timer: self.execution.metadata.status.next_timer,
+        }
+    }
+
+    /// Suspends the process for a target that is ready: after a tick if players get updates, or at once.
+    fn suspend_after_tick<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let Some(&Transfer { phase: Phase::AwaitingTick(since, mark), kind, .. }) =
+            self.provisioning.transfer.as_ref()
+        else {
+            return;
+        };
+        let tick_interval = self.get_tick_interval();
+        let should_suspend = !kind.is_queued()
+            || self.sessions.get_player_count() == 0
+            || self.get_tick_mark().is_after_tick(mark, tick_interval)
+            || context.is_due(since + MAX_TICK_WAIT);
+        if let Some(transfer) = self.provisioning.transfer.as_mut().filter(|_| should_suspend) {
+            let interval = tick_interval.unwrap_or_default().as_nanos() as u64;
+            let earliest_tick_at = HostTime(context.now.0.saturating_sub(interval));
+            transfer.frozen_at = self.committed_at.max(earliest_tick_at);
+            transfer.phase = Phase::Quiescing;
+        }
+    }
+
     /// Abandons a transfer that cannot complete, and orders the snapshot of one that waits for it.
     pub(super) fn advance_transfer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        self.suspend_after_tick(context);
         let Some(transfer) = &self.provisioning.transfer else { return };
         let (agent, phase) = (transfer.target.host.agent, transfer.phase);
         let has_host_failed = context.environment.get_health(agent) == PeerHealth::Failed;
@@ -325,6 +369,25 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reply_counts_as_a_tick_only_without_a_constant_tick_interval() {
+        let create_mark = |update_bytes, milliseconds: u64| TickMark {
+            update_bytes,
+            next_timer: Some(GuestTime(milliseconds * 1_000_000)),
+        };
+        let interval = Some(Duration::from_millis(33));
+        let cases = [
+            (create_mark(9, 66), interval, true),
+            (create_mark(9, 34), interval, false),
+            (create_mark(5, 66), interval, false),
+            (create_mark(9, 33), None, true),
+            (create_mark(5, 66), None, false),
+        ];
+        for (mark, interval, expected) in cases {
+            assert_eq!(mark.is_after_tick(create_mark(5, 33), interval), expected, "{mark:?}");
+        }
+    }
 
     #[test]
     fn refreshes_seldom_after_a_very_small_or_a_very_large_pass() {
