@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{Replica, ReplicaEvent};
+use understudy_core::transfer::COST_MEASUREMENT_INTERVAL;
 use understudy_protocol::time::HostTime;
 use understudy_supervisor::MatchProcess;
 
 use super::mailbox::Command;
 use crate::host::{Host, run_blocking};
-
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct CostMeter {
@@ -30,7 +29,7 @@ impl CostMeter {
         process: &MatchProcess,
     ) {
         let (sampled_at, previous_time) = self.sample;
-        if now - sampled_at < MEASUREMENT_INTERVAL {
+        if now - sampled_at < COST_MEASUREMENT_INTERVAL {
             return;
         }
         self.sample = (now, process.steps.read_cpu_time());
@@ -39,9 +38,12 @@ impl CostMeter {
         else {
             return;
         };
-        if !replica.record_core_share(cpu_time.div_duration_f32(now - sampled_at))
-            || self.page_count_task.as_ref().is_some_and(|task| !task.is_finished())
-        {
+        if !replica.record_core_share(cpu_time.div_duration_f32(now - sampled_at)) {
+            return;
+        }
+        let size_bytes = process.snapshots.read_private_bytes();
+        replica.choose_spare_mode(now, size_bytes, &mut host.scheduler.page_budget.lock());
+        if self.page_count_task.as_ref().is_some_and(|task| !task.is_finished()) {
             return;
         }
         let (host, snapshots) = (host.clone(), process.snapshots.clone());
