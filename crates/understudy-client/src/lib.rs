@@ -8,6 +8,7 @@ mod client;
 mod clock;
 mod connection;
 
+pub use understudy_protocol::player::message::InputDeadline;
 pub use understudy_protocol::player::packet::PacketBuffer;
 pub use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, Route};
 pub use understudy_protocol::program::{ExitStatus, Port, Transport};
@@ -17,4 +18,5 @@ pub use self::client::{Client, ClientError, get_wildcard_address};
 pub use self::clock::Clock;
 pub use self::connection::{
     ConnectError, ConnectOptions, Connection, DisconnectReason, Event, SendError, Statistics,
+    TimingSample,
 };

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::{
-    MAX_PACKET_BYTES, ReceiveBatch, SendBatch, SendCounters, bind_peer_sockets,
-    bind_steered_sockets,
+    MAX_COALESCED_BYTES, MAX_PACKET_BYTES, ReceiveBatch, SendBatch, SendCounters,
+    bind_peer_sockets, bind_steered_sockets, request_coalescing,
 };
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::player::MATCH_ID_OFFSET;
@@ -80,6 +80,34 @@ fn splits_a_run_that_exceeds_one_segmented_message() {
     let expected: Vec<_> = (0..64).map(|index| create_packet(7, 1400, index)).collect();
     expected.iter().for_each(|packet| batch.send_packet(destination, packet));
     assert!(receive_packets(&receiver, 64).into_iter().map(|(_, packet)| packet).eq(expected));
+}
+
+#[test]
+fn splits_the_coalesced_packets_of_several_sessions() {
+    for (wildcard_address, address) in [("0.0.0.0:0", "127.0.0.1:0"), ("[::]:0", "127.0.0.1:0")] {
+        let ((sender, source), (receiver, bound_address)) =
+            (bind_socket(address), bind_socket(wildcard_address));
+        request_coalescing(&receiver).unwrap();
+        let mut batch = SendBatch::for_clients(&sender).unwrap();
+        // The size probe of 1,400 bytes and the empty packet are messages of their own.
+        let mut expected: Vec<_> = ([1400, 900, 900, 900, 100].into_iter().zip(0..))
+            .map(|(length, index)| create_packet(index.into(), length, index))
+            .collect();
+        expected.push(Vec::new());
+        let destination = SocketAddr::new(source.ip(), bound_address.port());
+        expected.iter().for_each(|packet| batch.send_packet(destination, packet));
+        batch.flush_packets();
+
+        let mut received = ReceiveBatch::with_max_packet_bytes(MAX_COALESCED_BYTES);
+        let (mut message_count, mut packets) = (0, Vec::new());
+        let receive_all = || {
+            message_count += received.receive_packets(&receiver).unwrap();
+            packets.extend(received.get_packets().map(|(_, packet)| packet.to_vec()));
+            packets.len() >= expected.len()
+        };
+        wait_until(receive_all, TIMEOUT);
+        assert_eq!((message_count, packets), (3, expected));
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ pub const BASE_SEGMENT_BYTES: u32 = (MIN_PATH_MTU - IPV6_HEADER_BYTES - 20) as u
 
 /// The two ends of a UDP packet, as seen from this host. Stateful firewalls, NATs and connected
 /// sockets admit a reply only if it has the same ends as the request.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UdpPath {
     /// The source of a received packet, or the destination of a sent one.
     pub remote_address: SocketAddr,
@@ -38,6 +38,11 @@ pub trait PacketSink {
     /// address needs no implementation of its own.
     fn send_on_path(&mut self, path: UdpPath, packet: &[u8]) {
         self.send_packet(path.remote_address, packet);
+    }
+
+    /// Like [`Self::send_on_path`], for a receiver that accepts [bundles](crate::player::bundle).
+    fn send_to_relay(&mut self, path: UdpPath, packet: &[u8]) {
+        self.send_on_path(path, packet);
     }
 }
 

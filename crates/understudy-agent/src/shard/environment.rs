@@ -12,6 +12,7 @@ use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::sink::{PacketSink, UdpPath};
@@ -26,7 +27,7 @@ use crate::membership::Membership;
 
 /// The sending side of the sockets of a shard.
 pub(super) struct Outbox {
-    pub players: SendBatch,
+    pub players: Bundler<SendBatch>,
     pub peers: PeerOutbox<SendBatch>,
 }
 
@@ -40,7 +41,7 @@ impl Outbox {
         let channel = encode_channel(shard_index, host.mailboxes.len());
         let sealer = DatagramSealer::new(&host.cluster_key, host.identity.agent, channel);
         Ok(Self {
-            players: SendBatch::new(player_socket)?,
+            players: Bundler::new(SendBatch::for_clients(player_socket)?),
             peers: PeerOutbox::new(SendBatch::new(peer_socket)?, sealer),
         })
     }
@@ -78,11 +79,15 @@ pub(super) struct ShardEnvironment<'a> {
 
 impl PacketSink for ShardEnvironment<'_> {
     fn send_packet(&mut self, destination: SocketAddr, packet: &[u8]) {
-        self.outbox.players.send_packet(destination, packet);
+        self.outbox.players.sink.send_packet(destination, packet);
     }
 
     fn send_on_path(&mut self, path: UdpPath, packet: &[u8]) {
-        self.outbox.players.send_on_path(path, packet);
+        self.outbox.players.sink.send_on_path(path, packet);
+    }
+
+    fn send_to_relay(&mut self, path: UdpPath, packet: &[u8]) {
+        self.outbox.players.queue_packet(path, packet, true);
     }
 }
 

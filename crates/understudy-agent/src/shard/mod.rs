@@ -93,6 +93,8 @@ struct Shard {
     unflushed_indexes: Vec<usize>,
     /// The slots that the current datagram has given records.
     appended_indexes: Vec<usize>,
+    /// For each player packet of the current batch, whether it waits for the tick of its match.
+    deferral_flags: Vec<bool>,
     step_batches: StepBatches,
     tick_groups: TickGroups,
     player_poll: PollSchedule,
@@ -144,6 +146,7 @@ pub(crate) fn spawn_shard(host: Arc<Host>, resources: ShardResources) -> io::Res
         actions: Vec::new(),
         unflushed_indexes: Vec::new(),
         appended_indexes: Vec::new(),
+        deferral_flags: Vec::new(),
         step_batches: StepBatches::default(),
         tick_groups: TickGroups::default(),
         player_poll: PollSchedule::default(),
@@ -283,7 +286,8 @@ impl Shard {
                 self.table.set_deadline(index, Some(HostTime(0)));
             }
         }
-        self.outbox.players.flush_packets();
+        self.outbox.players.flush_bundles();
+        self.outbox.players.sink.flush_packets();
     }
 
     fn finish_advance(&mut self, index: usize) {
@@ -412,11 +416,11 @@ impl Shard {
     fn receive_player_packets(&mut self, now: HostTime) -> io::Result<()> {
         let wall_time = read_wall_time();
         let (mut total_count, mut is_drained) = (0, false);
-        for _ in 0..MAX_BATCH_COUNT {
-            let packet_count = self.received.receive_packets(&self.resources.player_socket)?;
-            let mut is_deferred = [false; BATCH_PACKET_COUNT];
-            for ((source, packet), is_deferred) in self.received.get_packets().zip(&mut is_deferred)
-            {
+        while !is_drained && total_count < MAX_BATCH_COUNT * BATCH_PACKET_COUNT {
+            let datagram_count = self.received.receive_packets(&self.resources.player_socket)?;
+            self.deferral_flags.clear();
+            for (source, packet) in self.received.get_player_packets() {
+                let is_deferred = self.deferral_flags.push_mut(false);
                 self.player_traffic.received_packets += 1;
                 self.player_traffic.received_bytes += packet.len() as u64;
                 let Some((match_id, PacketClass::Session)) = classify_packet(packet) else {
@@ -432,7 +436,8 @@ impl Shard {
                     });
                 }
             }
-            let packets = self.received.get_packets().zip(is_deferred);
+            let packets =
+                self.received.get_player_packets().zip(self.deferral_flags.iter().copied());
             for ((source, packet), _) in packets.filter(|(_, is_deferred)| !is_deferred) {
                 match classify_packet(packet) {
                     Some((match_id, PacketClass::Session)) => {
@@ -459,11 +464,8 @@ impl Shard {
                     None => {}
                 }
             }
-            total_count += packet_count;
-            is_drained = packet_count < BATCH_PACKET_COUNT;
-            if is_drained {
-                break;
-            }
+            total_count += datagram_count.max(self.deferral_flags.len());
+            is_drained = datagram_count < BATCH_PACKET_COUNT;
         }
 
         let was_polling = self.player_poll.get_deadline().is_some();
@@ -487,7 +489,7 @@ impl Shard {
             };
             self.host.metrics.add_traffic(class, &traffic);
         };
-        report(TrafficClass::Player, &mut self.player_traffic, &mut self.outbox.players);
+        report(TrafficClass::Player, &mut self.player_traffic, &mut self.outbox.players.sink);
         report(TrafficClass::Replication, &mut self.peer_traffic, &mut self.outbox.peers.sink);
     }
 }

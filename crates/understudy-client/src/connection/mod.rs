@@ -2,6 +2,7 @@
 
 mod discovery;
 mod receive;
+mod relay;
 mod transmit;
 mod types;
 
@@ -20,8 +21,9 @@ use understudy_protocol::time::HostTime;
 use understudy_protocol::token::ConnectToken;
 
 use self::discovery::Discovery;
+use self::relay::RelayState;
 pub use self::types::{
-    ConnectError, ConnectOptions, DisconnectReason, Event, SendError, Statistics,
+    ConnectError, ConnectOptions, DisconnectReason, Event, SendError, Statistics, TimingSample,
 };
 
 /// How long a closing connection waits for the acknowledgement of its inputs. It outlasts a takeover.
@@ -54,6 +56,8 @@ pub struct Connection {
     /// The latest time that the caller has passed.
     now: HostTime,
     discovery: Discovery,
+    /// Present after [`Self::enable_relay_mode`].
+    relay: Option<RelayState>,
 
     is_connected: bool,
     has_reported_connection: bool,
@@ -108,6 +112,7 @@ impl Connection {
             silence_timeout: options.silence_timeout,
             now,
             discovery: Discovery::new(now, &token.agents, options.route),
+            relay: None,
             token,
             is_connected: false,
             has_reported_connection: false,

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use understudy_protocol::player::locate::decode_locate_reply;
 use understudy_protocol::player::message::{Challenge, Close, decode_server_data};
 use understudy_protocol::player::packet::{PacketHeader, PacketType};
-use understudy_protocol::player::{CloseReason, LocateAnswer};
+use understudy_protocol::player::{CloseReason, LocateAnswer, Route};
 use understudy_protocol::time::HostTime;
 
-use super::{Connection, DisconnectReason};
+use super::relay::RelayState;
+use super::{Connection, DisconnectReason, TimingSample};
 
 impl Connection {
     /// Handles a UDP payload from `source`, and decrypts it in place.
@@ -30,18 +31,21 @@ impl Connection {
         }
     }
 
+    /// Uses `route` if it is later than the known one, and contacts its primary at once. It must be
+    /// from an agent, such as the route of another connection to the same match.
+    pub fn offer_route(&mut self, now: HostTime, route: Route) {
+        let is_newer = self.discovery.route.is_none_or(|known| known.epoch < route.epoch);
+        if is_newer && route.epoch >= self.epoch {
+            if self.discovery.primary != Some(route.primary) {
+                self.discovery.retry_now(now);
+            }
+            self.discovery.set_route(now, route);
+        }
+    }
+
     fn handle_locate_answer(&mut self, answer: LocateAnswer) {
         let reason = match answer {
-            LocateAnswer::Route(route) => {
-                let is_newer = self.discovery.route.is_none_or(|known| known.epoch < route.epoch);
-                if is_newer && route.epoch >= self.epoch {
-                    if self.discovery.primary != Some(route.primary) {
-                        self.discovery.retry_now(self.now);
-                    }
-                    self.discovery.set_route(self.now, route);
-                }
-                return;
-            }
+            LocateAnswer::Route(route) => return self.offer_route(self.now, route),
             LocateAnswer::ArbiterUnavailable => {
                 self.join_deadline = self
                     .join_deadline
@@ -74,14 +78,14 @@ impl Connection {
         let is_newest = header.packet_number > self.highest_received_number;
         self.highest_received_number = self.highest_received_number.max(header.packet_number);
         match header.packet_type {
-            PacketType::ServerData => self.handle_data(body, is_newest),
+            PacketType::ServerData => self.handle_data(source, body, is_newest),
             PacketType::Challenge if is_newest => self.handle_challenge(body),
             PacketType::Close if is_newest => self.handle_close(body),
             _ => {}
         }
     }
 
-    fn handle_data(&mut self, body: &[u8], is_newest: bool) {
+    fn handle_data(&mut self, source: SocketAddr, body: &[u8], is_newest: bool) {
         let Some((announcement, data)) = decode_server_data(body) else { return };
         let previous_offset = self.updates.get_received_offset();
         if is_newest || data.offset + data.bytes.len() as u64 > previous_offset {
@@ -96,7 +100,19 @@ impl Connection {
         }
         self.discovery.reset_silence(self.now);
         let stream_length = self.input_buffer.get_end_offset();
-        self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);
+        let round_trip_time =
+            self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);
+        if let Some(relay) = &mut self.relay {
+            let input_deadline = data.flags.input_deadline;
+            *relay = RelayState {
+                bundle_destination: data.flags.accepts_bundles.then_some(source),
+                timing_sample: Some(TimingSample {
+                    epoch: self.epoch,
+                    input_deadline,
+                    round_trip_time,
+                }),
+            };
+        }
         self.acknowledge_inputs(self.inputs.get_consumed_offset());
         if let Some(announcement) = announcement {
             self.announcement_version = announcement.version;

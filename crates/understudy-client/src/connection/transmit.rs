@@ -117,16 +117,20 @@ impl Connection {
         builder
     }
 
+    fn create_flags(&self) -> DataFlags {
+        DataFlags { accepts_bundles: self.relay.is_some(), ..DataFlags::default() }
+    }
+
     fn build_data_packet(&mut self, is_leaving: bool, buffer: &mut PacketBuffer) -> usize {
         let mut builder = self.start_data_packet(buffer);
         self.updates.write_acknowledgement(&mut builder, self.highest_received_number);
+        let mut flags = DataFlags { is_leaving, ..self.create_flags() };
         let transmission = self.inputs.take_transmission(
             self.now,
             self.last_packet_number,
             self.get_sendable_length(),
-            builder.get_stream_capacity(BASE_PACKET_BYTES, self.inputs.get_next_offset()),
+            builder.get_stream_capacity(flags, BASE_PACKET_BYTES, self.inputs.get_next_offset()),
         );
-        let mut flags = DataFlags { is_ping: false, is_leaving };
         match transmission {
             Some(transmission) => {
                 flags.is_ping = transmission.is_retransmission;
@@ -153,7 +157,7 @@ impl Connection {
             Request::Probe | Request::Ping => {
                 let mut builder = self.start_data_packet(buffer);
                 self.updates.write_position(&mut builder, self.highest_received_number);
-                let flags = DataFlags { is_ping: request == Request::Ping, is_leaving: false };
+                let flags = DataFlags { is_ping: request == Request::Ping, ..self.create_flags() };
                 builder.write_stream_data(flags, 0, &[]);
                 return builder.seal_packet(&self.key);
             }

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::player::message::InputDeadline;
 use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, Route};
 use understudy_protocol::program::Port;
 
@@ -103,6 +105,17 @@ pub enum Event<'a> {
     UpdateEnd,
     /// The last event. It follows every update that has arrived.
     Disconnected(DisconnectReason),
+}
+
+/// What a data packet of a primary tells a relay about the time at which inputs must leave.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TimingSample {
+    /// The epoch of the primary, whose clock `input_deadline` uses.
+    pub epoch: Epoch,
+    /// Absent if the program may read an input at any time.
+    pub input_deadline: Option<InputDeadline>,
+    /// The time since the latest input that the packet acknowledges was sent. It is at least a round trip.
+    pub round_trip_time: Option<Duration>,
 }
 
 /// Counters of a connection.

@@ -114,6 +114,11 @@ impl Replica {
         if lease.authorize_send(context.now).is_none() {
             return self.sessions.needs_lease() || self.unfinished_report.is_some();
         }
+        let timer = self.execution.metadata.status.next_timer.filter(|_| self.execution.is_idle());
+        let tick_at = timer.map(|timer| self.clock.get_due_time(timer));
+        let input_deadline =
+            tick_at.filter(|&tick_at| self.can_defer_packets(context.now, tick_at));
+        self.sessions.set_input_deadline(input_deadline);
         self.sessions.transmit_packets(context.now, &lease, context.environment);
         self.finish_report(context);
         false

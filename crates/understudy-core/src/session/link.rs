@@ -106,6 +106,8 @@ pub(super) struct Link {
     /// this host that it uses.
     pub(super) address: Option<UdpPath>,
     pub(super) packet_size: PacketSizeLimit,
+    /// Whether the client is a relay, which accepts bundles and input deadlines.
+    pub(super) is_relayed: bool,
     pub(super) next_challenge_at: HostTime,
     pub(super) replay_window: ReplayWindow,
     /// The time up to which the player has used its rate.
@@ -151,6 +153,7 @@ impl Link {
             transport,
             address: None,
             packet_size: PacketSizeLimit::new(now),
+            is_relayed: false,
             next_challenge_at: now,
             replay_window: ReplayWindow::default(),
             rate_used_until: now,
@@ -185,6 +188,7 @@ impl Link {
         let consumed_offset = self.updates.get_consumed_offset().min(received_offset);
         *self = Self {
             address: self.address,
+            is_relayed: self.is_relayed,
             replay_window: std::mem::take(&mut self.replay_window),
             updates: StreamSender::new(received_offset, consumed_offset),
             logged_updates: state.get_acknowledged_prefix(),

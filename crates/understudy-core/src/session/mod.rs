@@ -106,6 +106,7 @@ pub struct PlayerSessions {
     primary: Option<PrimaryState>,
     route: Option<Route>,
     announcement_version: u64,
+    input_deadline: Option<HostTime>,
     /// Shared by all sessions and never reset, so that no nonce repeats.
     last_packet_number: u64,
     /// The latest time that the caller has passed.
@@ -131,6 +132,7 @@ impl PlayerSessions {
             primary: None,
             route: None,
             announcement_version: 0,
+            input_deadline: None,
             last_packet_number: 0,
             now: HostTime(0),
             links: PlayerTable::default(),

@@ -140,6 +140,9 @@ impl PlayerSessions {
             PacketType::ClientData => Some(decode_client_data(body)?),
             _ => None,
         };
+        if let Some((_, data)) = content.filter(|_| is_newest) {
+            link.is_relayed = data.flags.accepts_bundles;
+        }
 
         // A new port needs no proof: a NAT may change it, and traffic still reaches the same host.
         if is_newest && link.address != Some(source) {

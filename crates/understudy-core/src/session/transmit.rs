@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::MAX_PACKET_BYTES;
-use understudy_protocol::player::message::{Announcement, DataFlags};
+use understudy_protocol::player::message::{Announcement, DataFlags, InputDeadline};
 use understudy_protocol::player::packet::{
     PacketBuffer, PacketBuilder, PacketHeader, PacketType, SessionKey,
 };
@@ -23,6 +23,7 @@ struct Transmitter<'a> {
     epoch: Epoch,
     last_packet_number: &'a mut u64,
     announcement: Announcement,
+    input_deadline: Option<InputDeadline>,
     buffer: PacketBuffer,
 }
 
@@ -60,6 +61,11 @@ impl Transmitter<'_> {
         &self.buffer[..length]
     }
 
+    fn create_flags(&self, link: &Link, is_ping: bool) -> DataFlags {
+        let input_deadline = self.input_deadline.filter(|_| link.is_relayed);
+        DataFlags { is_ping, is_leaving: false, accepts_bundles: link.is_relayed, input_deadline }
+    }
+
     /// Writes a data packet up to its flags, and returns it with its number.
     fn start_data_packet(&mut self, link: &mut Link) -> (PacketBuilder<'_>, u64) {
         let now = self.now;
@@ -82,12 +88,13 @@ impl Transmitter<'_> {
         if link.updates.has_lost_bytes() {
             link.packet_size.handle_loss(now);
         }
+        let mut flags = self.create_flags(link, link.needs_answer());
         let (mut builder, packet_number) = self.start_data_packet(link);
         let capacity = builder.get_stream_capacity(
+            flags,
             link.packet_size.get_max_packet_bytes(),
             link.updates.get_next_offset(),
         );
-        let mut flags = DataFlags { is_ping: link.needs_answer(), is_leaving: false };
         match link.updates.take_transmission(
             now,
             packet_number,
@@ -115,10 +122,11 @@ impl Transmitter<'_> {
         updates: &StreamBuffer,
         sent_range: Range<u64>,
     ) -> &[u8] {
+        let flags = self.create_flags(link, true);
         let (mut builder, packet_number) = self.start_data_packet(link);
         let Range { start, end } = sent_range;
-        let end = end.min(start + builder.get_stream_capacity(MAX_PACKET_BYTES, start) as u64);
-        let flags = DataFlags { is_ping: true, is_leaving: false };
+        let end =
+            end.min(start + builder.get_stream_capacity(flags, MAX_PACKET_BYTES, start) as u64);
         builder.write_stream_data(flags, start, updates.get_bytes(start..end));
         let length = builder.seal_packet(&link.key);
         link.packet_size.record_probe(self.now, packet_number, length);
@@ -130,6 +138,11 @@ impl PlayerSessions {
     /// Returns whether [`Self::transmit_packets`] has something to send.
     pub fn needs_lease(&self) -> bool {
         !self.schedule.ready_players.is_empty() || self.admission.has_replies()
+    }
+
+    /// Sets the time before which the program reads no input, which later packets tell relays.
+    pub fn set_input_deadline(&mut self, deadline: Option<HostTime>) {
+        self.input_deadline = deadline;
     }
 
     /// Sends all that is ready, if `lease` is valid at `now` for the epoch of this primary.
@@ -150,6 +163,7 @@ impl PlayerSessions {
             epoch,
             last_packet_number: &mut self.last_packet_number,
             announcement: Announcement { version: self.announcement_version, route },
+            input_deadline: self.input_deadline.map(|deadline| InputDeadline::new(now, deadline)),
             buffer: [0; MAX_PACKET_BYTES],
         };
         let is_broadcast = self.schedule.is_broadcast_ready();
@@ -160,16 +174,19 @@ impl PlayerSessions {
                 Some((destination, state)) => {
                     let start_offset = link.updates.get_next_offset();
                     let has_loss = link.updates.has_lost_bytes();
+                    let is_relayed = link.is_relayed;
+                    let mut send_packet = |packet: &[u8]| match is_relayed {
+                        true => sink.send_to_relay(destination, packet),
+                        false => sink.send_on_path(destination, packet),
+                    };
                     let mut packet_count = 0;
                     while link.has_packet(now) {
-                        let packet = transmitter.build_data_packet(link, &state.updates);
-                        sink.send_on_path(destination, packet);
+                        send_packet(transmitter.build_data_packet(link, &state.updates));
                         packet_count += 1;
                     }
                     if packet_count > 1 && !has_loss && link.packet_size.is_probe_due(now) {
                         let sent_range = start_offset..link.updates.get_next_offset();
-                        let packet = transmitter.build_size_probe(link, &state.updates, sent_range);
-                        sink.send_on_path(destination, packet);
+                        send_packet(transmitter.build_size_probe(link, &state.updates, sent_range));
                     }
                 }
                 None => link.inputs.cancel_acknowledgement(),

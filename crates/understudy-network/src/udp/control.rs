@@ -1,7 +1,7 @@
-//! The control messages of cmsg(3) that carry the local address and the GSO segment size of a packet.
+//! The control messages of cmsg(3) that carry the local address and the segment size of a packet.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 
 use socket2::Socket;
 
@@ -17,8 +17,12 @@ const ALIGNMENT_BYTES: usize = size_of::<usize>();
 /// The offset of `ipi_spec_dst` in `in_pktinfo`. Unlike `ipi_addr`, it is never a broadcast address.
 const IPV4_LOCAL_IP_OFFSET: usize = std::mem::offset_of!(libc::in_pktinfo, ipi_spec_dst);
 
-/// Room for the most that one packet has: an `in6_pktinfo` and an `in_pktinfo`, with their headers.
-pub(super) const CONTROL_BUFFER_BYTES: usize = 72;
+/// Room for the most that one packet has: an `in6_pktinfo`, an `in_pktinfo` and a segment size, with
+/// their headers.
+pub(super) const CONTROL_BUFFER_BYTES: usize = 96;
+
+/// The longest message that a socket receives after [`request_coalescing`].
+pub const MAX_COALESCED_BYTES: usize = 1 << 16;
 
 /// Makes the kernel report the local address of each received packet.
 pub(super) fn request_local_ips(socket: &Socket, is_ipv6: bool) -> io::Result<()> {
@@ -33,13 +37,33 @@ pub(super) fn request_local_ips(socket: &Socket, is_ipv6: bool) -> io::Result<()
     }
 }
 
+/// Lets the kernel deliver consecutive datagrams of one source and length as one message, which saves
+/// nine tenths of their cost. The `UDP_GRO` option of udp(7) describes it.
+///
+/// `socket` must then be read by a [`super::ReceiveBatch`] with buffers of [`MAX_COALESCED_BYTES`]. It
+/// must not be steered, because a message can hold the packets of several matches.
+pub fn request_coalescing(socket: &UdpSocket) -> io::Result<()> {
+    let is_enabled: libc::c_int = 1;
+    // SAFETY: the value of the option is an integer.
+    unsafe { set_socket_option(socket, libc::SOL_UDP, libc::UDP_GRO, &is_enabled) }
+}
+
+/// Returns the level, the type and the data of each message in `control`.
+fn iterate_messages(mut control: &[u8]) -> impl Iterator<Item = (libc::c_int, libc::c_int, &[u8])> {
+    std::iter::from_fn(move || {
+        let message = control.get(..usize::from_ne_bytes(*control.first_chunk()?))?;
+        let data = message.get(HEADER_BYTES..)?;
+        control =
+            control.get(message.len().next_multiple_of(ALIGNMENT_BYTES)..).unwrap_or_default();
+        let read_integer = |offset| libc::c_int::from_ne_bytes(read_array(message, offset));
+        Some((read_integer(LEVEL_OFFSET), read_integer(TYPE_OFFSET), data))
+    })
+}
+
 /// Returns the address from which to answer a packet that was received with the messages `control`.
-pub(super) fn decode_local_ip(mut control: &[u8]) -> Option<IpAddr> {
-    loop {
-        let length = usize::from_ne_bytes(*control.first_chunk()?);
-        let data = control.get(HEADER_BYTES..length)?;
-        let read_integer = |offset| libc::c_int::from_ne_bytes(read_array(control, offset));
-        match (read_integer(LEVEL_OFFSET), read_integer(TYPE_OFFSET)) {
+pub(super) fn decode_local_ip(control: &[u8]) -> Option<IpAddr> {
+    for (level, message_type, data) in iterate_messages(control) {
+        match (level, message_type) {
             (libc::SOL_IP, libc::IP_PKTINFO) => {
                 return Some(
                     Ipv4Addr::from(*data.get(IPV4_LOCAL_IP_OFFSET..)?.first_chunk()?).into(),
@@ -53,8 +77,16 @@ pub(super) fn decode_local_ip(mut control: &[u8]) -> Option<IpAddr> {
             }
             _ => {}
         }
-        control = control.get(length.next_multiple_of(ALIGNMENT_BYTES)..)?;
     }
+    None
+}
+
+/// Returns the length of each datagram but the last, if `control` belongs to a coalesced message.
+pub(super) fn decode_segment_size(control: &[u8]) -> Option<usize> {
+    let (.., data) = iterate_messages(control).find(|&(level, message_type, _)| {
+        (level, message_type) == (libc::SOL_UDP, libc::UDP_GRO)
+    })?;
+    libc::c_int::from_ne_bytes(*data.first_chunk()?).try_into().ok()
 }
 
 /// The control messages of an outgoing packet.

@@ -4,10 +4,19 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::{AsFd, AsRawFd};
 use std::{array, io, ptr};
 
+use understudy_protocol::player::bundle::split_datagram;
 use understudy_protocol::sink::UdpPath;
 
-use super::control::{CONTROL_BUFFER_BYTES, decode_local_ip};
+use super::control::{CONTROL_BUFFER_BYTES, decode_local_ip, decode_segment_size};
 use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header, read_array};
+
+/// The content of one buffer: a datagram, or coalesced ones of which all but the last have `segment_bytes`.
+#[derive(Clone, Copy)]
+struct Message {
+    path: UdpPath,
+    length: usize,
+    segment_bytes: usize,
+}
 
 /// Reusable buffers for `recvmmsg`.
 pub struct ReceiveBatch {
@@ -15,8 +24,8 @@ pub struct ReceiveBatch {
     buffers: Box<[u8]>,
     max_packet_bytes: usize,
     controls: Box<[[u8; CONTROL_BUFFER_BYTES]; BATCH_PACKET_COUNT]>,
-    /// The path and length of the packet in each used buffer; `None` if it was too long.
-    packets: Vec<Option<(UdpPath, usize)>>,
+    /// The content of each used buffer; `None` if it was too long.
+    messages: Vec<Option<Message>>,
 }
 
 impl Default for ReceiveBatch {
@@ -37,14 +46,15 @@ impl ReceiveBatch {
             buffers: vec![0; max_packet_bytes * BATCH_PACKET_COUNT].into(),
             max_packet_bytes,
             controls: Box::new([[0; _]; _]),
-            packets: Vec::with_capacity(BATCH_PACKET_COUNT),
+            messages: Vec::with_capacity(BATCH_PACKET_COUNT),
         }
     }
 
     /// Replaces the content with the packets queued on `socket`, without blocking, and returns
-    /// their number. A number below [`BATCH_PACKET_COUNT`] means that the queue is now empty.
+    /// their number, in which coalesced packets count as one. A number below [`BATCH_PACKET_COUNT`]
+    /// means that the queue is now empty.
     pub fn receive_packets(&mut self, socket: &impl AsFd) -> io::Result<usize> {
-        self.packets.clear();
+        self.messages.clear();
         let mut sources = [[0; size_of::<libc::sockaddr_in6>()]; BATCH_PACKET_COUNT];
         let mut vectors: [libc::iovec; BATCH_PACKET_COUNT] = {
             let mut buffers = self.buffers.chunks_exact_mut(self.max_packet_bytes);
@@ -81,12 +91,15 @@ impl ReceiveBatch {
             return if error.kind() == io::ErrorKind::WouldBlock { Ok(0) } else { Err(error) };
         };
         let metadata = sources.iter().zip(self.controls.iter());
-        self.packets.extend(headers[..packet_count].iter().zip(metadata).map(
+        self.messages.extend(headers[..packet_count].iter().zip(metadata).map(
             |(header, (source, control))| {
-                let local_ip = decode_local_ip(&control[..header.msg_hdr.msg_controllen]);
+                let control = &control[..header.msg_hdr.msg_controllen];
+                let local_ip = decode_local_ip(control);
                 let path = UdpPath { remote_address: decode_address(source), local_ip };
                 let is_complete = header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0;
-                is_complete.then_some((path, header.msg_len as usize))
+                let length = header.msg_len as usize;
+                let segment_bytes = decode_segment_size(control).unwrap_or(length).max(1);
+                is_complete.then_some(Message { path, length, segment_bytes })
             },
         ));
         Ok(packet_count)
@@ -95,9 +108,21 @@ impl ReceiveBatch {
     /// Returns the path and payload of each received packet, in order, except those longer than
     /// the buffers. An IPv4 source is an IPv4 address on an IPv6 socket too.
     pub fn get_packets(&mut self) -> impl Iterator<Item = (UdpPath, &mut [u8])> {
-        self.packets.iter().zip(self.buffers.chunks_exact_mut(self.max_packet_bytes)).filter_map(
-            |(packet, buffer)| packet.map(|(source, length)| (source, &mut buffer[..length])),
+        let buffers = self.buffers.chunks_exact_mut(self.max_packet_bytes);
+        let messages = self.messages.iter().zip(buffers);
+        messages.filter_map(|(message, buffer)| Some(((*message)?, buffer))).flat_map(
+            |(Message { path, length, segment_bytes }, buffer)| {
+                let empty_packet = (length == 0).then(Default::default);
+                let packets = buffer[..length].chunks_mut(segment_bytes).chain(empty_packet);
+                packets.map(move |packet| (path, packet))
+            },
         )
+    }
+
+    /// Like [`Self::get_packets`] for the player protocol, with the packets of each bundle in its place.
+    pub fn get_player_packets(&mut self) -> impl Iterator<Item = (UdpPath, &mut [u8])> {
+        self.get_packets()
+            .flat_map(|(path, datagram)| split_datagram(datagram).map(move |packet| (path, packet)))
     }
 }
 

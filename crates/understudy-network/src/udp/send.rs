@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use socket2::{MsgHdr, SockAddr, Socket};
 use understudy_protocol::player::MATCH_ID_OFFSET;
-use understudy_protocol::sink::{PacketSink, UdpPath};
+use understudy_protocol::sink::{BASE_PACKET_BYTES, PacketSink, UdpPath};
 
 use super::control::ControlMessages;
 use super::{BATCH_PACKET_COUNT, MAX_PACKET_BYTES, create_message_header};
@@ -53,6 +53,8 @@ pub struct SendBatch {
     messages: Vec<Message>,
     packet_count: usize,
     counters: SendCounters,
+    /// Whether a receiver may select its socket by the first `STEERING_PREFIX_BYTES`.
+    is_steered: bool,
 }
 
 impl From<UdpSocket> for SendBatch {
@@ -63,6 +65,7 @@ impl From<UdpSocket> for SendBatch {
             messages: Vec::with_capacity(BATCH_PACKET_COUNT),
             packet_count: 0,
             counters: SendCounters::default(),
+            is_steered: true,
         }
     }
 }
@@ -71,6 +74,12 @@ impl SendBatch {
     /// Creates a batch that sends through a duplicate of the descriptor of `socket`.
     pub fn new(socket: &impl AsFd) -> io::Result<Self> {
         Ok(UdpSocket::from(socket.as_fd().try_clone_to_owned()?).into())
+    }
+
+    /// Like [`Self::new`], for packets to clients. They are not steered, so the packets of all sessions of
+    /// one client can share a GSO message.
+    pub fn for_clients(socket: &impl AsFd) -> io::Result<Self> {
+        Ok(Self { is_steered: false, ..Self::new(socket)? })
     }
 
     /// Returns the totals since the previous call.
@@ -169,15 +178,26 @@ impl Message {
     }
 
     /// Returns whether `packet` can be the next GSO segment of this message.
-    fn accepts_segment(&self, payloads: &[u8], path: UdpPath, packet: &[u8]) -> bool {
+    fn accepts_segment(
+        &self,
+        payloads: &[u8],
+        path: UdpPath,
+        packet: &[u8],
+        is_steered: bool,
+    ) -> bool {
         let segment_bytes = self.segment_bytes;
         let payload = &payloads[self.payload_range.clone()];
+        // A virtual router drops the whole message if its first segment exceeds the MTU, so a size
+        // probe must not take the packet of another session with it.
+        let can_mix_sessions =
+            !is_steered && (segment_bytes <= BASE_PACKET_BYTES || packet.len() == segment_bytes);
         path == self.path
             && segment_bytes <= MAX_PACKET_BYTES
             && (STEERING_PREFIX_BYTES..=segment_bytes).contains(&packet.len())
             && payload.len() == self.packet_count * segment_bytes
             && payload.len() + packet.len() <= MAX_MESSAGE_BYTES
-            && payload[..STEERING_PREFIX_BYTES] == packet[..STEERING_PREFIX_BYTES]
+            && (can_mix_sessions
+                || payload[..STEERING_PREFIX_BYTES] == packet[..STEERING_PREFIX_BYTES])
     }
 }
 
@@ -196,7 +216,9 @@ impl PacketSink for SendBatch {
         }
         let payload_range = self.payloads.len()..self.payloads.len() + packet.len();
         match self.messages.last_mut() {
-            Some(message) if message.accepts_segment(&self.payloads, path, packet) => {
+            Some(message)
+                if message.accepts_segment(&self.payloads, path, packet, self.is_steered) =>
+            {
                 if message.packet_count == 1 {
                     message.control.push_segment_size(message.segment_bytes as u16);
                 }

@@ -9,6 +9,7 @@ use super::packet::{PacketBuilder, TAG_BYTES};
 use super::wire::{Reader, Writer, get_varint_length};
 use super::{CloseReason, Route};
 use crate::program::{Port, Transport};
+use crate::time::HostTime;
 
 /// The length of a join packet. The padding makes it longer than every reply to it.
 pub const JOIN_PACKET_BYTES: usize = 256;
@@ -18,6 +19,8 @@ pub const MAX_ACKNOWLEDGED_RANGES: usize = 32;
 
 const PING_FLAG: u8 = 1;
 const LEAVE_FLAG: u8 = 2;
+const BUNDLE_FLAG: u8 = 4;
+const INPUT_DEADLINE_FLAG: u8 = 8;
 
 /// What the receiver of a stream has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -60,6 +63,27 @@ impl<'a> Acknowledgement<'a> {
     }
 }
 
+/// The time before which a primary needs no input, so that a relay can send inputs in batches.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct InputDeadline {
+    /// The clock of the primary when it built the packet. It wraps around.
+    pub sent_at_microseconds: u32,
+    /// The time from then until the program reads its inputs.
+    pub remaining_microseconds: u16,
+}
+
+impl InputDeadline {
+    const ENCODED_BYTES: usize = 6;
+
+    /// Describes `deadline` as of `now`. A deadline more than 65 ms ahead is brought forward.
+    pub fn new(now: HostTime, deadline: HostTime) -> Self {
+        Self {
+            sent_at_microseconds: (now.0 / 1_000) as u32,
+            remaining_microseconds: (deadline - now).as_micros().try_into().unwrap_or(u16::MAX),
+        }
+    }
+}
+
 /// The flags of a data packet.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct DataFlags {
@@ -67,6 +91,46 @@ pub struct DataFlags {
     pub is_ping: bool,
     /// The client asks to end the session.
     pub is_leaving: bool,
+    /// The sender accepts [bundles](super::bundle). A client that sets it is a relay, and accepts an
+    /// `input_deadline` too.
+    pub accepts_bundles: bool,
+    /// Present only in a packet for a relay.
+    pub input_deadline: Option<InputDeadline>,
+}
+
+impl DataFlags {
+    fn read_fields(reader: &mut Reader<'_>) -> Option<Self> {
+        let bits = reader.read_byte()?;
+        Some(Self {
+            is_ping: bits & PING_FLAG != 0,
+            is_leaving: bits & LEAVE_FLAG != 0,
+            accepts_bundles: bits & BUNDLE_FLAG != 0,
+            input_deadline: match bits & INPUT_DEADLINE_FLAG {
+                0 => None,
+                _ => Some(InputDeadline {
+                    sent_at_microseconds: u32::from_be_bytes(reader.read_array()?),
+                    remaining_microseconds: u16::from_be_bytes(reader.read_array()?),
+                }),
+            },
+        })
+    }
+
+    fn write_fields(self, writer: &mut Writer<'_>) {
+        writer.write_byte(
+            u8::from(self.is_ping) * PING_FLAG
+                + u8::from(self.is_leaving) * LEAVE_FLAG
+                + u8::from(self.accepts_bundles) * BUNDLE_FLAG
+                + u8::from(self.input_deadline.is_some()) * INPUT_DEADLINE_FLAG,
+        );
+        if let Some(deadline) = self.input_deadline {
+            writer.write_bytes(&deadline.sent_at_microseconds.to_be_bytes());
+            writer.write_bytes(&deadline.remaining_microseconds.to_be_bytes());
+        }
+    }
+
+    fn get_encoded_length(self) -> usize {
+        1 + self.input_deadline.map_or(0, |_| InputDeadline::ENCODED_BYTES)
+    }
 }
 
 /// The part of a data packet that both directions share.
@@ -85,9 +149,7 @@ pub struct StreamData<'a> {
 impl<'a> StreamData<'a> {
     fn read_fields(mut reader: Reader<'a>) -> Option<Self> {
         let acknowledgement = Acknowledgement::read_fields(&mut reader)?;
-        let flags = reader.read_byte()?;
-        let flags =
-            DataFlags { is_ping: flags & PING_FLAG != 0, is_leaving: flags & LEAVE_FLAG != 0 };
+        let flags = DataFlags::read_fields(&mut reader)?;
         let offset = if reader.get_remainder().is_empty() { 0 } else { reader.read_varint()? };
         Some(Self { acknowledgement, flags, offset, bytes: reader.get_remainder() })
     }
@@ -253,17 +315,21 @@ impl PacketBuilder<'_> {
         }
     }
 
-    /// Returns the number of stream bytes that [`Self::write_stream_data`] can take at an offset of
-    /// at most `max_offset`, in a packet of `max_packet_bytes`.
-    pub fn get_stream_capacity(&self, max_packet_bytes: usize, max_offset: u64) -> usize {
-        let flags_and_offset_bytes = 1 + get_varint_length(max_offset);
+    /// Returns the number of stream bytes that [`Self::write_stream_data`] can take with `flags` at an
+    /// offset of at most `max_offset`, in a packet of `max_packet_bytes`.
+    pub fn get_stream_capacity(
+        &self,
+        flags: DataFlags,
+        max_packet_bytes: usize,
+        max_offset: u64,
+    ) -> usize {
+        let flags_and_offset_bytes = flags.get_encoded_length() + get_varint_length(max_offset);
         max_packet_bytes - TAG_BYTES - flags_and_offset_bytes - self.writer.get_length()
     }
 
     /// Ends the body of a data packet with `flags` and with `bytes`, which may be empty.
     pub fn write_stream_data(&mut self, flags: DataFlags, offset: u64, bytes: &[u8]) {
-        let flags = u8::from(flags.is_ping) * PING_FLAG + u8::from(flags.is_leaving) * LEAVE_FLAG;
-        self.writer.write_byte(flags);
+        flags.write_fields(&mut self.writer);
         if !bytes.is_empty() {
             self.writer.write_varint(offset);
             self.writer.write_bytes(bytes);

@@ -2,8 +2,10 @@
 //!
 //! Each direction of a session is a reliable byte stream of frames ([`stream`]). Encrypted packets
 //! ([`packet`]) carry ranges of the streams and acknowledgements ([`message`]). Any agent answers
-//! the question where a match runs ([`locate`]).
+//! the question where a match runs ([`locate`]). The packets of many sessions can share a datagram
+//! ([`bundle`]).
 
+pub mod bundle;
 pub mod locate;
 pub mod message;
 pub mod packet;

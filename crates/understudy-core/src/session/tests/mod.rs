@@ -8,5 +8,6 @@ mod gateway;
 mod lifecycle;
 mod network;
 mod path_mtu;
+mod relay;
 mod security;
 mod world;

@@ -88,6 +88,11 @@ impl Player {
         self.needs_poll = true;
     }
 
+    pub fn offer_route(&mut self, now: HostTime, route: Route) {
+        self.connection.offer_route(now, route);
+        self.needs_poll = true;
+    }
+
     pub fn are_inputs_acknowledged(&self) -> bool {
         self.connection.get_acknowledged_input_count() == self.sent_inputs.len() as u64
     }

@@ -176,13 +176,13 @@ impl StreamSender {
     }
 
     /// Applies the newest acknowledgement of a stream that has `stream_length` bytes. It may cover
-    /// bytes that an earlier primary sent.
+    /// bytes that an earlier primary sent. Returns the round-trip time that it has measured.
     pub fn handle_acknowledgement(
         &mut self,
         now: HostTime,
         acknowledgement: &Acknowledgement<'_>,
         stream_length: u64,
-    ) {
+    ) -> Option<Duration> {
         self.received_offset =
             self.received_offset.max(acknowledgement.received_offset.min(stream_length));
         self.consumed_offset =
@@ -231,6 +231,7 @@ impl StreamSender {
                 self.grow_window(delivered_bytes);
             }
         }
+        sample
     }
 
     fn remove_segment(&mut self, index: usize) {

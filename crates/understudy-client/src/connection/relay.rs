@@ -1,0 +1,45 @@
+//! What a connection does for a relay: a program that has many sessions on one socket.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::{Connection, TimingSample};
+
+/// A host gets plain packets again after this silence, since it may have restarted with a release
+/// that drops bundles.
+const MAX_BUNDLE_SILENCE: Duration = Duration::from_millis(500);
+
+const PREFETCHED_INPUT_BYTES: usize = 128;
+
+/// What the latest data packet has said.
+#[derive(Debug, Default)]
+pub(super) struct RelayState {
+    pub(super) bundle_destination: Option<SocketAddr>,
+    pub(super) timing_sample: Option<TimingSample>,
+}
+
+impl Connection {
+    /// Asks agents for bundles and input deadlines. The caller must then pass each datagram through
+    /// [`understudy_protocol::player::bundle::split_datagram`].
+    pub fn enable_relay_mode(&mut self) {
+        self.relay.get_or_insert_default();
+    }
+
+    /// Returns whether a packet for `destination` may be sent in a bundle.
+    pub fn accepts_bundles(&self, destination: SocketAddr) -> bool {
+        self.relay.as_ref().is_some_and(|relay| relay.bundle_destination == Some(destination))
+            && self.discovery.get_silence(self.now) < MAX_BUNDLE_SILENCE
+    }
+
+    /// Starts to load the stream buffers, so that the cache misses of many connections overlap.
+    pub fn prefetch_buffers(&self) {
+        self.updates.prefetch_frames();
+        self.inputs.prefetch_segments();
+        self.input_buffer.prefetch_head(PREFETCHED_INPUT_BYTES);
+    }
+
+    /// Returns the timing of the latest data packet, once. Only a connection in relay mode has one.
+    pub fn take_timing_sample(&mut self) -> Option<TimingSample> {
+        self.relay.as_mut()?.timing_sample.take()
+    }
+}
