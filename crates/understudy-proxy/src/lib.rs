@@ -2,10 +2,12 @@
 //!
 //! The proxy belongs on the player's side: its own traffic with local clients is not protected.
 
+mod input_schedule;
 mod listener;
 mod session;
 mod table;
 mod tcp;
+mod timers;
 mod worker;
 
 use std::io;

@@ -1,13 +1,15 @@
 //! The sockets on which local clients reach the proxy.
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::LazyLock;
 
-use socket2::{Domain, Socket, Type};
+use foldhash::HashMap;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, SockRef, Socket, Type};
 use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
 use understudy_network::udp::{SendBatch, bind_socket};
 use understudy_protocol::ids::MatchId;
@@ -17,6 +19,7 @@ use understudy_protocol::time::HostTime;
 use understudy_protocol::token::generate_random_bytes;
 
 use crate::Forwarding;
+use crate::input_schedule::InputSchedule;
 
 fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -47,10 +50,38 @@ pub(crate) struct UdpListener {
     /// The key of the session of each source. The session limit of the token bounds it.
     pub(crate) sessions: HashMap<SocketAddr, usize>,
     pub(crate) next_eviction_at: HostTime,
+    pub(crate) input_schedule: InputSchedule,
+    /// The time of the next read, while datagrams do not wake the worker.
+    next_read_at: Option<HostTime>,
+}
+
+impl UdpListener {
+    /// Makes datagrams wake the worker with `token`, or not, as the schedule requires. Returns the time
+    /// of the next read if it needs a new timer.
+    pub(crate) fn apply_input_schedule(
+        &mut self,
+        now: HostTime,
+        registry: &Registry,
+        token: Token,
+    ) -> Option<HostTime> {
+        let read_at = self.input_schedule.plan_next_read(now);
+        match (self.next_read_at, read_at) {
+            (Some(current), Some(read_at)) if now < current && current <= read_at => return None,
+            (Some(_), Some(_)) | (None, None) => {}
+            _ => {
+                // An interest cannot be empty, and a UDP socket never has priority data.
+                let interest = read_at.map_or(Interest::READABLE, |_| Interest::PRIORITY);
+                (registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest))
+                    .expect("EPOLL_CTL_MOD has no error for a registered descriptor");
+            }
+        }
+        self.next_read_at = read_at;
+        read_at
+    }
 }
 
 pub(crate) enum ListenerSocket {
-    Udp(UdpListener),
+    Udp(Box<UdpListener>),
     Tcp(mio::net::TcpListener),
 }
 
@@ -70,11 +101,13 @@ impl Listener {
                 let socket = bind_socket(forwarding.listen_address)?;
                 let listener = UdpListener {
                     batch: SendBatch::new(&socket)?,
+                    input_schedule: InputSchedule::new(SockRef::from(&socket).recv_buffer_size()?),
+                    next_read_at: None,
                     socket,
-                    sessions: HashMap::new(),
+                    sessions: HashMap::default(),
                     next_eviction_at: HostTime(0),
                 };
-                (listener.socket.local_addr()?, ListenerSocket::Udp(listener))
+                (listener.socket.local_addr()?, ListenerSocket::Udp(Box::new(listener)))
             }
             Transport::Tcp => {
                 let listener = bind_tcp_listener(forwarding.listen_address)?;
@@ -118,10 +151,13 @@ impl Listener {
             route: route.map(|(_, route)| route),
             ..ConnectOptions::default()
         };
-        Connection::new(now, token, &options, create_salt(client_ip))
+        let mut connection = Connection::new(now, token, &options, create_salt(client_ip))?;
+        connection.enable_relay_mode();
+        Ok(connection)
     }
 
-    pub(crate) fn remember_route(&mut self, connection: &Connection) {
+    /// Stores the route of `connection` if it is of a later epoch or another match, and then returns it.
+    pub(crate) fn remember_route(&mut self, connection: &Connection) -> Option<(MatchId, Route)> {
         let match_id = connection.get_token().match_id;
         if let Some(route) = connection.get_route()
             && self
@@ -129,6 +165,8 @@ impl Listener {
                 .is_none_or(|(known_id, known)| known_id != match_id || known.epoch < route.epoch)
         {
             self.route = Some((match_id, route));
+            return self.route;
         }
+        None
     }
 }

@@ -46,8 +46,6 @@ pub(crate) struct Session {
     pub(crate) peer: Peer,
     /// Whether the session is in the worker's queue.
     pub(crate) is_queued: bool,
-    /// The time of the worker's timer for the session.
-    pub(crate) timer: Option<HostTime>,
 }
 
 impl Session {
@@ -63,6 +61,9 @@ impl Session {
         let connection = &mut self.connection;
         match (&mut self.peer, udp_listener) {
             (Peer::Udp(peer), Some(listener)) => {
+                if let Some(sample) = connection.take_timing_sample() {
+                    listener.input_schedule.record_sample(now, sample);
+                }
                 while let Some(event) = connection.poll_event() {
                     if let Event::Update(payload) = event {
                         peer.last_update_at = now;

@@ -1,11 +1,14 @@
 //! The sessions of one worker.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use slab::Slab;
+use understudy_client::Route;
+use understudy_protocol::ids::MatchId;
 use understudy_protocol::player::SessionId;
+use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::HostTime;
 
 use crate::listener::Listener;
@@ -37,6 +40,29 @@ impl SessionTable {
         Some(session)
     }
 
+    /// Starts to load the sessions `keys`. Each is used twice in a tick, so it is rarely in the cache.
+    pub(crate) fn prefetch_sessions(&self, keys: &[usize]) {
+        keys.iter().for_each(|&key| prefetch_value(&self.sessions[key]));
+        keys.iter().for_each(|&key| self.sessions[key].connection.prefetch_buffers());
+    }
+
+    /// Gives `route` to each UDP session of `listener`, so that one packet of a new primary moves all.
+    pub(crate) fn share_route(
+        &mut self,
+        now: HostTime,
+        listener: &mut Listener,
+        (match_id, route): (MatchId, Route),
+    ) {
+        let Some(udp_listener) = listener.get_udp_listener() else { return };
+        for &key in udp_listener.sessions.values() {
+            if let Some(session) = self.queue_session(key)
+                && session.connection.get_token().match_id == match_id
+            {
+                session.connection.offer_route(now, route);
+            }
+        }
+    }
+
     /// Starts the session of a new client, and returns its key.
     pub(crate) fn add_session(
         &mut self,
@@ -49,8 +75,7 @@ impl SessionTable {
             .inspect_err(|error| tracing::warn!(client = %source, %error, "cannot join the match"))
             .ok()?;
         let session_id = connection.get_session_id();
-        let session =
-            Session { connection, listener_index, source, peer, is_queued: false, timer: None };
+        let session = Session { connection, listener_index, source, peer, is_queued: false };
         let key = self.sessions.insert(session);
         self.keys_by_id.insert(session_id, key);
         self.queue_session(key);

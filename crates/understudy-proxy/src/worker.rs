@@ -1,8 +1,6 @@
 //! The event loop of one thread. Its sessions share one socket to the agents, so that packets are
 //! received and sent in batches.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::io;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
@@ -13,15 +11,19 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use understudy_client::{
     Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
 };
-use understudy_network::udp::{BATCH_PACKET_COUNT, ReceiveBatch, SendBatch, bind_socket};
+use understudy_network::udp::{
+    BATCH_PACKET_COUNT, MAX_COALESCED_BYTES, ReceiveBatch, SendBatch, bind_socket,
+    request_coalescing,
+};
+use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::player::get_recipient_session;
-use understudy_protocol::sink::PacketSink;
 use understudy_protocol::time::HostTime;
 
 use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session};
 use crate::table::SessionTable;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+use crate::timers::Timers;
 
 /// Timers are rounded up to a multiple of this, so that sessions share wake-ups.
 const TIMER_GRANULARITY_NANOSECONDS: u64 = 5_000_000;
@@ -39,6 +41,9 @@ const MAX_AGENT_BATCH_COUNT: usize = 128;
 /// The batches that a UDP listener gets per iteration: a second of 2,000 inputs/s. Inputs that are read
 /// together share packets and system calls, so a worker that has fallen behind reads them cheaply.
 const MAX_LISTENER_BATCH_COUNT: usize = 32;
+
+/// About as many sessions fit the second-level cache.
+const MAX_PREFETCHED_SESSION_COUNT: usize = 256;
 
 /// Something that the worker waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,14 +94,15 @@ pub(crate) struct Worker {
     clock: Clock,
     udp_idle_timeout: Duration,
     agent_socket: UdpSocket,
-    agent_batch: SendBatch,
+    agent_bundler: Bundler<SendBatch>,
     listeners: Vec<Listener>,
-    /// The UDP listeners that may have queued datagrams in this iteration.
-    unflushed_listeners: Vec<usize>,
+    /// The listeners that may have queued datagrams or a new schedule in this iteration.
+    active_listeners: Vec<usize>,
     table: SessionTable,
-    /// A session's timer is never postponed: it fires and is set again. An obsolete entry leaves
-    /// within a second, which is the longest timer of a connection.
-    timers: BinaryHeap<Reverse<(HostTime, Source)>>,
+    /// The timer of each source, by its token.
+    timers: Timers,
+    /// The sessions of the current batch of packets.
+    batch_keys: Vec<usize>,
     /// Sockets that may still have packets. Each gets a bounded turn per iteration, so none starves.
     readable_sources: Vec<Source>,
     agent_packets: ReceiveBatch,
@@ -116,6 +122,7 @@ impl Worker {
         let waker = Waker::new(poll.registry(), Source::Stop.to_token())?;
         let agent_socket =
             bind_socket(get_wildcard_address(&listeners[0].forwarding.token.get_token()))?;
+        request_coalescing(&agent_socket)?;
         let listener_sources = (listeners.iter().enumerate())
             .map(|(index, listener)| (listener.get_descriptor(), Source::Listener(index)));
         for (descriptor, source) in
@@ -131,14 +138,15 @@ impl Worker {
             poll,
             clock: Clock::start(),
             udp_idle_timeout,
-            agent_batch: SendBatch::new(&agent_socket)?,
+            agent_bundler: Bundler::new(SendBatch::new(&agent_socket)?),
             agent_socket,
             listeners,
-            unflushed_listeners: Vec::new(),
+            active_listeners: Vec::new(),
             table: SessionTable::default(),
-            timers: BinaryHeap::new(),
+            timers: Timers::default(),
+            batch_keys: Vec::new(),
             readable_sources: Vec::new(),
-            agent_packets: ReceiveBatch::new(),
+            agent_packets: ReceiveBatch::with_max_packet_bytes(MAX_COALESCED_BYTES),
             local_datagrams: ReceiveBatch::with_max_packet_bytes(MAX_MESSAGE_BYTES),
             packet_buffer: Box::new([0; MAX_PACKET_BYTES]),
             segment_buffer: Box::new([0; SEGMENT_BYTES]),
@@ -165,18 +173,15 @@ impl Worker {
             sources.retain(|&source| self.read_source(now, source));
             self.readable_sources = sources;
 
-            // Consecutive packets of one match can share a segmented send.
+            // The updates for the clients of one listener share a system call.
             let SessionTable { queued_keys, sessions, .. } = &mut self.table;
             queued_keys.sort_unstable_by_key(|&key| sessions[key].listener_index);
             while let Some(key) = self.table.queued_keys.pop() {
                 self.drive_session(now, key);
             }
-            self.agent_batch.flush_packets();
-            for index in self.unflushed_listeners.drain(..) {
-                if let Some(listener) = self.listeners[index].get_udp_listener() {
-                    listener.batch.flush_packets();
-                }
-            }
+            self.agent_bundler.flush_bundles();
+            self.agent_bundler.sink.flush_packets();
+            self.flush_listeners(now);
             if self
                 .stop_deadline
                 .is_some_and(|deadline| deadline <= now || self.table.sessions.is_empty())
@@ -186,11 +191,24 @@ impl Worker {
         }
     }
 
+    fn flush_listeners(&mut self, now: HostTime) {
+        for index in self.active_listeners.drain(..) {
+            let Some(listener) = self.listeners[index].get_udp_listener() else { continue };
+            listener.batch.flush_packets();
+            let source = Source::Listener(index);
+            if let Some(read_at) =
+                listener.apply_input_schedule(now, self.poll.registry(), source.to_token())
+            {
+                self.timers.set_deadline(source.to_token().0, read_at);
+            }
+        }
+    }
+
     fn get_timeout(&self) -> Option<Duration> {
         if !self.readable_sources.is_empty() {
             return Some(Duration::ZERO);
         }
-        let timer = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
+        let timer = self.timers.get_next_check();
         timer
             .into_iter()
             .chain(self.stop_deadline)
@@ -218,18 +236,10 @@ impl Worker {
     }
 
     fn fire_timers(&mut self, now: HostTime) {
-        while let Some(&Reverse((deadline, source))) = self.timers.peek()
-            && deadline <= now
-        {
-            self.timers.pop();
-            let Source::Session(key) = source else {
-                self.readable_sources.push(source);
-                continue;
-            };
-            if let Some(session) = self.table.sessions.get_mut(key)
-                && session.timer.take_if(|timer| *timer == deadline).is_some()
-            {
-                self.table.queue_session(key);
+        while let Some(index) = self.timers.pop_expired(now) {
+            match Source::from_token(Token(index)) {
+                Source::Session(key) => _ = self.table.queue_session(key),
+                source => self.readable_sources.push(source),
             }
         }
     }
@@ -252,14 +262,23 @@ impl Worker {
         };
         result.unwrap_or_else(|error| {
             tracing::warn!(?source, %error, "cannot read from a socket; retrying");
-            self.timers.push(Reverse((now + SOCKET_RETRY_DELAY, source)));
+            self.timers.set_deadline(source.to_token().0, now + SOCKET_RETRY_DELAY);
             false
         })
     }
 
     fn receive_agent_packets(&mut self, now: HostTime) -> io::Result<usize> {
         let packet_count = self.agent_packets.receive_packets(&self.agent_socket)?;
-        for (path, packet) in self.agent_packets.get_packets() {
+        let packets = self.agent_packets.get_player_packets();
+        let session_ids = packets.filter_map(|(_, packet)| get_recipient_session(packet));
+        self.batch_keys.clear();
+        self.batch_keys.extend(
+            session_ids
+                .filter_map(|id| self.table.keys_by_id.get(&id))
+                .take(MAX_PREFETCHED_SESSION_COUNT),
+        );
+        self.table.prefetch_sessions(&self.batch_keys);
+        for (path, packet) in self.agent_packets.get_player_packets() {
             if let Some(&key) =
                 get_recipient_session(packet).and_then(|id| self.table.keys_by_id.get(&id))
                 && let Some(session) = self.table.queue_session(key)
@@ -273,7 +292,13 @@ impl Worker {
     fn receive_local_datagrams(&mut self, now: HostTime, index: usize) -> io::Result<usize> {
         let listener = &mut self.listeners[index];
         let Some(udp_listener) = listener.get_udp_listener() else { return Ok(0) };
+        self.active_listeners.push(index);
         let datagram_count = self.local_datagrams.receive_packets(&udp_listener.socket)?;
+        udp_listener.input_schedule.record_datagrams(now, datagram_count);
+        let sources = self.local_datagrams.get_packets().map(|(path, _)| path.remote_address);
+        self.batch_keys.clear();
+        self.batch_keys.extend(sources.filter_map(|source| udp_listener.sessions.get(&source)));
+        self.table.prefetch_sessions(&self.batch_keys);
         for (path, payload) in self.local_datagrams.get_packets() {
             let source = path.remote_address;
             if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
@@ -309,12 +334,15 @@ impl Worker {
     }
 
     fn drive_session(&mut self, now: HostTime, key: usize) {
+        let session = &self.table.sessions[key];
+        let listener = &mut self.listeners[session.listener_index];
+        if let Some(route) = listener.remember_route(&session.connection) {
+            self.table.share_route(now, listener, route);
+        }
         let session = &mut self.table.sessions[key];
         session.is_queued = false;
-        let listener = &mut self.listeners[session.listener_index];
-        listener.remember_route(&session.connection);
-        if self.unflushed_listeners.last() != Some(&session.listener_index) {
-            self.unflushed_listeners.push(session.listener_index);
+        if self.active_listeners.last() != Some(&session.listener_index) {
+            self.active_listeners.push(session.listener_index);
         }
         let is_drained = session.forward_data(
             now,
@@ -325,7 +353,9 @@ impl Worker {
         while let Some((destination, length)) =
             session.connection.poll_transmit(now, &mut self.packet_buffer)
         {
-            self.agent_batch.send_packet(destination, &self.packet_buffer[..length]);
+            let accepts_bundles = session.connection.accepts_bundles(destination);
+            let packet = &self.packet_buffer[..length];
+            self.agent_bundler.queue_packet(destination.into(), packet, accepts_bundles);
         }
         let deadline = match session.connection.get_next_deadline() {
             Some(deadline) => deadline,
@@ -337,10 +367,7 @@ impl Worker {
             },
         };
         let deadline = HostTime(deadline.0.next_multiple_of(TIMER_GRANULARITY_NANOSECONDS));
-        if session.timer.is_none_or(|timer| deadline < timer) {
-            session.timer = Some(deadline);
-            self.timers.push(Reverse((deadline, Source::Session(key))));
-        }
+        self.timers.set_deadline(Source::Session(key).to_token().0, deadline);
     }
 
     fn remove_session(&mut self, key: usize) {
