@@ -73,6 +73,32 @@ groups:
         annotations:
           summary: "{{ $value }} matches do not keep up with real time, because of {{ $labels.cause }}."
 
+      - alert: UnderstudyHostSaturated
+        expr: understudy_host_saturation_ratio >= 0.85
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the CPU of {{ $labels.instance }} is used or unavailable."
+
+      - alert: UnderstudyShardSaturated
+        expr: understudy_shard_saturation_ratio >= 0.85
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: Shard {{ $labels.shard }} of {{ $labels.instance }} is saturated, so its matches may be late.
+
+      - alert: UnderstudyPacketsDropped
+        expr: |
+          sum by (instance, class) (rate(understudy_dropped_packets_total[2m]))
+            / sum by (instance, class) (rate(understudy_received_packets_total[2m])) > 0.01
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} drops over 1% of its {{ $labels.class }} packets."
+
       - alert: UnderstudyCapacityLow
         expr: |
           sum(understudy_replicas{role!="spare"})

@@ -19,6 +19,10 @@ tests:
       - { series: 'understudy_replica_capacity{instance="a"}', values: 512x60 }
       - { series: 'understudy_cordoned{instance="a"}', values: 0x60 }
       - { series: 'understudy_unusable{instance="a"}', values: 0x60 }
+      - { series: 'understudy_host_saturation_ratio{instance="a"}', values: 0.8x59 0.95 }
+      - { series: 'understudy_shard_saturation_ratio{instance="a",shard="0"}', values: 0.8x59 1 }
+      - { series: 'understudy_received_packets_total{instance="a",class="player"}', values: 0+1000x60 }
+      - { series: 'understudy_dropped_packets_total{instance="a",class="player",shard="0"}', values: 0x58 900x1 }
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: [] }
 
@@ -41,7 +45,11 @@ tests:
       - { series: 'understudy_cordoned{instance="c"}', values: 1x60 }
       - { series: 'understudy_unusable{instance="c"}', values: 1x60 }
       - { series: 'understudy_overloaded_primaries{cause="saturation"}', values: 2x60 }
+      - { series: 'understudy_host_saturation_ratio{instance="b"}', values: 0.9x60 }
+      - { series: 'understudy_shard_saturation_ratio{instance="b",shard="1"}', values: 1x60 }
+      - { series: 'understudy_received_packets_total{instance="b",class="player"}', values: 0+1000x60 }
+      - { series: 'understudy_dropped_packets_total{instance="b",class="player",shard="1"}', values: 0+20x60 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{ labels: "{}", value: 10 }]
+        exp_samples: [{ labels: "{}", value: 13 }]

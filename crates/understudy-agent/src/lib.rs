@@ -3,6 +3,7 @@
 mod api;
 mod claim_collector;
 mod clock;
+mod cpu_monitor;
 mod disk;
 mod gateways;
 pub mod heap;

@@ -1,9 +1,10 @@
-//! Counts the replicas and spares of this host against its capacity.
+//! Counts the replicas and spares of this host against its capacity, and holds their measured CPU.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use understudy_protocol::records::HostLoad;
+use understudy_core::placement::{CpuMeter, CpuSample, ReplicaCpu};
+use understudy_protocol::records::{CpuLoad, HostLoad};
 
 use crate::membership::Membership;
 use crate::metrics::Metrics;
@@ -18,6 +19,7 @@ pub(crate) enum Usage {
 
 pub(crate) struct LoadTracker {
     load: Mutex<HostLoad>,
+    cpu_meter: Mutex<CpuMeter>,
     replica_capacity: u32,
     memory_capacity_bytes: u64,
     membership: Membership,
@@ -43,11 +45,13 @@ impl LoadTracker {
     pub fn new(
         replica_capacity: u32,
         memory_capacity_bytes: u64,
+        cpu_meter: CpuMeter,
         membership: Membership,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
             load: Mutex::default(),
+            cpu_meter: Mutex::new(cpu_meter),
             replica_capacity,
             memory_capacity_bytes,
             membership,
@@ -71,6 +75,27 @@ impl LoadTracker {
             has_room
         });
         has_room.then(|| Reservation { tracker: self.clone(), usage, memory_bytes })
+    }
+
+    /// Publishes and returns the CPU load after `sample`.
+    pub fn record_cpu_sample(&self, sample: &CpuSample) -> CpuLoad {
+        let mut meter = self.cpu_meter.lock();
+        meter.record_sample(sample);
+        let cpu = meter.compute_load();
+        self.metrics.set_cpu(cpu, meter.list_shard_millicores());
+        drop(meter);
+        self.update_load(|load| load.cpu = cpu);
+        cpu
+    }
+
+    /// Returns the cost of the replica with this process, once it is measured.
+    pub fn find_replica_cpu(&self, process_id: u32) -> Option<ReplicaCpu> {
+        self.cpu_meter.lock().find_replica_cpu(process_id)
+    }
+
+    /// Returns the index of the shard for a new primary.
+    pub fn choose_shard(&self) -> usize {
+        self.cpu_meter.lock().choose_shard()
     }
 
     fn has_replica_room(&self, load: &HostLoad) -> bool {

@@ -10,10 +10,11 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use understudy_protocol::overload::{OverloadCause, OverloadReport};
 use understudy_protocol::records::{
-    HostLoad, MatchOutcome, ReconfigurationCause, ReconfigurationReport,
+    CpuLoad, HostLoad, MatchOutcome, ReconfigurationCause, ReconfigurationReport, convert_to_cores,
 };
 
 type Label = [(&'static str, &'static str); 1];
+type FloatGauge = Gauge<f64, AtomicU64>;
 type HistogramFamily = Family<Label, Histogram, fn() -> Histogram>;
 
 /// The upper bounds, in seconds, of the buckets of all durations.
@@ -40,6 +41,17 @@ pub enum TrafficClass {
     Seeding,
     /// Pages for spares.
     Staging,
+}
+
+impl TrafficClass {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Player => "player",
+            Self::Replication => "replication",
+            Self::Seeding => "seeding",
+            Self::Staging => "staging",
+        }
+    }
 }
 
 /// Amounts of traffic since the preceding report.
@@ -103,8 +115,8 @@ pub struct Metrics {
     unstaged_primaries: Gauge,
     players: Gauge,
     overloaded_primaries: Family<Label, Gauge>,
-    overload_longest_step_seconds: Family<Label, Gauge<f64, AtomicU64>>,
-    overload_clock_lag_ratio: Family<Label, Gauge<f64, AtomicU64>>,
+    overload_longest_step_seconds: Family<Label, FloatGauge>,
+    overload_clock_lag_ratio: Family<Label, FloatGauge>,
     arbiter_reachable: Gauge,
     etcd_requests: Counter,
     partners: Gauge,
@@ -113,6 +125,11 @@ pub struct Metrics {
     replica_capacity: Gauge,
     memory_capacity_bytes: Gauge,
     memory_reserved_bytes: Gauge,
+    cpu_capacity_cores: FloatGauge,
+    cpu_used_cores: Family<Label, FloatGauge>,
+    host_saturation_ratio: FloatGauge,
+    shard_saturation_ratio: Family<[(&'static str, usize); 1], FloatGauge>,
+    dropped_packets: Family<[(&'static str, String); 2], Counter>,
     reconfigurations: Family<Label, Counter>,
     freeze_seconds: HistogramFamily,
     drifts: Family<Label, Counter>,
@@ -184,6 +201,11 @@ impl Default for Metrics {
             replica_capacity: "Largest number of primaries and backups together",
             memory_capacity_bytes: "Memory that replicas and spares may reserve",
             memory_reserved_bytes: "Memory that replicas and spares have reserved",
+            cpu_capacity_cores: "CPU that the shards and the match processes may use",
+            cpu_used_cores: "CPU that has been in use throughout the last 3 s, by consumer",
+            host_saturation_ratio: "Share of the CPU capacity that is used or unavailable",
+            shard_saturation_ratio: "Share of a core that a shard uses, or 1 while it keeps dropping packets",
+            dropped_packets: "Datagrams that the kernel dropped at the sockets of a shard, by class",
             reconfigurations: "Epochs that this host claimed, by cause",
             drifts: "Differences between the members of a match, by kind",
             match_ends: "Ends of matches that this host recorded, by outcome",
@@ -242,17 +264,35 @@ impl Metrics {
 
     /// Adds to the traffic counters of `class`.
     pub fn add_traffic(&self, class: TrafficClass, traffic: &Traffic) {
-        let class = match class {
-            TrafficClass::Player => "player",
-            TrafficClass::Replication => "replication",
-            TrafficClass::Seeding => "seeding",
-            TrafficClass::Staging => "staging",
-        };
-        let label = [("class", class)];
+        let label = [("class", class.get_name())];
         self.received_packets.get_or_create(&label).inc_by(traffic.received_packets);
         self.received_bytes.get_or_create(&label).inc_by(traffic.received_bytes);
         self.sent_packets.get_or_create(&label).inc_by(traffic.sent_packets);
         self.sent_bytes.get_or_create(&label).inc_by(traffic.sent_bytes);
+    }
+
+    /// Sets the number of packets of `class` that a shard has dropped so far.
+    pub fn set_dropped_packets(&self, class: TrafficClass, shard_index: usize, count: u64) {
+        let labels = [("class", class.get_name().into()), ("shard", shard_index.to_string())];
+        self.dropped_packets.get_or_create(&labels).inner().fetch_max(count, Ordering::Relaxed);
+    }
+
+    /// Sets the CPU of the host, and of each shard.
+    pub fn set_cpu(&self, load: CpuLoad, shard_millicores: impl Iterator<Item = u32>) {
+        self.cpu_capacity_cores.set(convert_to_cores(load.capacity_millicores));
+        for (consumer, millicores) in [
+            ("matches", load.process_millicores),
+            ("shards", load.shard_millicores),
+            ("other", load.unavailable_millicores),
+        ] {
+            let label = [("consumer", consumer)];
+            self.cpu_used_cores.get_or_create(&label).set(convert_to_cores(millicores));
+        }
+        self.host_saturation_ratio.set(load.get_host_utilization());
+        for (index, millicores) in shard_millicores.enumerate() {
+            let label = [("shard", index)];
+            self.shard_saturation_ratio.get_or_create(&label).set(convert_to_cores(millicores));
+        }
     }
 
     /// Sets the numbers of replicas and their reserved memory.

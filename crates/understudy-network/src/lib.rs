@@ -3,6 +3,7 @@
 
 pub mod datagram;
 pub mod link;
+pub mod socket_drops;
 mod socket_option;
 mod traffic_class;
 pub mod udp;

@@ -36,7 +36,7 @@ pub use launcher::{Launcher, MatchProcess};
 pub use page_buffer::{BufferedSnapshot, PageBuffer, count_manifest_bytes};
 pub use progress::Progress;
 pub use runtime_executable::{RuntimeExecutable, RuntimeTable};
-pub use scheduling::use_idle_priority;
+pub use scheduling::{read_cpu_time, use_idle_priority};
 pub use snapshot::{Snapshot, StagingPass};
 pub use snapshot_port::SnapshotPort;
 pub use step_channel::StepChannel;

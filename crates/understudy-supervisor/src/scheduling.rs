@@ -40,7 +40,7 @@ pub(crate) fn disable_address_randomisation() {
 
 /// Returns the CPU time of all threads of a process, or `None` if it has exited. Unlike the times
 /// in `/proc/PID/stat`, it is exact for a process that uses a fraction of a clock tick.
-pub(crate) fn read_cpu_time(process_id: i32) -> Option<Duration> {
+pub fn read_cpu_time(process_id: i32) -> Option<Duration> {
     let mut clock_id = 0;
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: both calls write only to the local variable that they are given.

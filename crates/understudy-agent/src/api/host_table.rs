@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use understudy_arbiter::{ListOptions, Versioned};
 use understudy_core::detector::PeerHealth;
-use understudy_operator::api::{ErrorCode, HostInfo, HostState};
+use understudy_core::placement::is_saturated;
+use understudy_operator::api::{ErrorCode, HostCpu, HostInfo, HostState};
 use understudy_protocol::ids::Revision;
 use understudy_protocol::records::{
     HostIdentity, HostLiveness, HostLoad, HostRecord, MatchRecord, MatchStatus,
@@ -48,7 +49,7 @@ impl HostEntry {
     }
 
     pub(super) fn describe_host(&self) -> HostInfo {
-        let record = &self.record.value;
+        let (record, cpu) = (&self.record.value, self.load.cpu);
         HostInfo {
             name: record.identity.name.clone(),
             rack: record.identity.rack.clone(),
@@ -61,6 +62,13 @@ impl HostEntry {
             replica_capacity: record.replica_capacity,
             memory_reserved_bytes: self.load.memory_bytes,
             memory_capacity_bytes: record.memory_capacity_bytes,
+            cpu: (cpu.is_known() && self.condition == AgentCondition::Live).then(|| HostCpu {
+                capacity_millicores: cpu.capacity_millicores,
+                used_millicores: cpu.get_used_millicores(),
+                unavailable_millicores: cpu.unavailable_millicores,
+                busiest_shard_millicores: cpu.busiest_shard_millicores,
+                is_saturated: is_saturated(cpu),
+            }),
             compatibility_class: record.compatibility_class.clone(),
             api_address: record.api_address,
             peer_address: record.identity.peer_address,

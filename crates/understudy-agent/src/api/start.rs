@@ -10,15 +10,13 @@ use axum::extract::State;
 use axum::http::Method;
 use rustix::fs::{Access, access};
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::{HostSummary, PlacementRequest, Purpose};
+use understudy_core::placement::{CpuShortage, HostSummary, PlacementRequest, Purpose};
 use understudy_core::replica::LISTEN_TIMEOUT;
 use understudy_operator::api::{
     ErrorCode, MatchInfo, MatchState, NameGeneration, StartMatchRequest,
 };
 use understudy_operator::client::transport::{ApiRequest, decode_body};
-use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor, MatchRecord};
-use understudy_protocol::token::generate_random_bytes;
 use utoipa::IntoParams;
 
 use super::downloads::read_console_tail;
@@ -251,7 +249,19 @@ async fn place_match(
     );
     let membership = state.node.get_membership();
     for _ in 0..MAX_PLACEMENT_ATTEMPT_COUNT {
-        let Some(identity) = choose_primary(state, &placement, scope).await else { break };
+        let identity = match choose_primary(state, &placement, scope).await {
+            Ok(identity) => identity,
+            Err(None) => break,
+            Err(Some(shortage)) => {
+                let message = format!(
+                    "the cluster has no capacity for match {}: too little CPU: {shortage} \
+                     (see `understudy host list`)",
+                    request.name
+                );
+                last_error = RequestError::new(ErrorCode::NoCapacity, message);
+                break;
+            }
+        };
         placement.exclude_agents.push(identity.agent);
         let Some(host) = membership.find_host(identity.agent) else { continue };
         let result = if scope == PlacementScope::Cell || membership.is_in_cell(identity.agent) {
@@ -273,16 +283,17 @@ async fn place_match(
     find_earlier_start(state, request).await?.ok_or(last_error)
 }
 
-/// Returns `None` at once if the cluster is full, but waits if a paused host may have room.
+/// Fails at once if the cluster is full, but waits if a paused host may have room, or if earlier starts
+/// may turn out to leave enough CPU. The error says if the cause is a lack of CPU.
 async fn choose_primary(
     state: &ApiState,
     placement: &PlacementRequest,
     scope: PlacementScope,
-) -> Option<HostIdentity> {
+) -> Result<HostIdentity, Option<CpuShortage>> {
     let membership = state.node.get_membership();
     if scope == PlacementScope::Cell {
         // The sender tries another cell.
-        return membership.choose_cell_primary(placement);
+        return membership.choose_cell_primary(placement).ok_or(None);
     }
     let is_paused = |host: &HostSummary| {
         host.health != PeerHealth::Alive
@@ -291,12 +302,15 @@ async fn choose_primary(
     let started_at = Instant::now();
     loop {
         let has_paused_host = || membership.list_hosts().iter().any(is_paused);
-        match membership.choose_host(placement) {
-            None if started_at.elapsed() < PAUSE_TIMEOUT && has_paused_host() => {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            choice => return choice,
-        }
+        let shortage = match membership.choose_primary(placement) {
+            Ok(identity) => return Ok(identity),
+            Err(shortage) => shortage,
+        };
+        let waiting_time = started_at.elapsed();
+        let delay = shortage.and_then(|it| it.get_retry_delay(waiting_time)).or_else(|| {
+            (waiting_time < PAUSE_TIMEOUT && has_paused_host()).then_some(POLL_INTERVAL)
+        });
+        tokio::time::sleep(delay.ok_or(shortage)?).await;
     }
 }
 
@@ -354,7 +368,7 @@ async fn start_locally(
     }
 
     let descriptor = MatchDescriptor {
-        id: MatchId(u64::from_le_bytes(generate_random_bytes())),
+        id: state.node.generate_match_id(),
         name: request.name.clone(),
         ports: request.list_ports(),
         labels: request.labels.clone(),

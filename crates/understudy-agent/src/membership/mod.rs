@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use understudy_arbiter::{Arbiter, ArbiterError};
 use understudy_core::detector::{Detector, PeerHealth};
 use understudy_core::placement::{
-    HostSummary, MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice,
+    CpuShortage, HostSummary, MovableMember, Placement, PlacementRequest, RebalanceAdvice,
 };
 use understudy_network::link::LinkPool;
 use understudy_protocol::ids::AgentId;
@@ -255,16 +255,30 @@ impl Membership {
     /// Returns a host for `request`, or `None` if no suitable one has room at present. The choice is
     /// advisory: the host may refuse, and the caller then repeats the request with it excluded.
     pub fn choose_host(&self, request: &PlacementRequest) -> Option<HostIdentity> {
-        let shared = &self.work.shared;
-        if request.purpose == Purpose::Primary {
-            shared.primary_choice_count.fetch_add(1, Ordering::Relaxed);
-        }
-        shared.lock_placement().choose_host(read_host_time(), request)
+        self.work.shared.lock_placement().choose_host(read_host_time(), request)
     }
 
     /// Returns whether a new match on this host leaves the room that is reserved for the loss of a rack.
     pub fn admits_pinned_match(&self, memory_bytes: u64) -> bool {
         self.work.shared.lock_placement().admits_pinned_match(memory_bytes)
+    }
+
+    /// Returns why this host lacks the CPU for a new match that the operator has placed on it.
+    pub fn find_pinned_cpu_shortage(&self) -> Option<CpuShortage> {
+        self.work.shared.lock_placement().find_pinned_cpu_shortage()
+    }
+
+    /// Does what [`Self::choose_host`] does for a primary. The error says if the cause is a lack of CPU.
+    pub fn choose_primary(
+        &self,
+        request: &PlacementRequest,
+    ) -> Result<HostIdentity, Option<CpuShortage>> {
+        let shared = &self.work.shared;
+        shared.primary_choice_count.fetch_add(1, Ordering::Relaxed);
+        let mut placement = shared.lock_placement();
+        placement
+            .choose_host(read_host_time(), request)
+            .ok_or_else(|| placement.find_cpu_shortage())
     }
 
     /// Returns a host of this cell for a new match that an agent of another cell has admitted.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use understudy_core::replica::{Replica, ReplicaEvent, Role, StartRequest};
+use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::overload::OverloadReport;
 use understudy_protocol::program::ProgramSpec;
@@ -138,6 +139,27 @@ impl Node {
         result
     }
 
+    /// Returns a new identifier, by which the kernel steers the packets of its match to the idlest shard.
+    pub fn generate_match_id(&self) -> MatchId {
+        let shard_index = self.host.load.choose_shard();
+        loop {
+            let id = MatchId(u64::from_le_bytes(generate_random_bytes()));
+            if get_shard_index(id, self.host.mailboxes.len()) == shard_index {
+                return id;
+            }
+        }
+    }
+
+    async fn wait_for_pinned_cpu(&self) -> Result<(), StartError> {
+        let started_at = read_host_time();
+        while let Some(shortage) = self.host.membership.find_pinned_cpu_shortage() {
+            let delay = (shortage.get_retry_delay(read_host_time() - started_at))
+                .ok_or_else(|| StartError::NoCapacity(format!("too little CPU: {shortage}")))?;
+            tokio::time::sleep(delay).await;
+        }
+        Ok(())
+    }
+
     async fn start_primary(
         &self,
         descriptor: MatchDescriptor,
@@ -153,6 +175,9 @@ impl Node {
             return Err(refuse("cordoned"));
         }
         // Placement has admitted any other match already.
+        if descriptor.is_pinned {
+            self.wait_for_pinned_cpu().await?;
+        }
         if descriptor.is_pinned
             && !host.membership.admits_pinned_match(descriptor.memory_request_bytes)
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use understudy_core::detector::PeerHealth;
-use understudy_core::placement::{MovableMember, RebalanceAdvice};
+use understudy_core::placement::{MovableMember, RebalanceAdvice, ReplicaCpu};
 use understudy_core::replica::Role;
 use understudy_protocol::ids::{AgentId, MatchId};
 use understudy_protocol::records::HostIdentity;
@@ -21,7 +21,8 @@ const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SKIPPED_MATCH_COUNT: usize = 16;
 
 /// Returns the member in `slot`, unless it is under repair or the operator has chosen its host.
-fn describe_movable_member(slot: &Slot) -> Option<(MatchId, MovableMember)> {
+/// It comes with its match and its process, and without its CPU.
+fn describe_movable_member(slot: &Slot) -> Option<(MatchId, u32, MovableMember)> {
     let replica = &slot.replica;
     let descriptor = replica.get_descriptor();
     let peer = replica.get_peer().filter(|_| replica.is_protected() && !descriptor.is_pinned)?;
@@ -29,9 +30,11 @@ fn describe_movable_member(slot: &Slot) -> Option<(MatchId, MovableMember)> {
         is_primary: replica.get_role() == Role::Primary,
         peer: peer.host.agent,
         spare_host: replica.get_status().spare_host,
+        is_spare_replaying: replica.get_spare().is_some_and(|spare| spare.replica.is_some()),
         memory_bytes: descriptor.memory_request_bytes,
+        cpu: ReplicaCpu::default(),
     };
-    Some((descriptor.id, member))
+    Some((descriptor.id, slot.get_process_id()?, member))
 }
 
 impl Node {
@@ -56,7 +59,11 @@ impl Node {
             }
             let members = collect_from_replicas(&self.host, describe_movable_member).await;
             let (match_ids, members): (Vec<_>, Vec<_>) = (members.into_iter().flatten())
-                .filter(|(id, _)| !skipped_ids.contains(id) && !moving_ids.contains(id))
+                .filter(|(id, ..)| !skipped_ids.contains(id) && !moving_ids.contains(id))
+                .map(|(id, process_id, member)| {
+                    let cpu = self.host.load.find_replica_cpu(process_id).unwrap_or_default();
+                    (id, MovableMember { cpu, ..member })
+                })
                 .unzip();
             if let Some(advice) = membership.advise_rebalance(&members) {
                 let (id, peer) =

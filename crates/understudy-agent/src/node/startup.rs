@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::sync::mpsc;
 use understudy_arbiter::{Arbiter, ArbiterConfig};
+use understudy_core::placement::CpuMeter;
 use understudy_network::link::{LinkListener, LinkPool, TlsIdentity};
 use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
 use understudy_operator::AgentConfig;
@@ -18,6 +19,7 @@ use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibi
 
 use super::Node;
 use crate::claim_collector::ClaimCollector;
+use crate::cpu_monitor::{ShardDropCounters, run_cpu_monitor};
 use crate::disk::monitor_directory;
 use crate::heap::run_heap_trimming;
 use crate::host::Host;
@@ -123,6 +125,7 @@ impl Node {
         let load = LoadTracker::new(
             limits.get_replica_capacity(),
             limits.get_memory_capacity_bytes(),
+            CpuMeter::new(understudy_operator::config::count_cores() as u32 * 1000, shard_count),
             membership.clone(),
             metrics.clone(),
         );
@@ -150,10 +153,12 @@ impl Node {
             mailboxes,
         });
         let (locate_requests, locate_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+        let mut drop_counters = Vec::new();
         let sockets = player_sockets.into_iter().zip(peer_sockets.shard_sockets);
         for (index, ((player_socket, peer_socket), commands)) in
             sockets.zip(command_queues).enumerate()
         {
+            drop_counters.push(ShardDropCounters::new(&player_socket, &peer_socket)?);
             let locate_requests = locate_requests.clone();
             spawn_shard(
                 host.clone(),
@@ -161,6 +166,7 @@ impl Node {
             )?;
         }
         tokio::spawn(run_locator(arbiter.create_advisory_client(), locator_socket, locate_queue));
+        tokio::spawn(run_cpu_monitor(host.clone(), drop_counters));
         tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
         tokio::spawn(run_retention(host.clone(), limits.get_retention()));

@@ -10,7 +10,7 @@ use understudy_agent::membership::FaultSource;
 use understudy_agent::membership::MembershipError;
 use understudy_core::detector::{DEFAULT_FAILURE_TIMEOUT, PeerHealth};
 use understudy_core::placement::{PlacementRequest, Purpose};
-use understudy_protocol::records::{HostIdentity, HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::records::{CpuLoad, HostIdentity, HostLiveness, HostLoad, HostRecord};
 use understudy_testing::wait_until_async;
 
 use self::cluster::{Cluster, Host, TIMEOUT};
@@ -96,7 +96,13 @@ async fn fails_the_previous_agent_of_a_restarted_host_without_the_timeout() {
 async fn publishes_load_drain_and_faults() {
     let cluster = Cluster::start_arbiter().await;
     let hosts = cluster.start_hosts(2, LONG_TIMEOUT).await;
-    let load = HostLoad { primary_count: 3, backup_count: 4, spare_count: 5, memory_bytes: 6 };
+    let load = HostLoad {
+        primary_count: 3,
+        backup_count: 4,
+        spare_count: 5,
+        memory_bytes: 6,
+        cpu: CpuLoad { capacity_millicores: 7, ..CpuLoad::default() },
+    };
     hosts[1].membership.set_load(load);
     wait_until_async(async || hosts[0].membership.list_hosts()[1].load == load, TIMEOUT).await;
 

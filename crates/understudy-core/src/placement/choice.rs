@@ -10,6 +10,8 @@ use understudy_protocol::time::HostTime;
 use super::Placement;
 use super::admission::admits_match;
 use super::cell_choice::{CellKey, CellLoad};
+use super::cpu::refuses_new_match;
+use super::cpu_admission::{CpuShortage, find_cpu_shortage};
 use super::host::Host;
 use super::release::retain_preferred_release;
 use super::sampling::{sample_for_balance, sample_for_burst};
@@ -18,7 +20,7 @@ use crate::detector::PeerHealth;
 /// What a host is chosen for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// A new match. It is refused if it would use the room that is reserved for the loss of a rack.
+    /// A new match. It is refused if it would use the room or the CPU that is reserved for the loss of a rack.
     /// A host of another cell is only a delegate, which calls [`Placement::choose_cell_primary`].
     Primary,
     /// The backup of a new match on this host. It is never on a cordoned host, and is in another
@@ -108,6 +110,22 @@ impl Placement {
         admits_match(&hosts.into_iter().map(|(host, _)| host).collect::<Vec<_>>(), memory_bytes)
     }
 
+    /// Returns why this host lacks the CPU for a new match that the operator has placed on it.
+    pub fn find_pinned_cpu_shortage(&self) -> Option<CpuShortage> {
+        if refuses_new_match(self.get_local_host().get_reported_load().cpu) {
+            return Some(CpuShortage::Saturation);
+        }
+        let hosts = self.list_running_hosts(self.list_compatible_hosts());
+        find_cpu_shortage(&hosts.into_iter().map(|(host, _)| host).collect::<Vec<_>>())
+    }
+
+    /// Returns why a compatibility class lacks the CPU for a new match, after a choice of a primary has failed.
+    pub fn find_cpu_shortage(&self) -> Option<CpuShortage> {
+        self.list_running_classes().find_map(|class| {
+            find_cpu_shortage(&class.into_iter().map(|(host, _)| host).collect::<Vec<_>>())
+        })
+    }
+
     fn choose_primary(
         &mut self,
         now: HostTime,
@@ -147,17 +165,24 @@ impl Placement {
         Some(host.record.identity.clone())
     }
 
-    /// Returns the hosts that may take a new match, of the classes that admit one.
-    fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
+    /// Returns the running hosts of each compatibility class.
+    fn list_running_classes(&self) -> impl Iterator<Item = Vec<(&Host, PeerHealth)>> {
         let mut classes: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (host, health) in self.list_running_hosts(self.hosts.values()) {
             classes.entry(host.class_key).or_default().push((host, health));
         }
+        classes.into_values()
+    }
+
+    /// Returns the hosts that may take a new match, of the classes that admit one.
+    fn list_admitting_hosts(&self, memory_bytes: u64) -> Vec<(&Host, PeerHealth)> {
         let mut admitting_hosts = Vec::new();
-        for mut class in classes.into_values() {
+        for mut class in self.list_running_classes() {
             let running_hosts: Vec<_> = class.iter().map(|&(host, _)| host).collect();
             class.retain(|(host, _)| Purpose::Primary.allows_host(host));
-            if has_room_for_pair(&class, memory_bytes) && admits_match(&running_hosts, memory_bytes)
+            if has_room_for_pair(&class, memory_bytes)
+                && admits_match(&running_hosts, memory_bytes)
+                && find_cpu_shortage(&running_hosts).is_none()
             {
                 admitting_hosts.extend(class);
             }
@@ -200,7 +225,9 @@ impl Placement {
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(hosts.map(|(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-            (self.list_drawbacks(host, request), !host.is_partner, is_avoided)
+            // CPU is only a preference, so its lack never leaves a match without a backup.
+            let is_saturated = host.get_cpu_utilization().is_saturated();
+            (self.list_drawbacks(host, request), !host.is_partner, is_saturated, is_avoided)
         })
     }
 
@@ -271,11 +298,13 @@ impl Placement {
                 && Purpose::Primary.allows_host(host)
                 && !request.exclude_agents.contains(&host.record.identity.agent)
                 && host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes)
+                && !refuses_new_match(host.get_reported_load().cpu)
         });
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(candidates.map(|&(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-            (request.avoid_racks.contains(&host.record.identity.rack), is_avoided)
+            let is_saturated = host.get_cpu_utilization().is_saturated();
+            (request.avoid_racks.contains(&host.record.identity.rack), is_saturated, is_avoided)
         })
     }
 }

@@ -11,6 +11,7 @@ use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 use super::cell_choice::CellKey;
+use super::cpu::{CpuCost, CpuUtilization};
 use super::refusal::find_exceeded_capacity;
 use super::{EXPIRY_CONFIRMATION_DELAY, Purpose};
 use crate::detector::{PeerHealth, PeerReport};
@@ -21,6 +22,9 @@ const CHOICE_LIFETIME: Duration = Duration::from_secs(1);
 /// The number of unreflected choices per host, above any replica capacity in use. On overflow the
 /// oldest is dropped.
 const MAX_CHOICE_COUNT: usize = 4096;
+
+/// The time until the measurements of a host show the CPU that a move has added.
+const MOVED_COST_LIFETIME: Duration = Duration::from_secs(5);
 
 /// How long a failure counts as recent.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(180);
@@ -59,6 +63,10 @@ pub(super) struct Host {
     expected_load: HostLoad,
     /// The choices of this agent that the reported load does not reflect yet, oldest first.
     choices: VecDeque<Choice>,
+    /// What a process that is not measured yet is presumed to cost.
+    mean_cost: CpuCost,
+    /// The CPU that moves of this agent have added within `MOVED_COST_LIFETIME`. The interval between moves bounds it.
+    moved_costs: Vec<(HostTime, CpuCost)>,
 }
 
 impl Purpose {
@@ -103,6 +111,8 @@ impl Host {
             reported_load: HostLoad::default(),
             expected_load: HostLoad::default(),
             choices: VecDeque::new(),
+            mean_cost: CpuCost::default(),
+            moved_costs: Vec::new(),
         }
     }
 
@@ -131,6 +141,28 @@ impl Host {
         let choice = Choice { chosen_at: now, purpose, memory_bytes };
         choice.add_to_load(&mut self.expected_load);
         self.choices.push_back(choice);
+    }
+
+    pub(super) fn update_cpu_estimates(&mut self, now: HostTime, mean_cost: CpuCost) {
+        self.mean_cost = mean_cost;
+        self.moved_costs.retain(|&(moved_at, _)| now - moved_at < MOVED_COST_LIFETIME);
+    }
+
+    pub(super) fn record_moved_cost(&mut self, now: HostTime, cost: CpuCost) {
+        self.moved_costs.push((now, cost));
+    }
+
+    /// Returns the utilization that is expected once the latest choices and moves are measured.
+    pub(super) fn get_cpu_utilization(&self) -> CpuUtilization {
+        self.predict_cpu_utilization(CpuCost::default())
+    }
+
+    /// Returns the same with `match_cost` for one more replica.
+    pub(super) fn predict_cpu_utilization(&self, match_cost: CpuCost) -> CpuUtilization {
+        let load = self.expected_load;
+        let unmeasured_count = count_processes(load).saturating_sub(load.cpu.measured_count.into());
+        let moved_cost = self.moved_costs.iter().fold(match_cost, |total, &(_, cost)| total + cost);
+        CpuUtilization::new(load.cpu, self.mean_cost * unmeasured_count as f64, moved_cost)
     }
 
     pub(super) fn record_failure(&mut self, now: HostTime) {

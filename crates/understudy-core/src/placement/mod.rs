@@ -7,6 +7,10 @@ mod admission;
 mod cell_choice;
 pub mod cells;
 mod choice;
+mod cpu;
+mod cpu_admission;
+mod cpu_meter;
+mod cpu_moves;
 mod host;
 mod imbalance;
 mod rebalance;
@@ -26,6 +30,11 @@ use understudy_protocol::time::HostTime;
 
 use self::cell_choice::CellChooser;
 pub use self::choice::{PlacementRequest, Purpose};
+pub use self::cpu::{CpuCost, SATURATION_THRESHOLD, is_saturated};
+pub use self::cpu_admission::CpuShortage;
+pub use self::cpu_meter::{
+    CPU_SAMPLE_INTERVAL, CpuMeter, CpuSample, ProcessSample, ReplicaCpu, ShardSample,
+};
 use self::host::Host;
 use self::imbalance::ImbalanceTracker;
 pub use self::rebalance::{MovableMember, RebalanceAdvice};
@@ -276,6 +285,12 @@ impl Placement {
                 (true, false) => self.rebalance_schedule.handle_recovery(agent),
                 _ => {}
             }
+        }
+        let hosts = self.observed_agents.iter().filter_map(|agent| self.hosts.get(agent));
+        let loads = hosts.filter(|host| host.is_heard()).map(|host| host.get_reported_load().cpu);
+        let mean_cost = CpuCost::compute_mean(loads);
+        for agent in &self.observed_agents {
+            self.hosts.entry(*agent).and_modify(|host| host.update_cpu_estimates(now, mean_cost));
         }
     }
 

@@ -11,6 +11,9 @@ use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::time::HostTime;
 
+use super::cpu::is_saturated;
+use super::cpu_meter::ReplicaCpu;
+use super::cpu_moves::Relief;
 use super::host::Host;
 use super::imbalance::{CorrectionDelay, LoadMetric, LoadShift};
 use super::{Placement, Purpose};
@@ -37,7 +40,7 @@ const REPEATED_FAILURE_FACTOR: usize = 3;
 const COPY_TARGET_COUNT: usize = 4;
 
 /// A protected member on this host that the rebalancer may move.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct MovableMember {
     /// Whether it is the primary.
     pub is_primary: bool,
@@ -45,8 +48,12 @@ pub struct MovableMember {
     pub peer: AgentId,
     /// The name of the host of the spare, if that is ready.
     pub spare_host: Option<String>,
+    /// Whether that spare replays the log, and so uses as much CPU as a backup.
+    pub is_spare_replaying: bool,
     /// The memory that the match reserves on each host.
     pub memory_bytes: u64,
+    /// Its measured CPU.
+    pub cpu: ReplicaCpu,
 }
 
 /// One move.
@@ -71,23 +78,25 @@ enum MoveReason {
     RoleChange,
     /// Processes are uneven. Copies have their own interval, so changes of roles go on between them.
     CopyForProcesses,
+    /// This host, one of its shards, or the host of the spare is saturated.
+    Saturation,
     /// A repair that found no other room has left both members in one rack.
     SharedRack,
 }
 
 /// A move that is under consideration.
 #[derive(Clone, Copy)]
-struct Move<'a> {
+pub(super) struct Move<'a> {
     member_index: usize,
-    member: &'a MovableMember,
-    local: &'a Host,
-    peer: &'a Host,
-    spare: Option<&'a Host>,
-    target: &'a Host,
+    pub member: &'a MovableMember,
+    pub local: &'a Host,
+    pub peer: &'a Host,
+    pub spare: Option<&'a Host>,
+    pub target: &'a Host,
 }
 
 impl Move<'_> {
-    fn is_role_change(&self) -> bool {
+    pub(super) fn is_role_change(&self) -> bool {
         self.spare.is_some_and(|spare| spare.get_agent() == self.target.get_agent())
     }
 
@@ -149,17 +158,26 @@ impl Placement {
         imbalance.measure_hosts(now, &mut random, &hosts);
         self.imbalance = imbalance;
 
-        let advice = self.choose_move(now, &mut random, members).map(|chosen| RebalanceAdvice {
+        let Some((chosen, relief)) = self.choose_move(now, &mut random, members) else {
+            self.rebalance_schedule.skip_turn(now);
+            return None;
+        };
+        let advice = RebalanceAdvice {
             member_index: chosen.member_index,
             target: chosen.target.record.identity.clone(),
             is_role_change: chosen.is_role_change(),
             advised_at: now,
-        });
-        match &advice {
-            Some(advice) => self.rebalance_schedule.start_move(advice, self.hosts.len()),
-            None => self.rebalance_schedule.skip_turn(now),
+        };
+        let costs: Vec<_> =
+            chosen.list_cpu_shifts().map(|shift| (shift.target.get_agent(), shift.cost)).collect();
+        for (agent, cost) in costs {
+            self.hosts.entry(agent).and_modify(|host| host.record_moved_cost(now, cost));
         }
-        advice
+        self.rebalance_schedule.start_move(&advice, self.hosts.len());
+        if let Some(relief) = relief {
+            self.rebalance_schedule.delay_relief(now + relief.get_duration());
+        }
+        Some(advice)
     }
 
     /// Records the end of an advised move, whose duration determines the time of the next.
@@ -190,13 +208,24 @@ impl Placement {
         now: HostTime,
         random: &mut fastrand::Rng,
         members: &'a [MovableMember],
-    ) -> Option<Move<'a>> {
+    ) -> Option<(Move<'a>, Option<Relief>)> {
+        let allows_relief = self.rebalance_schedule.allows_relief(now);
+        let draw = random.f64() * self.partners.len() as f64;
         let moves = self.list_moves(now, random, members).into_iter().filter_map(|candidate| {
-            let gain: f64 =
-                candidate.list_shifts().map(|shift| self.imbalance.compute_gain(shift)).sum();
-            let reason = self.find_reason(now, &candidate, gain)?;
-            (self.is_move_due(now, &candidate) && candidate.is_possible())
-                .then_some((reason, gain, candidate))
+            let relief = allows_relief.then(|| candidate.find_relief(draw)).flatten();
+            let (reason, gain) = match relief {
+                Some(relief) => (MoveReason::Saturation, relief.millicores),
+                None => {
+                    let shifts = candidate.list_shifts();
+                    let gain = shifts.map(|shift| self.imbalance.compute_gain(shift)).sum();
+                    (self.find_reason(now, &candidate, gain)?, gain)
+                }
+            };
+            (self.is_move_due(now, &candidate, reason) && candidate.is_possible()).then_some((
+                reason,
+                gain,
+                (candidate, relief),
+            ))
         });
         let best =
             moves.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
@@ -205,10 +234,14 @@ impl Placement {
 
     /// Every pause of a partner adds primaries to this host, and only its own pause or a move takes
     /// them away. At the usual rate of moves, a host that never pauses would end with only primaries.
-    fn is_move_due(&self, now: HostTime, candidate: &Move<'_>) -> bool {
-        let is_urgent =
+    fn is_move_due(&self, now: HostTime, candidate: &Move<'_>, reason: MoveReason) -> bool {
+        let is_relief = reason == MoveReason::Saturation;
+        if !candidate.is_role_change() {
+            return self.rebalance_schedule.allows_copy(now, is_relief);
+        }
+        let has_excess =
             candidate.member.is_primary && self.imbalance.has_urgent_excess(self.local_agent);
-        !candidate.is_role_change() || self.rebalance_schedule.allows_role_change(now, is_urgent)
+        self.rebalance_schedule.allows_role_change(now, is_relief || has_excess)
     }
 
     /// Returns the move of each member to its spare, and to some random hosts if a copy is due.
@@ -231,7 +264,8 @@ impl Placement {
         let has_other_rack = self.list_partner_hosts().any(|host| host.rack_key != local.rack_key);
         let has_unbalanced_host =
             LoadMetric::ALL.into_iter().any(|it| self.imbalance.is_unbalanced(it));
-        let allows_copy = self.rebalance_schedule.allows_copy(now);
+        let is_host_saturated = |host: &Host| is_saturated(host.get_reported_load().cpu);
+        let allows_copy = |is_urgent| self.rebalance_schedule.allows_copy(now, is_urgent);
         // A storm of pauses takes many turns, and this keeps them short.
         let may_need_copy = self.imbalance.is_unbalanced(LoadMetric::Processes)
             || !self.rebalance_schedule.has_recent_failure(now);
@@ -242,16 +276,18 @@ impl Placement {
             let spare =
                 member.spare_host.as_ref().and_then(|name| hosts_by_name.get(name).copied());
             let shares_rack = has_other_rack && peer.rack_key == local.rack_key;
+            let needs_relief = [local].into_iter().chain(spare).any(is_host_saturated);
             let is_movable = match shares_rack {
                 true => !member.is_primary,
                 false => {
-                    has_unbalanced_host
+                    (has_unbalanced_host || needs_relief)
                         && spare.is_some()
                         && (!member.is_primary || target_agents.contains(&member.peer))
                 }
             };
             if is_movable {
-                let has_copies = allows_copy && (shares_rack || may_need_copy);
+                let has_copies =
+                    allows_copy(needs_relief) && (shares_rack || may_need_copy || needs_relief);
                 let copy_count = if has_copies { COPY_TARGET_COUNT } else { 0 };
                 let copy_targets = (0..copy_count).filter_map(|_| random.choice(&targets).copied());
                 let spare_target = spare.filter(|spare| target_agents.contains(&spare.get_agent()));
@@ -275,7 +311,10 @@ impl Placement {
             (shift.metric == LoadMetric::Primaries || !candidate.is_role_change())
                 && self.imbalance.causes_deficit(shift)
         };
-        if gain <= 0.0 || candidate.list_shifts().any(causes_deficit) {
+        if gain <= 0.0
+            || candidate.list_shifts().any(causes_deficit)
+            || !candidate.keeps_cpu_balance()
+        {
             return None;
         }
         let find_shift_reason = |shift: LoadShift| {

@@ -49,6 +49,7 @@ pub(super) struct RebalanceSchedule {
     next_poll_at: HostTime,
     next_role_change_at: HostTime,
     next_copy_at: HostTime,
+    next_relief_at: HostTime,
     latest_role_change_at: HostTime,
     role_change_count: usize,
     is_copying: bool,
@@ -64,6 +65,7 @@ impl RebalanceSchedule {
             next_poll_at: now,
             next_role_change_at: now,
             next_copy_at: now,
+            next_relief_at: now,
             latest_role_change_at: now,
             role_change_count: 0,
             is_copying: false,
@@ -96,10 +98,20 @@ impl RebalanceSchedule {
     }
 
     /// Returns whether a copy is due, and no matches of a dead host may still be copying to new spares.
-    pub(super) fn allows_copy(&self, now: HostTime) -> bool {
+    pub(super) fn allows_copy(&self, now: HostTime, is_urgent: bool) -> bool {
         let is_restoring =
             |&time: &HostTime| (MAX_PAUSE_DURATION..SETTLING_TIME).contains(&(now - time));
-        !self.is_copying && now >= self.next_copy_at && !self.failed_at.values().any(is_restoring)
+        !self.is_copying
+            && (is_urgent || now >= self.next_copy_at)
+            && !self.failed_at.values().any(is_restoring)
+    }
+
+    pub(super) fn allows_relief(&self, now: HostTime) -> bool {
+        now >= self.next_relief_at
+    }
+
+    pub(super) fn delay_relief(&mut self, until: HostTime) {
+        self.next_relief_at = until;
     }
 
     pub(super) fn has_recent_failure(&self, now: HostTime) -> bool {
@@ -107,7 +119,7 @@ impl RebalanceSchedule {
     }
 
     pub(super) fn skip_turn(&mut self, now: HostTime) {
-        let due_times = [self.next_role_change_at, self.next_copy_at];
+        let due_times = [self.next_role_change_at, self.next_copy_at, self.next_relief_at];
         self.next_poll_at =
             due_times.into_iter().filter(|&time| now < time).fold(now + POLL_INTERVAL, Ord::min);
     }

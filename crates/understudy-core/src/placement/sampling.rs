@@ -29,8 +29,8 @@ fn draw_hosts<'a>(
     })
 }
 
-/// Draws from `hosts` in proportion to their capacity, and returns the least utilized. It suits
-/// choices that are rare enough for heartbeats to report one before the next.
+/// Draws from `hosts` in proportion to their capacity, and returns the one with the lowest level of CPU,
+/// or else the least utilized. It suits choices that are rare enough for heartbeats to report one before the next.
 pub(super) fn sample_for_balance<'a>(
     random: &mut fastrand::Rng,
     hosts: &[&'a Host],
@@ -38,13 +38,14 @@ pub(super) fn sample_for_balance<'a>(
 ) -> Option<&'a Host> {
     draw_hosts(random.fork(), hosts, |host| host.get_capacity() as u64)
         .take(BALANCE_SAMPLE_COUNT)
-        .min_by(|left, right| {
-            left.get_utilization(purpose).total_cmp(&right.get_utilization(purpose))
-        })
+        .map(|host| (host.get_cpu_utilization().get_level(), host.get_utilization(purpose), host))
+        .min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))
+        .map(|(.., host)| host)
 }
 
 /// Draws from `hosts` in proportion to their free room, and returns the one with fewer recent
-/// choices, or else the less utilized. It spreads the transfers that many agents start at once.
+/// choices, or else the lower level of CPU, or else the less utilized.
+/// It spreads the transfers that many agents start at once.
 pub(super) fn sample_for_burst<'a>(
     random: &mut fastrand::Rng,
     hosts: &[&'a Host],
@@ -53,7 +54,8 @@ pub(super) fn sample_for_burst<'a>(
     let samples =
         draw_hosts(random.fork(), hosts, Host::get_weight).take(BURST_SAMPLE_COUNT).map(|host| {
             let jitter = 1.0 + UTILIZATION_JITTER * random.f64();
-            (host.get_choice_count(), host.get_utilization(purpose) * jitter, host)
+            let rank = (host.get_choice_count(), host.get_cpu_utilization().get_level());
+            (rank, host.get_utilization(purpose) * jitter, host)
         });
     let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
     best.map(|(.., host)| host)

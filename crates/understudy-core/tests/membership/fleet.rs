@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use understudy_core::detector::{PeerHealth, PeerReport};
 use understudy_core::placement::{
-    MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice,
+    CpuCost, MovableMember, Placement, PlacementRequest, Purpose, RebalanceAdvice, ReplicaCpu,
 };
 use understudy_protocol::heartbeat::HostStatus;
 use understudy_protocol::ids::AgentId;
-use understudy_protocol::records::{HostLiveness, HostLoad, HostRecord};
+use understudy_protocol::records::{CpuLoad, HostLiveness, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 pub const MATCH_MEMORY_BYTES: u64 = 32 << 20;
@@ -20,6 +20,16 @@ pub struct Match {
     pub primary: usize,
     pub backup: usize,
     pub spare: Option<usize>,
+    pub cpu: MatchCpu,
+}
+
+/// The CPU of each process of a match, and of the shard of its primary.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MatchCpu {
+    pub process_millicores: u32,
+    pub shard_millicores: u32,
+    /// When its hosts begin to report it.
+    pub measured_at: HostTime,
 }
 
 pub struct Fleet {
@@ -28,6 +38,8 @@ pub struct Fleet {
     pub matches: Vec<Match>,
     pub health: Vec<PeerHealth>,
     pub unstable_hosts: Vec<usize>,
+    /// The CPU of each host without matches. By default the hosts report none.
+    pub idle_cpu: Vec<CpuLoad>,
     pub now: HostTime,
 }
 
@@ -46,6 +58,7 @@ impl Fleet {
             matches: Vec::new(),
             health: vec![PeerHealth::Alive; records.len()],
             unstable_hosts: Vec::new(),
+            idle_cpu: vec![CpuLoad::default(); records.len()],
             now: HostTime(0),
             records,
         };
@@ -62,15 +75,27 @@ impl Fleet {
     }
 
     pub fn compute_loads(&self) -> Vec<HostLoad> {
-        let mut loads = vec![HostLoad::default(); self.records.len()];
+        let mut loads: Vec<_> =
+            self.idle_cpu.iter().map(|&cpu| HostLoad { cpu, ..HostLoad::default() }).collect();
         for placed in &self.matches {
             loads[placed.primary].primary_count += 1;
             loads[placed.backup].backup_count += 1;
             placed.spare.into_iter().for_each(|spare| loads[spare].spare_count += 1);
+            if self.idle_cpu[0].is_known() && placed.cpu.measured_at <= self.now {
+                loads[placed.primary].cpu.shard_millicores += placed.cpu.shard_millicores;
+                for host in [placed.primary, placed.backup].into_iter().chain(placed.spare) {
+                    loads[host].cpu.process_millicores += placed.cpu.process_millicores;
+                    loads[host].cpu.measured_count += 1;
+                }
+            }
         }
         for load in &mut loads {
             let count = load.primary_count + load.backup_count + load.spare_count;
             load.memory_bytes = u64::from(count) * MATCH_MEMORY_BYTES;
+            // The shards of a host are equally busy.
+            let millicores = load.cpu.shard_millicores / load.cpu.shard_count.max(1);
+            load.cpu.busiest_shard_millicores = millicores;
+            load.cpu.idlest_shard_millicores = millicores;
         }
         loads
     }
@@ -133,7 +158,7 @@ impl Fleet {
         };
         let backup = self.choose_host(primary, Purpose::FirstBackup, &[primary]).unwrap();
         let spare = self.choose_host(primary, Purpose::Spare, &[primary, backup]);
-        self.matches.push(Match { primary, backup, spare });
+        self.matches.push(Match { primary, backup, spare, cpu: MatchCpu::default() });
         true
     }
 
@@ -219,7 +244,7 @@ impl Fleet {
         let mut seeded_counts = vec![0; self.records.len()];
         let mut unstaged_indexes = Vec::new();
         for index in 0..self.matches.len() {
-            let Match { mut primary, mut backup, mut spare } = self.matches[index];
+            let Match { mut primary, mut backup, mut spare, cpu } = self.matches[index];
             let had_spare = spare.is_some();
             spare = spare.filter(|spare| !hosts.contains(spare));
             if hosts.contains(&primary) {
@@ -232,7 +257,7 @@ impl Fleet {
                 seeded_counts[backup] += 1;
             }
             unstaged_indexes.extend((had_spare && spare.is_none()).then_some(index));
-            self.matches[index] = Match { primary, backup, spare };
+            self.matches[index] = Match { primary, backup, spare, cpu };
         }
         (seeded_counts, unstaged_indexes)
     }
@@ -266,13 +291,26 @@ impl Fleet {
         if self.now < self.placements[host].get_next_rebalance_time() {
             return None;
         }
+        let whole_shard_millicores = match self.idle_cpu[host].is_known() {
+            true => self.compute_loads()[host].cpu.busiest_shard_millicores,
+            false => 0,
+        };
         let describe_member = |(index, placed): (usize, &Match)| {
             let is_primary = placed.primary == host;
             let member = (is_primary || placed.backup == host).then(|| MovableMember {
                 is_primary,
                 peer: AgentId(if is_primary { placed.backup } else { placed.primary } as u64),
                 spare_host: placed.spare.map(|spare| self.records[spare].identity.name.clone()),
+                is_spare_replaying: true,
                 memory_bytes: MATCH_MEMORY_BYTES,
+                cpu: ReplicaCpu {
+                    cost: CpuCost {
+                        process_millicores: placed.cpu.process_millicores.into(),
+                        shard_millicores: (placed.cpu.shard_millicores * u32::from(is_primary))
+                            .into(),
+                    },
+                    whole_shard_millicores,
+                },
             });
             Some((index, member.filter(|_| !moving_indexes.contains(&index))?))
         };
@@ -284,14 +322,14 @@ impl Fleet {
 
     /// Rotates the roles of a match: the member on `host` becomes the spare, and `target` the backup.
     pub fn move_member(&mut self, index: usize, host: usize, target: usize) {
-        let Match { primary, backup, .. } = self.matches[index];
+        let Match { primary, backup, cpu, .. } = self.matches[index];
         let primary = if primary == host { backup } else { primary };
-        self.matches[index] = Match { primary, backup: target, spare: Some(host) };
+        self.matches[index] = Match { primary, backup: target, spare: Some(host), cpu };
     }
 
     #[track_caller]
     pub fn assert_distinct_racks(&self) {
-        for &Match { primary, backup, spare } in &self.matches {
+        for &Match { primary, backup, spare, .. } in &self.matches {
             let racks = [primary, backup, spare.unwrap()].map(|host| self.get_rack(host));
             assert!(
                 racks[0] != racks[1] && racks[1] != racks[2] && racks[2] != racks[0],

@@ -3,6 +3,8 @@
 mod admission;
 mod balance;
 mod cells;
+mod cpu;
+mod cpu_meter;
 mod detection;
 mod fleet;
 mod network;

@@ -18,7 +18,7 @@ fn list_choices(fleet: &mut Fleet, purpose: Purpose, members: &[usize]) -> Vec<u
 
 fn assert_members_are_partners_in_distinct_racks(fleet: &Fleet) {
     fleet.assert_distinct_racks();
-    for &Match { primary, backup, spare } in &fleet.matches {
+    for &Match { primary, backup, spare, .. } in &fleet.matches {
         let spare = spare.unwrap();
         for (host, other) in [(primary, backup), (backup, spare), (spare, primary)] {
             assert!(fleet.is_partner(host, other), "hosts {host} and {other}");

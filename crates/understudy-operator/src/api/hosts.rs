@@ -45,6 +45,9 @@ pub struct HostInfo {
     pub memory_reserved_bytes: u64,
     /// The memory that replicas and spares may reserve.
     pub memory_capacity_bytes: u64,
+    /// The use of its CPU, which may be 3 s old. It is absent if the host is down or runs an earlier release.
+    #[serde(default)]
+    pub cpu: Option<HostCpu>,
     /// Hosts are paired only if this is equal.
     pub compatibility_class: String,
     /// The address of the operator API.
@@ -56,6 +59,21 @@ pub struct HostInfo {
     /// The address for players.
     #[schema(value_type = String)]
     pub player_address: SocketAddr,
+}
+
+/// The CPU that a host has used throughout 3 s. A millicore is a thousandth of the time of one core.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostCpu {
+    /// What the shards and the match processes may use together.
+    pub capacity_millicores: u32,
+    /// What they use.
+    pub used_millicores: u32,
+    /// The part of the capacity that other programs or the hypervisor take.
+    pub unavailable_millicores: u32,
+    /// The use of the busiest shard, of at most 1,000. One that keeps dropping packets counts as 1,000.
+    pub busiest_shard_millicores: u32,
+    /// Whether the host or that shard is saturated.
+    pub is_saturated: bool,
 }
 
 /// A copy of a match on one host.

@@ -7,7 +7,7 @@ mod overview;
 mod start;
 
 pub use error::{ApiError, ErrorCode};
-pub use hosts::{HostInfo, HostState, ReplicaInfo};
+pub use hosts::{HostCpu, HostInfo, HostState, ReplicaInfo};
 pub use matches::{
     Failover, IssueTokensRequest, ListMatchesQuery, LogChunk, LogsQuery, MatchDetails, MatchInfo,
     MatchPage, MatchQuery, MatchState, MigrateRequest, Overload, SignalRequest, StopRequest,

@@ -1,5 +1,6 @@
 //! The values that the arbiter stores, as versioned JSON.
 
+mod cpu_load;
 mod positional;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::net::SocketAddr;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+pub use self::cpu_load::{CpuLoad, MILLICORES_PER_CORE, convert_to_cores};
 use self::positional::Positional;
 use crate::destination::Destination;
 use crate::ids::{AgentId, Epoch, MatchId, ReplicaId, SignalId};
@@ -93,6 +95,13 @@ pub struct HostIdentity {
     pub player_address: SocketAddr,
 }
 
+impl HostIdentity {
+    /// Returns whether only agents on the same machine can reach this one.
+    pub fn is_on_loopback(&self) -> bool {
+        self.peer_address.ip().is_loopback()
+    }
+}
+
 /// The registration of a host. It is written when the agent starts and when its cordon, drain
 /// or fault changes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +142,9 @@ pub struct HostLoad {
     pub spare_count: u32,
     /// The memory that the replicas and spares have reserved.
     pub memory_bytes: u64,
+    /// The CPU that they use.
+    #[serde(default)]
+    pub cpu: CpuLoad,
 }
 
 /// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.

@@ -9,7 +9,8 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 use understudy_operator::ApiClient;
-use understudy_operator::api::{HostInfo, HostState};
+use understudy_operator::api::{HostCpu, HostInfo, HostState};
+use understudy_protocol::records::{MILLICORES_PER_CORE, convert_to_cores};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_optional, print_json, print_line, print_titled_table};
@@ -97,6 +98,7 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
     let warnings: Vec<_> = describe_mixed_classes(&hosts)
         .into_iter()
         .chain(hosts.iter().filter_map(describe_fault))
+        .chain(hosts.iter().filter_map(describe_saturation))
         .collect();
     let rows = hosts.into_iter().map(|host| {
         [
@@ -108,17 +110,57 @@ async fn print_hosts(client: &ApiClient) -> Result<()> {
             host.spare_count.to_string(),
             host.replica_capacity.to_string(),
             ByteSize(host.memory_reserved_bytes).to_string(),
+            format_optional(host.cpu.map(format_host_utilization)),
+            format_optional(host.cpu.map(format_shard_utilization)),
             host.api_address.to_string(),
         ]
     });
     print_titled_table(
-        ["NAME", "RACK", "STATE", "PRIMARIES", "BACKUPS", "SPARES", "CAPACITY", "RESERVED", "API"],
+        [
+            "NAME",
+            "RACK",
+            "STATE",
+            "PRIMARIES",
+            "BACKUPS",
+            "SPARES",
+            "CAPACITY",
+            "RESERVED",
+            "CPU",
+            "SHARD",
+            "API",
+        ],
         rows,
     )?;
     for warning in warnings {
         eprintln!("{warning}");
     }
     Ok(())
+}
+
+fn format_percent(millicores: u64, capacity_millicores: u32) -> String {
+    format!("{}%", millicores * 100 / u64::from(capacity_millicores.max(1)))
+}
+
+fn format_host_utilization(cpu: HostCpu) -> String {
+    let millicores = u64::from(cpu.used_millicores) + u64::from(cpu.unavailable_millicores);
+    format_percent(millicores, cpu.capacity_millicores)
+}
+
+fn format_shard_utilization(cpu: HostCpu) -> String {
+    format_percent(cpu.busiest_shard_millicores.into(), MILLICORES_PER_CORE)
+}
+
+fn describe_saturation(host: &HostInfo) -> Option<String> {
+    let cpu = host.cpu.filter(|cpu| cpu.is_saturated)?;
+    Some(format!(
+        "warning: host {} is saturated, so its matches may be late: they use {:.2} of its {:.2} cores, \
+         other programs or the hypervisor take {:.2}, and its busiest shard is at {}",
+        host.name,
+        convert_to_cores(cpu.used_millicores),
+        convert_to_cores(cpu.capacity_millicores),
+        convert_to_cores(cpu.unavailable_millicores),
+        format_shard_utilization(cpu),
+    ))
 }
 
 fn describe_fault(host: &HostInfo) -> Option<String> {
@@ -211,6 +253,7 @@ mod tests {
             replica_capacity: 1,
             memory_reserved_bytes: 0,
             memory_capacity_bytes: 0,
+            cpu: None,
             compatibility_class: class.into(),
             api_address: address,
             peer_address: address,
