@@ -30,10 +30,16 @@ const MIN_REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 /// A pass below this size costs more CPU than it saves time in a failover.
 const MIN_USEFUL_REFRESH_BYTES: u64 = 64 << 10;
 
-/// Returns the time until the next pass, after one that sent `changed_bytes` of a match of `size_bytes`.
-fn compute_refresh_interval(changed_bytes: Option<u64>, size_bytes: u64) -> Duration {
+/// Returns the time until the next pass, after one of `duration` that sent `changed_bytes` of a match
+/// of `size_bytes`. A first pass has no `changed_bytes`.
+fn compute_refresh_interval(
+    changed_bytes: Option<u64>,
+    size_bytes: u64,
+    duration: Duration,
+) -> Duration {
     match changed_bytes {
-        None => MIN_REFRESH_INTERVAL,
+        // Its earliest pages are already as old as it was long.
+        None => MIN_REFRESH_INTERVAL.saturating_sub(duration),
         Some(..MIN_USEFUL_REFRESH_BYTES) => MAX_REFRESH_INTERVAL,
         Some(changed_bytes) => {
             let bytes_per_second =
@@ -102,6 +108,7 @@ pub(super) struct Transfer {
     /// Whether the target held most pages at the start.
     pub is_incremental: bool,
     phase: Phase,
+    requested_at: HostTime,
     advanced_at: HostTime,
     /// When players got their last update before the process was suspended.
     frozen_at: HostTime,
@@ -163,6 +170,7 @@ impl Replica {
             kind,
             is_incremental: request.is_incremental,
             phase: if kind.is_queued() { Phase::Queued } else { Phase::Preparing },
+            requested_at: context.now,
             advanced_at: context.now,
             frozen_at: context.now,
             freeze: Duration::ZERO,
@@ -277,8 +285,9 @@ impl Replica {
         let is_refresh = self.spares.find_by_host(host.agent).is_some_and(|spare| spare.is_ready);
         let largest_pass_bytes = &mut self.provisioning.largest_pass_bytes;
         *largest_pass_bytes = byte_count.max(*largest_pass_bytes);
-        let interval =
-            compute_refresh_interval(is_refresh.then_some(byte_count), *largest_pass_bytes);
+        let (changed_bytes, duration) =
+            (is_refresh.then_some(byte_count), now - transfer.requested_at);
+        let interval = compute_refresh_interval(changed_bytes, *largest_pass_bytes, duration);
         let refresh_at = now + interval.mul_f32(0.75 + self.random.f32() / 4.0);
         let holding = Holding::Pages { replaced: None, has_most_pages: true, refresh_at };
         self.spares.set_holding(host, holding).is_ready = true;
@@ -350,6 +359,7 @@ impl Replica {
         let Some(transfer) = &mut self.provisioning.transfer else { return };
         let (replica, position) = (transfer.target.replica, self.log.get_end());
         (transfer.phase, transfer.advanced_at) = (Phase::Listing(position), context.now);
+        tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, step = %position.step, "snapshot ordered");
         let state = encode_value(&ReplicaSnapshot {
             descriptor: self.descriptor.clone(),
             epoch: self.epoch,
@@ -390,12 +400,25 @@ mod tests {
     }
 
     #[test]
+    fn refreshes_at_once_after_a_long_first_pass() {
+        let duration = Duration::from_secs(6);
+        assert_eq!(compute_refresh_interval(None, 1 << 30, duration), Duration::ZERO);
+        assert_eq!(
+            compute_refresh_interval(Some(1 << 20), 1 << 30, duration),
+            MIN_REFRESH_INTERVAL
+        );
+    }
+
+    #[test]
     fn refreshes_seldom_after_a_very_small_or_a_very_large_pass() {
         let cases =
             [(None, 4), (Some(16), 16), (Some(64), 4), (Some(4_096), 8), (Some(32_768), 16)];
         for (changed_kibibytes, expected_seconds) in cases {
-            let interval =
-                compute_refresh_interval(changed_kibibytes.map(|size| size << 10), 32 << 20);
+            let interval = compute_refresh_interval(
+                changed_kibibytes.map(|size| size << 10),
+                32 << 20,
+                Duration::ZERO,
+            );
             assert_eq!(interval.as_secs(), expected_seconds, "{changed_kibibytes:?} KiB");
         }
     }
