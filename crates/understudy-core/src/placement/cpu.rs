@@ -10,6 +10,10 @@ use understudy_protocol::records::{CpuLoad, MILLICORES_PER_CORE, convert_to_core
 /// A host or a shard is saturated from this utilization. The rest is for transfers, heartbeats and bursts.
 pub const SATURATION_THRESHOLD: f64 = 0.85;
 
+/// A shard refuses new matches from this utilization. Its batches grow with its load, so it still keeps
+/// up somewhat above `SATURATION_THRESHOLD`.
+const FULL_SHARD_UTILIZATION: f64 = 0.95;
+
 /// Utilizations are compared in steps of this size, so that counts of replicas decide between similar hosts.
 const LEVEL_SIZE: f64 = 0.1;
 
@@ -124,6 +128,6 @@ pub fn is_saturated(load: CpuLoad) -> bool {
 /// would refuse every start.
 pub(super) fn refuses_new_match(load: CpuLoad) -> bool {
     let own_load = CpuLoad { unavailable_millicores: 0, ..load };
-    own_load.get_host_utilization().max(convert_to_cores(load.idlest_shard_millicores))
-        >= SATURATION_THRESHOLD
+    own_load.get_host_utilization() >= SATURATION_THRESHOLD
+        || convert_to_cores(load.idlest_shard_millicores) >= FULL_SHARD_UTILIZATION
 }

@@ -22,10 +22,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 #[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
 pub enum CpuShortage {
     /// The hosts that could take a member are saturated.
-    #[error(
-        "the hosts that could take it are saturated: at least {:.0}% of their cpu_capacity, or of each shard, is in use",
-        SATURATION_THRESHOLD * 100.0
-    )]
+    #[error("the hosts that could take it have no free cores, or no free shard")]
     Saturation,
     /// The measured load and one more match of the mean size exceed what is left after a loss.
     #[error(
@@ -57,8 +54,19 @@ struct Limit {
     consumer: &'static str,
     get_capacity: fn(CpuLoad) -> f64,
     get_cost: fn(CpuCost) -> f64,
-    has_reserve: bool,
 }
+
+const HOST_LIMIT: Limit = Limit {
+    consumer: "matches",
+    get_capacity: |load| load.capacity_millicores.into(),
+    get_cost: CpuCost::get_total,
+};
+
+const SHARD_LIMIT: Limit = Limit {
+    consumer: "shards",
+    get_capacity: |load| f64::from(load.shard_count) * f64::from(MILLICORES_PER_CORE),
+    get_cost: |cost| cost.shard_millicores,
+};
 
 fn get_cpu_load(host: &Host) -> CpuLoad {
     host.get_reported_load().cpu
@@ -78,7 +86,7 @@ fn compute_remainder(hosts: &[&Host], limit: &Limit) -> (f64, usize) {
     let total_capacity: f64 = domains.values().map(|(capacity, _)| capacity).sum();
     (domains.values())
         .map(|(capacity, host_count)| (total_capacity - capacity, hosts.len() - host_count))
-        .filter(|&(_, host_count)| limit.has_reserve && host_count >= 2)
+        .filter(|&(_, host_count)| host_count >= 2)
         .min_by(|left, right| left.0.total_cmp(&right.0))
         .unwrap_or((total_capacity, hosts.len()))
 }
@@ -98,21 +106,11 @@ pub(super) fn find_cpu_shortage(hosts: &[&Host]) -> Option<CpuShortage> {
     if !refusing_hosts.is_empty() && accepting_hosts.len() < 2 {
         return Some(CpuShortage::Saturation);
     }
-    let limits = [
-        Limit {
-            consumer: "matches",
-            get_capacity: |load| load.capacity_millicores.into(),
-            get_cost: CpuCost::get_total,
-            has_reserve: true,
-        },
-        Limit {
-            consumer: "shards",
-            get_capacity: |load| f64::from(load.shard_count) * f64::from(MILLICORES_PER_CORE),
-            get_cost: |cost| cost.shard_millicores,
-            // Hosts on one machine divide its cores into few shards each, and fail only in a test.
-            has_reserve: !open_hosts.iter().all(|host| host.record.identity.is_on_loopback()),
-        },
-    ];
+    // Hosts on one machine have few shards each, and fail separately only in a test.
+    let limits: &[Limit] = match hosts.iter().all(|host| host.record.identity.is_on_loopback()) {
+        true => &[HOST_LIMIT],
+        false => &[HOST_LIMIT, SHARD_LIMIT],
+    };
     let mean_cost = CpuCost::compute_mean(hosts.iter().map(|host| get_cpu_load(host)));
     let copy_count = open_hosts.len().min(PROCESSES_PER_MATCH) as f64;
     let check_limits = |process_count: u64| {

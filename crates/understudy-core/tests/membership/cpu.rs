@@ -155,15 +155,18 @@ fn a_burst_of_starts_waits_for_measurements_and_is_refused_only_by_them() {
 
 #[test]
 fn reserves_shards_except_among_hosts_on_one_machine() {
-    for (ip, expected_count) in [([192, 0, 2, 1], 182), ([127, 0, 0, 1], 242)] {
+    let fill_fleet_at = |ip: [u8; 4]| {
         let mut records = create_records(4, 4);
         records.iter_mut().for_each(|record| record.identity.peer_address.set_ip(ip.into()));
         let mut fleet = Fleet::new(records, 1);
         fleet.idle_cpu.fill(HOST_CPU);
-        let shortage = fill_fleet(&mut fleet, MEASUREMENT_DELAY, || CROWDED);
-        assert!(matches!(shortage, CpuShortage::Reserve { consumer: "shards", .. }), "{shortage}");
-        assert_eq!(fleet.matches.len(), expected_count);
-    }
+        (fill_fleet(&mut fleet, MEASUREMENT_DELAY, || CROWDED), fleet.matches.len())
+    };
+    // 85% of six shards, and then 95% of the shards of three of the four hosts.
+    let result = fill_fleet_at([192, 0, 2, 1]);
+    assert!(matches!(result, (CpuShortage::Reserve { consumer: "shards", .. }, 182)), "{result:?}");
+    let result = fill_fleet_at([127, 0, 0, 1]);
+    assert!(matches!(result, (CpuShortage::Saturation, 255..=272)), "{result:?}");
 }
 
 #[test]
