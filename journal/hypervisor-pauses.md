@@ -7,6 +7,7 @@ long since waited out, and two copies send at once.
 
 It does stand still. I confirmed this from public sources, and did not reproduce it on a hypervisor. `tests/commands/stopped_clock.rs` reproduces it on a local cluster, with a
 preloaded library that omits the pause from the clock of one agent. Without the detector, that agent answers a join while its backup is stopped.
+The test first failed in 2 of 20 runs: the detector had no rate until 100 ms after the start of its agent. It now calibrates for 3 ms before its shard runs.
 
 - QEMU saves `kvm-clock` when a guest stops and restores it when it continues, on purpose
   ([commit 00f4d64e](https://git.synapseos.ru/mirrors/qemu/src/commit/00f4d64ee76e873be881a82d893a591487aa7950/hw/i386)).

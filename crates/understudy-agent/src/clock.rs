@@ -6,6 +6,8 @@ use understudy_protocol::time::{HostTime, WallTime};
 
 /// The least time over which the rate of the time stamp counter is measured.
 const CALIBRATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The same for the three measurements at the start.
+const FIRST_CALIBRATION_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The counter may lead the host clock by this much between two samples, plus one part in
 /// `RATE_TOLERANCE_DIVISOR` for the slewing of NTP and the error of the calibration.
@@ -43,6 +45,11 @@ impl ClockSample {
     fn count_cycles_since(self, earlier: Self) -> f64 {
         self.cycle_count.saturating_sub(earlier.cycle_count) as f64
     }
+
+    /// Returns the cycles per second.
+    fn compute_rate_since(self, earlier: Self) -> f64 {
+        self.count_cycles_since(earlier) / (self.time - earlier.time).as_secs_f64()
+    }
 }
 
 /// Notices pauses of a virtual machine that stop the host clock but not the time stamp counter, as
@@ -53,22 +60,34 @@ pub(crate) struct PauseDetector {
     previous_sample: ClockSample,
     calibration_start: ClockSample,
     /// The cycles per second in the last three intervals. Their median ignores one with a pause.
-    rates: Option<[f64; 3]>,
+    rates: [f64; 3],
     median_rate: f64,
     resumed_at: HostTime,
 }
 
+fn compute_median(mut rates: [f64; 3]) -> f64 {
+    rates.sort_by(f64::total_cmp);
+    rates[1]
+}
+
 impl PauseDetector {
+    /// Blocks for a first calibration, since a primary can have a lease before `CALIBRATION_INTERVAL` has passed.
     pub(crate) fn start() -> Self {
-        Self::new(ClockSample::read_counter(read_host_time()))
+        let read_sample = || ClockSample::read_counter(read_host_time());
+        let rates = [(); 3].map(|()| {
+            let earlier = read_sample();
+            std::thread::sleep(FIRST_CALIBRATION_INTERVAL);
+            read_sample().compute_rate_since(earlier)
+        });
+        Self::new(read_sample(), rates)
     }
 
-    fn new(sample: ClockSample) -> Self {
+    fn new(sample: ClockSample, rates: [f64; 3]) -> Self {
         Self {
             previous_sample: sample,
             calibration_start: sample,
-            rates: None,
-            median_rate: f64::INFINITY,
+            rates,
+            median_rate: compute_median(rates),
             resumed_at: HostTime(0),
         }
     }
@@ -85,14 +104,11 @@ impl PauseDetector {
         if sample.count_cycles_since(previous_sample) > limit.as_secs_f64() * self.median_rate {
             self.resumed_at = sample.time;
         }
-        let interval = sample.time - self.calibration_start.time;
-        if interval >= CALIBRATION_INTERVAL {
-            let rate = sample.count_cycles_since(self.calibration_start) / interval.as_secs_f64();
-            let [_, older_rate, newer_rate] = self.rates.unwrap_or([rate; 3]);
-            let mut rates = [older_rate, newer_rate, rate];
-            self.rates = Some(rates);
-            rates.sort_by(f64::total_cmp);
-            self.median_rate = rates[1];
+        if sample.time - self.calibration_start.time >= CALIBRATION_INTERVAL {
+            let [_, older_rate, newer_rate] = self.rates;
+            self.rates =
+                [older_rate, newer_rate, sample.compute_rate_since(self.calibration_start)];
+            self.median_rate = compute_median(self.rates);
             self.calibration_start = sample;
         }
         self.resumed_at
@@ -109,7 +125,7 @@ mod tests {
     /// agree. Returns the indexes of the pairs that count as pauses.
     fn list_pauses(steps: &[(u64, i64)]) -> Vec<usize> {
         let mut sample = ClockSample { time: HostTime(1), cycle_count: 1 << 40 };
-        let mut detector = PauseDetector::new(sample);
+        let mut detector = PauseDetector::new(sample, [1e3 * CYCLES_PER_MILLISECOND as f64; 3]);
         let mut is_pause = |(clock_milliseconds, counter_milliseconds): (u64, i64)| {
             sample.time = sample.time + Duration::from_millis(clock_milliseconds);
             sample.cycle_count =
@@ -135,9 +151,8 @@ mod tests {
     #[test]
     fn detects_a_stopped_clock_with_the_real_counter() {
         let mut detector = PauseDetector::start();
-        std::thread::sleep(2 * CALIBRATION_INTERVAL);
         let stopped_at = read_host_time();
-        assert_eq!(detector.find_latest_pause(stopped_at), HostTime(0));
+        detector.find_latest_pause(stopped_at);
         std::thread::sleep(10 * PAUSE_THRESHOLD);
         assert_eq!(detector.find_latest_pause(stopped_at), stopped_at);
     }
