@@ -181,7 +181,6 @@ impl Replica {
         let (sender, sealed_step) = (self.get_sender(), self.stage.get_sealed_step());
         let committed_step = self.execution.metadata.committed_step;
         let is_stable = self.stage.is_stable();
-        let is_primary = matches!(self.role, RoleState::Primary(_));
         let leader = LeaderState {
             log: &self.log,
             last_step: sealed_step.unwrap_or(match self.role {
@@ -196,10 +195,6 @@ impl Replica {
         };
         for spare in &mut self.spares.spares {
             let is_responsive = spare.is_responsive();
-            // The primary only probes a spare that is ready, since the backup sends it the log.
-            let is_fed_by_backup = is_stable && is_primary && spare.is_ready;
-            let last_step = if is_fed_by_backup { Step(0) } else { leader.last_step };
-            let leader = LeaderState { last_step, ..leader };
             match &mut spare.holding {
                 Holding::Attaching { replica, started_at, next_request_at } => {
                     if context.is_due(*next_request_at) {

@@ -179,11 +179,6 @@ impl Replica {
             // A replica that this backup has created offers itself to the primary.
             self.cancel_transfer(context.environment);
             self.spares.spares.clear();
-        } else if let RoleState::Backup(state) = &self.role {
-            let location = state.spare.as_ref().filter(|it| it.is_ready && it.replica.is_some());
-            let replica = location.and_then(|it| it.replica);
-            self.spares.spares.retain(|spare| spare.get_replica() == replica);
-            location.into_iter().for_each(|it| self.spares.add_location(context.now, it));
         }
     }
 
