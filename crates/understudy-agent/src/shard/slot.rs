@@ -19,7 +19,6 @@ use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 use super::cost_meter::CostMeter;
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
-use super::step_batches::BatchRole;
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
@@ -51,6 +50,16 @@ pub(crate) struct StartReply {
     /// The generation of the name when the request was made. It conditions the first claim.
     pub name_generation: u64,
     pub sender: oneshot::Sender<StartResult>,
+}
+
+/// The part of a slot in a batch.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum BatchRole {
+    #[default]
+    None,
+    /// Its process is about to get records, and must finish them without a notification.
+    Silent,
+    Waiting,
 }
 
 pub(super) struct TransferTask {

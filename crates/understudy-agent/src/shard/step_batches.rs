@@ -5,20 +5,11 @@ use std::time::Duration;
 
 use understudy_protocol::time::HostTime;
 
+use super::slot::BatchRole;
 use super::table::ReplicaTable;
 
 /// A batch waits at most this long for each member. The slower ones then acknowledge separately.
 const WAIT_PER_MEMBER: Duration = Duration::from_micros(250);
-
-/// The part of a slot in a batch.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum BatchRole {
-    #[default]
-    None,
-    /// Its process is about to get records, and must finish them without a notification.
-    Silent,
-    Waiting,
-}
 
 struct StepBatch {
     indexes: Vec<usize>,

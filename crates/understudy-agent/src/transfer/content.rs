@@ -3,7 +3,6 @@
 //! The host that lacks content pulls it. One acquisition serves all matches that need the same content,
 //! and outlives a transfer that is cancelled.
 
-use std::collections::HashMap;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::pin::pin;
@@ -12,8 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
-use parking_lot::Mutex;
+use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -21,10 +19,11 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::replica::TRANSFER_PROGRESS_INTERVAL;
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::{AgentId, ContentHash};
+use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{Progress, TreePart};
 
+use super::acquisitions::Acquisition;
 use super::messages::{Reply, Request};
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
@@ -138,17 +137,6 @@ pub(super) async fn send_content(
     }
     Ok(())
 }
-
-#[derive(Clone)]
-struct Acquisition {
-    result: Shared<BoxFuture<'static, Result<(), String>>>,
-    progress: Arc<Progress>,
-    source: AgentId,
-}
-
-/// The running acquisitions of a host, by hash and by whether they include the parts of a tree.
-#[derive(Default)]
-pub(crate) struct ContentAcquisitions(Mutex<HashMap<(ContentHash, bool), Acquisition>>);
 
 /// Where this host gets content that its own files lack.
 #[derive(Clone)]

@@ -1,0 +1,20 @@
+//! The table through which the matches of a host share an acquisition of file content.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use understudy_protocol::ids::{AgentId, ContentHash};
+use understudy_supervisor::Progress;
+
+#[derive(Clone)]
+pub(super) struct Acquisition {
+    pub result: Shared<BoxFuture<'static, Result<(), String>>>,
+    pub progress: Arc<Progress>,
+    pub source: AgentId,
+}
+
+/// The running acquisitions of a host, by hash and by whether they include the parts of a tree.
+#[derive(Default)]
+pub(crate) struct ContentAcquisitions(pub(super) Mutex<HashMap<(ContentHash, bool), Acquisition>>);
