@@ -40,3 +40,15 @@ is now a random identifier, which also refuses a cluster that is given twice und
 **Revisions** of different clusters collide, so a stale one could delete a later match of the same name. The client puts the shard index in their top bits.
 
 Statuses and histories stay in shard 0. They are delayed past the claims, and no failover waits for them.
+
+## A host learns a shard with its first replica
+
+The command test of `add-shard` failed in one of six runs. The primary's host had read the shard table, and the backup's host had not
+yet. The test then stopped shard 0 and the primary, and the backup could not find the shard in which to claim. Agents poll the table
+every 4 to 6 s, so a new shard depended on shard 0 for that long.
+
+| Option | Result |
+|---|---|
+| Use a new shard only after a delay | Not built: a host that misses a poll has the same fault |
+| Send the endpoints with each transfer | Not built: a second source for the table, and a change of the protocol |
+| Read the table before accepting a transfer for an unknown shard | Chosen. A known shard costs no request. The read is skipped while shard 0 does not answer, so that a repair does not wait for it |

@@ -141,6 +141,15 @@ impl Arbiter {
         availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
     }
 
+    /// Reads the shard table if `shard_index` is new to this client, so that later calls to that shard
+    /// do not need the root. It does not wait for a root that has not answered lately.
+    pub async fn discover_shard(&self, shard_index: u8) -> Result<(), ArbiterError> {
+        if self.is_answering(0) {
+            self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the shard for a new record at `position`, which is between 0 and 1. Each shard has an
     /// equal, contiguous range of positions, and the next shard takes that of one that does not answer.
     pub fn choose_shard(&self, position: f64) -> u8 {

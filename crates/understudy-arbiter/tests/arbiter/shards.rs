@@ -100,6 +100,21 @@ async fn finds_and_lists_the_records_of_all_shards() {
 }
 
 #[tokio::test]
+async fn a_discovered_shard_needs_no_root() {
+    let (clusters, arbiter) = start_shards().await;
+    let stored = swap_record(&arbiter, "m", ABSENT, (1, 1)).await;
+    let reader = connect_client(&clusters[0].get_config()).await;
+    let discover_after_answer = async || {
+        reader.get_record_from_shard::<Sharded>(0, "m").await.is_ok()
+            && reader.discover_shard(1).await.is_ok()
+            && reader.is_answering(0)
+    };
+    wait_until_async(discover_after_answer, TIMEOUT).await;
+    clusters[0].stop_member(0).unwrap();
+    assert_eq!(retry_call(|| reader.get_record_from_shard::<Sharded>(1, "m")).await, stored);
+}
+
+#[tokio::test]
 async fn admits_one_of_the_creators_of_a_name_while_its_record_is_removed() {
     let (clusters, remover) = start_shards().await;
     let config = clusters[0].get_config();
