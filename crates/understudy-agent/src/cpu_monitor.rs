@@ -17,7 +17,7 @@ use understudy_supervisor::read_cpu_time;
 use crate::clock::read_host_time;
 use crate::host::{Host, run_blocking};
 use crate::metrics::TrafficClass;
-use crate::shard::Slot;
+use crate::shard::SlotView;
 
 /// The drop counters of the sockets of one shard.
 pub(crate) struct ShardDropCounters([(TrafficClass, DropCounter); 2]);
@@ -52,8 +52,8 @@ fn read_agent_or_idle_time() -> Option<Duration> {
 }
 
 /// Runs on a shard. The CPU times of the processes are read elsewhere, since each takes a system call.
-fn sample_shard(slots: &mut dyn Iterator<Item = &mut Slot>) -> ShardSample {
-    let describe_process = |slot: &mut Slot| {
+fn sample_shard(slots: &mut dyn Iterator<Item = SlotView<'_>>) -> ShardSample {
+    let describe_process = |slot: SlotView<'_>| {
         let is_primary = slot.replica.get_role() == Role::Primary;
         Some(ProcessSample {
             process_id: slot.get_process_id()?,

@@ -14,7 +14,7 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
 
 use crate::claim_collector::ClaimCollector;
-use crate::gateways::GatewayDirectory;
+use crate::gateway_directory::GatewayDirectory;
 use crate::load::LoadTracker;
 use crate::match_store::MatchStore;
 use crate::membership::host_check::HostChecker;

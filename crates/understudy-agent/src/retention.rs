@@ -44,7 +44,7 @@ async fn remove_expired_state(host: &Arc<Host>, retention: Duration) -> anyhow::
     let stored_matches = host.store.list_matches().await?;
     let mut hosted = host.spares.list_contents();
     hosted.extend(
-        collect_from_replicas(host, |slot| {
+        collect_from_replicas(&host.mailboxes, |slot| {
             (slot.replica.get_descriptor().id, slot.replica.get_prerequisites().contents)
         })
         .await,

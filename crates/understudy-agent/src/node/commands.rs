@@ -22,7 +22,7 @@ impl Node {
         let deadline = read_host_time() + SIGNAL_COMMIT_TIMEOUT;
         while read_host_time() < deadline {
             let state = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-                let replicas = slots.map(|slot| &mut slot.replica);
+                let replicas = slots.map(|slot| slot.replica);
                 let primaries = replicas.filter(|replica| replica.get_role() == Role::Primary);
                 let primary = primaries.max_by_key(|replica| replica.get_epoch())?;
                 primary.request_signal(read_host_time(), command)

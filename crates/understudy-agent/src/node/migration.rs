@@ -9,7 +9,7 @@ use understudy_protocol::ids::MatchId;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{Command, Slot, collect_from_replicas};
+use crate::shard::{Command, SlotView, collect_from_replicas};
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -72,7 +72,7 @@ impl Node {
         let mailbox = self.host.get_mailbox(id);
         let (replica, removal) = mailbox
             .visit_replicas(Some(id), |slots| {
-                let slot = (slots.filter(|slot| slot.is_member_or_candidate()))
+                let mut slot = (slots.filter(|slot| slot.is_member_or_candidate()))
                     .min_by_key(|slot| slot.replica.is_candidate())?;
                 slot.replica
                     .handle_event(read_host_time(), ReplicaEvent::RequestMigration(target_host));
@@ -110,10 +110,10 @@ impl Node {
         let announced_at = read_host_time() + ANNOUNCEMENT_TIME;
         let is_draining = || host.is_draining();
         while is_draining() {
-            let find_member = |slot: &Slot| {
+            let find_member = |slot: &SlotView<'_>| {
                 slot.is_member_or_candidate().then(|| slot.replica.get_descriptor().id)
             };
-            let replicas = collect_from_replicas(host, find_member).await;
+            let replicas = collect_from_replicas(&host.mailboxes, find_member).await;
             pace_moves(replicas.iter().flatten().copied().collect(), host.drain_timeout)
                 .take_while(|_| std::future::ready(is_draining()))
                 .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {

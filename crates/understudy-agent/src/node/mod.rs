@@ -26,7 +26,7 @@ use crate::clock::{read_host_time, read_wall_time};
 use crate::host::Host;
 use crate::load::Usage;
 use crate::membership::Membership;
-use crate::shard::{Command, Slot, collect_from_replicas};
+use crate::shard::{Command, SlotView, collect_from_replicas};
 use crate::spare_pool::HostedProcess;
 use crate::status_publisher::write_first_status;
 
@@ -84,7 +84,7 @@ pub struct Node {
     host: Arc<Host>,
 }
 
-fn summarize_slot(slot: &Slot) -> ReplicaSummary {
+fn summarize_slot(slot: &SlotView<'_>) -> ReplicaSummary {
     let replica = &slot.replica;
     let status = (replica.get_role() == Role::Primary).then(|| replica.get_status());
     ReplicaSummary {
@@ -99,7 +99,7 @@ fn summarize_slot(slot: &Slot) -> ReplicaSummary {
         epoch: replica.get_epoch(),
         is_protected: replica.is_protected(),
         is_staged: status.as_ref().is_some_and(|status| status.spare_host.is_some()),
-        is_starting: slot.is_starting(),
+        is_starting: slot.is_starting,
         step: replica.get_executed_step(),
         player_count: replica.get_player_count(),
         overload: status.and_then(|status| status.overload),
@@ -225,11 +225,11 @@ impl Node {
             self.host.membership.wait_for_lost_registration().await;
             for delay in [Duration::ZERO, LOSS_RECORDING_DELAY] {
                 tokio::time::sleep(delay).await;
-                let identify_primary = |Slot { replica, .. }: &Slot| {
+                let identify_primary = |SlotView { replica, .. }: &SlotView<'_>| {
                     (replica.get_role() == Role::Primary)
                         .then(|| (replica.get_descriptor().id, replica.get_id()))
                 };
-                let primaries = collect_from_replicas(&self.host, identify_primary).await;
+                let primaries = collect_from_replicas(&self.host.mailboxes, identify_primary).await;
                 for (match_id, replica) in primaries.into_iter().flatten() {
                     self.host
                         .get_mailbox(match_id)
@@ -243,12 +243,12 @@ impl Node {
 
     /// Returns whether any gateway is registered.
     pub async fn has_gateway(&self) -> Result<bool, understudy_arbiter::ArbiterError> {
-        Ok(!self.host.list_gateways().await?.is_empty())
+        Ok(!self.host.gateways.list_gateways(&self.host.arbiter).await?.is_empty())
     }
 
     /// Returns all replicas and spares on this host.
     pub async fn list_replicas(&self) -> Vec<ReplicaSummary> {
-        let mut summaries = collect_from_replicas(&self.host, summarize_slot).await;
+        let mut summaries = collect_from_replicas(&self.host.mailboxes, summarize_slot).await;
         summaries.extend(self.host.spares.list_spares().into_iter().map(|spare| ReplicaSummary {
             id: spare.match_id,
             name: spare.name,

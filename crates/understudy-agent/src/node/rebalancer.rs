@@ -12,7 +12,7 @@ use understudy_protocol::records::HostIdentity;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{Slot, collect_from_replicas};
+use crate::shard::{SlotView, collect_from_replicas};
 
 const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -22,7 +22,7 @@ const MAX_SKIPPED_MATCH_COUNT: usize = 16;
 
 /// Returns the member in `slot`, unless it is under repair or the operator has chosen its host.
 /// It comes with its match and its process, and without its CPU.
-fn describe_movable_member(slot: &Slot) -> Option<(MatchId, u32, MovableMember)> {
+fn describe_movable_member(slot: &SlotView<'_>) -> Option<(MatchId, u32, MovableMember)> {
     let replica = &slot.replica;
     let descriptor = replica.get_descriptor();
     let peer = replica.get_peer().filter(|_| replica.is_protected() && !descriptor.is_pinned)?;
@@ -57,7 +57,8 @@ impl Node {
                 }
                 () = tokio::time::sleep(delay) => {}
             }
-            let members = collect_from_replicas(&self.host, describe_movable_member).await;
+            let members =
+                collect_from_replicas(&self.host.mailboxes, describe_movable_member).await;
             let (match_ids, members): (Vec<_>, Vec<_>) = (members.into_iter().flatten())
                 .filter(|(id, ..)| !skipped_ids.contains(id) && !moving_ids.contains(id))
                 .map(|(id, process_id, member)| {
@@ -102,8 +103,8 @@ impl Node {
                 tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
                 let has_other_peer = host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                     slots
-                        .filter_map(|slot| slot.replica.get_peer())
-                        .any(|other| other.host.agent != peer)
+                        .filter_map(|slot| Some(slot.replica.get_peer()?.host.agent))
+                        .any(|other| other != peer)
                 });
                 if has_other_peer.await {
                     return CommandError::MigrationSuperseded;

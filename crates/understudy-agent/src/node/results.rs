@@ -8,7 +8,7 @@ use understudy_protocol::records::MatchRecord;
 use super::{COMMIT_POLL_INTERVAL, CommandError, Node};
 use crate::clock::read_host_time;
 use crate::match_store::{LiveExport, MatchStore};
-use crate::shard::{Slot, collect_from_replicas};
+use crate::shard::{SlotView, collect_from_replicas};
 
 /// Longer than the repair of a match.
 const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,11 +29,13 @@ impl Node {
     }
 
     pub(crate) async fn list_replica_artifacts(&self) -> Vec<ReplicaArtifacts> {
-        collect_from_replicas(&self.host, |Slot { replica, .. }: &Slot| ReplicaArtifacts {
-            id: replica.get_descriptor().id,
-            name: replica.get_descriptor().name.clone(),
-            epoch: replica.get_epoch(),
-            lengths: replica.get_prerequisites().artifact_lengths,
+        collect_from_replicas(&self.host.mailboxes, |SlotView { replica, .. }: &SlotView<'_>| {
+            ReplicaArtifacts {
+                id: replica.get_descriptor().id,
+                name: replica.get_descriptor().name.clone(),
+                epoch: replica.get_epoch(),
+                lengths: replica.get_prerequisites().artifact_lengths,
+            }
         })
         .await
     }
@@ -42,7 +44,7 @@ impl Node {
     pub(crate) async fn read_artifact_lengths(&self, record: &MatchRecord) -> Option<[u64; 2]> {
         let (id, members) = (record.descriptor.id, [record.primary.replica, record.backup.replica]);
         let lengths = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
-            let mut replicas = slots.map(|slot| &slot.replica);
+            let mut replicas = slots.map(|slot| slot.replica);
             let member = replicas.find(|replica| members.contains(&replica.get_id()))?;
             Some(member.get_prerequisites().artifact_lengths)
         });
@@ -64,7 +66,7 @@ impl Node {
         while read_host_time() < deadline {
             let steps = mailbox.visit_replicas(Some(id), move |slots| {
                 let replica =
-                    slots.map(|slot| &slot.replica).find(|other| other.get_id() == replica)?;
+                    slots.map(|slot| slot.replica).find(|other| other.get_id() == replica)?;
                 Some((replica.get_submitted_step(), replica.get_committed_step()))
             });
             let (submitted_step, committed_step) = steps.await.ok_or(CommandError::NotHosted)?;

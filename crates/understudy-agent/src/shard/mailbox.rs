@@ -6,18 +6,28 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::{mpsc, oneshot};
-use understudy_core::replica::{Replica, ReplicaEvent};
+use understudy_core::replica::{Replica, ReplicaEvent, StartFailure};
 use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::records::{MatchRecord, MatchStatus};
 
-use super::slot::{Slot, StartReply, StartResult};
-use crate::host::Host;
+use super::slot_view::SlotView;
 use crate::spare_pool::HostedProcess;
 
 /// The bound on queued commands: several for each replica of a full host. A sender waits for room.
 const MAX_QUEUED_COMMAND_COUNT: usize = 4_096;
 
+/// The first record and status of a match once it is protected and has its spare.
+pub(super) type StartResult = Result<(MatchRecord, MatchStatus), StartFailure>;
+
+/// The request that waits for the start of a match.
+pub(crate) struct StartReply {
+    /// The generation of the name when the request was made. It conditions the first claim.
+    pub name_generation: u64,
+    pub sender: oneshot::Sender<StartResult>,
+}
+
 /// A function that runs on the shard, on some of its replicas.
-pub(crate) type Visitor = Box<dyn FnOnce(&mut dyn Iterator<Item = &mut Slot>) + Send>;
+pub(crate) type Visitor = Box<dyn FnOnce(&mut dyn Iterator<Item = SlotView<'_>>) + Send>;
 
 pub(crate) enum Command {
     AddReplica {
@@ -71,7 +81,7 @@ impl Mailbox {
     pub async fn visit_replicas<T: Send + 'static>(
         &self,
         match_id: Option<MatchId>,
-        visit: impl FnOnce(&mut dyn Iterator<Item = &mut Slot>) -> T + Send + 'static,
+        visit: impl FnOnce(&mut dyn Iterator<Item = SlotView<'_>>) -> T + Send + 'static,
     ) -> T {
         let (reply, result) = oneshot::channel();
         self.send_command(Command::Visit(
@@ -103,18 +113,18 @@ impl Mailbox {
     }
 }
 
-/// Returns `summarize` of every replica on the host.
+/// Returns `summarize` of every replica of the shards behind `mailboxes`.
 pub(crate) async fn collect_from_replicas<T: Send + 'static>(
-    host: &Host,
-    summarize: impl Fn(&Slot) -> T + Clone + Send + 'static,
+    mailboxes: &[Mailbox],
+    summarize: impl Fn(&SlotView<'_>) -> T + Clone + Send + 'static,
 ) -> Vec<T> {
     let mut summaries = Vec::new();
-    for mailbox in host.mailboxes.iter() {
+    for mailbox in mailboxes {
         let summarize = summarize.clone();
         summaries.extend(
             mailbox
                 .visit_replicas(None, move |slots| {
-                    slots.map(|slot| summarize(slot)).collect::<Vec<T>>()
+                    slots.map(|slot| summarize(&slot)).collect::<Vec<T>>()
                 })
                 .await,
         );

@@ -10,6 +10,7 @@ mod mailbox;
 mod peer_outbox;
 mod poll_schedule;
 mod slot;
+mod slot_view;
 mod step_batches;
 mod table;
 mod tick_groups;
@@ -37,7 +38,8 @@ pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
 use self::peer_outbox::Destination;
 use self::poll_schedule::PollSchedule;
 use self::slot::BatchRole;
-pub(crate) use self::slot::Slot;
+use self::slot::Slot;
+pub(crate) use self::slot_view::SlotView;
 use self::step_batches::StepBatches;
 use self::table::ReplicaTable;
 use self::tick_groups::TickGroups;
@@ -324,13 +326,16 @@ impl Shard {
                         slot.replica.handle_event(read_host_time(), event);
                     }
                 }
-                Command::Visit(None, visit) => visit(&mut self.table.iterate_slots()),
+                Command::Visit(None, visit) => {
+                    visit(&mut self.table.iterate_slots().map(Slot::get_view))
+                }
                 Command::Visit(Some(match_id), visit) => {
                     visit(
                         &mut self
                             .table
                             .iterate_slots()
-                            .filter(|slot| slot.replica.get_descriptor().id == match_id),
+                            .filter(|slot| slot.replica.get_descriptor().id == match_id)
+                            .map(Slot::get_view),
                     );
                     self.table.schedule_match(match_id, |_, _| {});
                 }

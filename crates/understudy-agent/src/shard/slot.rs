@@ -7,18 +7,18 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 use understudy_core::replica::{
-    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, StartFailure,
-    WATCHED_HOST_COUNT,
+    Action, Completion, MAX_INPUT_POLL_INTERVAL, Replica, ReplicaEvent, Role, WATCHED_HOST_COUNT,
 };
 use understudy_protocol::ids::{AgentId, Epoch, ReplicaId};
 use understudy_protocol::prefetch::prefetch_value;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 
 use super::cost_meter::CostMeter;
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
+use super::mailbox::StartReply;
+use super::slot_view::SlotView;
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
@@ -42,16 +42,6 @@ const GROUPING_INTERVAL: Duration = Duration::from_secs(1);
 /// The CPU time of the shard for one update.
 const UPDATE_COST: Duration = Duration::from_micros(10);
 
-/// The first record and status of a match once it is protected and has its spare.
-pub(super) type StartResult = Result<(MatchRecord, MatchStatus), StartFailure>;
-
-/// The request that waits for the start of a match.
-pub(crate) struct StartReply {
-    /// The generation of the name when the request was made. It conditions the first claim.
-    pub name_generation: u64,
-    pub sender: oneshot::Sender<StartResult>,
-}
-
 /// The part of a slot in a batch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum BatchRole {
@@ -68,7 +58,7 @@ pub(super) struct TransferTask {
     pub _task: AbortOnDropHandle<()>,
 }
 
-pub(crate) struct Slot {
+pub(super) struct Slot {
     pub replica: Box<Replica>,
     /// Absent once the process has failed.
     pub(super) hosted: Option<HostedProcess>,
@@ -130,30 +120,17 @@ impl Slot {
         }
     }
 
-    pub fn get_process_id(&self) -> Option<u32> {
-        self.hosted.as_ref().map(|hosted| hosted.process.steps.get_process_id())
-    }
-
-    /// Returns whether the request that starts the match still waits for its answer.
-    pub fn is_starting(&self) -> bool {
-        self.start_reply.is_some()
-    }
-
-    /// A candidate may be a member that has not heard of its epoch yet.
-    pub fn is_member_or_candidate(&self) -> bool {
-        self.replica.get_role() != Role::Spare || self.replica.is_candidate()
-    }
-
-    pub fn get_snapshot_port(&self) -> Option<SnapshotPort> {
+    pub(super) fn get_snapshot_port(&self) -> Option<SnapshotPort> {
         self.hosted.as_ref().map(|hosted| hosted.process.snapshots.clone())
     }
 
-    /// Returns a receiver that closes when this replica is removed.
-    pub fn watch_removal(&mut self) -> oneshot::Receiver<()> {
-        let (waiter, removal) = oneshot::channel();
-        self.removal_waiters.retain(|waiter| !waiter.is_closed());
-        self.removal_waiters.push(waiter);
-        removal
+    pub(super) fn get_view(&mut self) -> SlotView<'_> {
+        SlotView {
+            replica: &mut self.replica,
+            is_starting: self.start_reply.is_some(),
+            hosted: self.hosted.as_ref(),
+            removal_waiters: &mut self.removal_waiters,
+        }
     }
 
     /// Starts to load the replica, when it is scheduled.

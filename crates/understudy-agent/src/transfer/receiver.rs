@@ -101,7 +101,7 @@ async fn acquire_process(
             slots.iter_mut().map(|slot| &mut *slot.replica),
         )?;
         let retired = slots.into_iter().find(|slot| slot.replica.get_completion().is_some());
-        Ok::<_, Refusal>(retired.map(|slot| slot.watch_removal()))
+        Ok::<_, Refusal>(retired.map(|mut slot| slot.watch_removal()))
     });
     if let Some(removal) = check_slots.await? {
         let _ = removal.await;
