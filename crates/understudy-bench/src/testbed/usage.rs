@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats, ProcError};
+use understudy_supervisor::read_cpu_time;
 
 /// The resources that some processes hold together.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -58,19 +59,6 @@ pub fn list_group_members(leader_ids: &[i32]) -> Result<Vec<i32>> {
         .filter(|stat| stat.pid != stat.pgrp && leader_ids.contains(&stat.pgrp))
         .map(|stat| stat.pid)
         .collect())
-}
-
-/// Returns the CPU time of all threads of a process, or `None` if it has exited. Unlike the times
-/// in `/proc/PID/stat`, it is exact for a process that uses a fraction of a clock tick.
-fn read_cpu_time(process_id: i32) -> Option<Duration> {
-    let mut clock_id = 0;
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: both calls write only to the local variable that they are given.
-    let is_read = unsafe {
-        libc::clock_getcpuclockid(process_id, &mut clock_id) == 0
-            && libc::clock_gettime(clock_id, &mut time) == 0
-    };
-    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
 /// Measures the CPU use of a fixed set of processes.
