@@ -7,7 +7,7 @@ use understudy_core::replica::TransferProgress;
 use understudy_supervisor::{BufferedSnapshot, PageBuffer, SnapshotError, count_manifest_bytes};
 
 use super::scheduler::yield_core;
-use super::sender::Source;
+use super::source::Source;
 use crate::host::run_blocking;
 
 /// A process has about this much private memory of the runtime, which no snapshot includes.

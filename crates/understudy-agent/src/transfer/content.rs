@@ -24,7 +24,7 @@ use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{Progress, TreePart};
 
 use super::acquisitions::Acquisition;
-use super::messages::{Reply, Request};
+use super::messages::{ContentOffer, Reply, Request};
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
 };
@@ -43,13 +43,6 @@ const LOCAL_IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The longest wait for a frame from a source that has not failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The content that a target must hold, and a host that has it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ContentOffer {
-    source: HostIdentity,
-    pub contents: Arc<Vec<ContentReference>>,
-}
 
 impl ContentOffer {
     pub fn new(host: &Host, contents: Arc<Vec<ContentReference>>) -> Self {

@@ -1,14 +1,14 @@
 //! The messages on a link. `PEER_PROTOCOL_VERSION` covers them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use understudy_core::replica::TransferKind;
 use understudy_core::transfer::IncomingTransfer;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
-use understudy_protocol::records::MatchDescriptor;
+use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 
-use super::RuntimeSource;
-use super::content::ContentOffer;
 use crate::metrics::TrafficClass;
 
 /// The largest frame of an artifact.
@@ -16,6 +16,20 @@ pub(super) const FILE_FRAME_BYTES: usize = 1 << 20;
 
 pub(super) fn get_traffic_class(kind: TransferKind) -> TrafficClass {
     if kind.is_queued() { TrafficClass::Staging } else { TrafficClass::Seeding }
+}
+
+/// The content that a target must hold, and a host that has it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ContentOffer {
+    pub source: HostIdentity,
+    pub contents: Arc<Vec<ContentReference>>,
+}
+
+/// The runtime that the target of a transfer must start, and a host that has it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct RuntimeSource {
+    pub hash: ContentHash,
+    pub host: HostIdentity,
 }
 
 /// The first message of an exchange.

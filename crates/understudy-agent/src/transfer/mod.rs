@@ -12,10 +12,11 @@ mod receiver;
 mod runtime;
 mod scheduler;
 mod sender;
+mod source;
 
 pub(crate) use self::acquisitions::ContentAcquisitions;
 pub(crate) use self::content::fetch_content;
 pub(crate) use self::receiver::accept_links;
-use self::runtime::RuntimeSource;
 pub(crate) use self::scheduler::TransferScheduler;
-pub(crate) use self::sender::{SnapshotOrder, Source, drop_pages, send_transfer};
+pub(crate) use self::sender::{SnapshotOrder, drop_pages, send_transfer};
+pub(crate) use self::source::Source;

@@ -15,8 +15,10 @@ use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
 use super::content::{accept_contents, send_content};
 use super::idle_threads::run_at_idle_priority;
-use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
-use super::runtime::{RuntimeSource, send_runtime};
+use super::messages::{
+    FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource, get_traffic_class,
+};
+use super::runtime::send_runtime;
 use crate::clock::read_host_time;
 use crate::host::{Host, run_blocking};
 use crate::load::Usage;

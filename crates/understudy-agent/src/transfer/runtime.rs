@@ -4,24 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::ids::ContentHash;
-use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{MatchProcess, RuntimeExecutable, SnapshotPort};
 
-use super::messages::Request;
+use super::messages::{Request, RuntimeSource};
 use crate::host::{Host, run_blocking};
 
 /// The limit for a download of about 3 MB, and for the wait for another from the same host.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The runtime that the target of a transfer must start, and a host that has it.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RuntimeSource {
-    hash: ContentHash,
-    host: HostIdentity,
-}
 
 impl RuntimeSource {
     /// Names the runtime of the process behind `snapshots`, which runs on `host`.

@@ -16,30 +16,24 @@ use understudy_core::transfer::{IncomingTransfer, Refusal, TransferPriority};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
-use understudy_protocol::records::{HostIdentity, MatchDescriptor};
-use understudy_supervisor::{ChunkBuffer, PageBuffer, SnapshotPort};
+use understudy_protocol::records::HostIdentity;
+use understudy_supervisor::{ChunkBuffer, PageBuffer};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::buffering::{fill_buffer, needs_staging_pass, take_snapshot};
-use super::content::{ContentOffer, wait_for_contents};
+use super::content::wait_for_contents;
 use super::idle_threads::run_at_idle_priority;
-use super::messages::{FILE_FRAME_BYTES, Inventory, Item, Reply, Request, get_traffic_class};
+use super::messages::{
+    ContentOffer, FILE_FRAME_BYTES, Inventory, Item, Reply, Request, RuntimeSource,
+    get_traffic_class,
+};
 use super::pacer::StagingPacer;
-use super::runtime::RuntimeSource;
+use super::source::Source;
 use crate::host::{Host, run_blocking};
 use crate::metrics::Traffic;
 
 /// The longest wait for a reply to an offer of content.
 const OFFER_REPLY_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The replica whose pages are sent.
-pub(crate) struct Source {
-    pub host: Arc<Host>,
-    pub descriptor: MatchDescriptor,
-    pub epoch: Epoch,
-    pub snapshots: SnapshotPort,
-    pub memory_limit_bytes: u64,
-}
 
 /// The content of `Action::SendSnapshot`.
 pub(crate) struct SnapshotOrder {
