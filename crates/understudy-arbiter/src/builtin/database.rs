@@ -29,6 +29,9 @@ const SCHEMA: &str = "
 /// A scan page ends at the first entry after its values reach this size.
 const MAX_PAGE_VALUE_BYTES: usize = 16 * 1024 * 1024;
 
+/// SQLite's default size of the write-ahead log at a checkpoint.
+const CHECKPOINT_PAGE_COUNT: i64 = 1000;
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum OpenError {
     #[error(transparent)]
@@ -63,11 +66,18 @@ impl Database {
         Ok(Self { connection })
     }
 
-    /// Executes `requests` in order in one transaction, which is durable on return.
+    /// Executes `requests` in order in one transaction. On return it survives a crash of this process,
+    /// and if `should_sync` is set also one of the machine, together with all earlier transactions.
     pub(super) fn execute_requests(
         &mut self,
         requests: &[Request],
+        should_sync: bool,
     ) -> rusqlite::Result<Vec<Response>> {
+        // A checkpoint syncs too.
+        let (synchronous, checkpoint_page_count) =
+            if should_sync { ("FULL", CHECKPOINT_PAGE_COUNT) } else { ("NORMAL", 0) };
+        self.connection.pragma_update(None, "synchronous", synchronous)?;
+        self.connection.pragma_update(None, "wal_autocheckpoint", checkpoint_page_count)?;
         let transaction = self.connection.transaction()?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         transaction

@@ -10,9 +10,12 @@ use rustix::fs::Mode;
 use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::records::{MatchRecord, StoredRecord};
 
 use super::database::Database;
 use super::wire::{Connection, Request, Response, SocketAlias, receive_message, send_message};
+use crate::request::Write;
 
 /// The capacity of the request queue, and the largest commit group. A connection that finds the
 /// queue full waits.
@@ -102,18 +105,77 @@ async fn serve_connection(mut connection: Connection, queue: mpsc::Sender<Job>) 
     }
 }
 
-/// Commits all waiting requests together, and answers them only after the commit.
+/// Commits the waiting requests in two groups, and answers each group after its commit.
 fn execute_jobs(mut database: Database, mut jobs: mpsc::Receiver<Job>) {
-    let mut group = Vec::new();
-    while jobs.blocking_recv_many(&mut group, QUEUE_CAPACITY) > 0 {
-        let (requests, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
-        let responses = database.execute_requests(&requests).unwrap_or_else(|error| {
-            tracing::error!(%error, "arbiter database transaction failed");
-            requests.iter().map(|_| Response::Failure(error.to_string())).collect()
-        });
-        for (reply, response) in replies.into_iter().zip(responses) {
-            // A send fails only during shutdown.
-            let _ = reply.send(response);
+    let mut waiting = Vec::new();
+    while jobs.blocking_recv_many(&mut waiting, QUEUE_CAPACITY) > 0 {
+        let (claims, others) =
+            waiting.drain(..).partition(|(request, _)| changes_only_members(request));
+        execute_group(&mut database, claims, false);
+        execute_group(&mut database, others, true);
+    }
+}
+
+/// Returns whether `request` only replaces the members of running matches. It then needs no fsync: all
+/// replicas are on this machine, so none outlives a write that a crash of the machine loses.
+fn changes_only_members(request: &Request) -> bool {
+    let is_claim = |write: &Write| {
+        matches!(write, Write::Put { key, value } if key.starts_with(MatchRecord::KEY_PREFIX)
+            && MatchRecord::decode_record(value).is_ok_and(|it| it.epoch > Epoch(1) && it.end.is_none()))
+    };
+    matches!(request, Request::Batch(batch)
+        if batch.transactions.iter().flat_map(|it| &it.writes).all(is_claim))
+}
+
+fn execute_group(database: &mut Database, group: Vec<Job>, should_sync: bool) {
+    if group.is_empty() {
+        return;
+    }
+    let (requests, replies): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+    let responses = database.execute_requests(&requests, should_sync).unwrap_or_else(|error| {
+        tracing::error!(%error, "arbiter database transaction failed");
+        requests.iter().map(|_| Response::Failure(error.to_string())).collect()
+    });
+    for (reply, response) in replies.into_iter().zip(responses) {
+        // A send fails only during shutdown.
+        let _ = reply.send(response);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::ids::Revision;
+    use understudy_protocol::records::{MatchEnd, MatchOutcome};
+    use understudy_protocol::time::WallTime;
+
+    use super::*;
+    use crate::request::Batch;
+    use crate::store::create_write;
+
+    const RECORD: &[u8] = br#"{"version":1,"value":[
+        [1,"duel",[["udp",7000]],{},"ab",2,true,false,3],2,
+        [5,[6,"a","r1","10.0.0.1:1","10.0.0.1:2"]],[7,[8,"b","r2","10.0.0.2:1","10.0.0.2:2"]],
+        "drift",0,0,null]}"#;
+
+    #[test]
+    fn every_write_but_a_change_of_members_needs_an_fsync() {
+        let claim = MatchRecord::decode_record(RECORD).unwrap();
+        let start = MatchRecord { epoch: Epoch(1), ..claim.clone() }.encode_record();
+        let end = Some(MatchEnd::new(MatchOutcome::Lost, WallTime(0)));
+        let end = MatchRecord { end, ..claim }.encode_record();
+        let cases = [
+            ("matches/b", Some(RECORD), true),
+            ("matches/b", Some(&start[..]), false),
+            ("matches/b", Some(&end[..]), false),
+            ("matches/b", None, false),
+            ("hosts/b", Some(RECORD), false),
+        ];
+        for (key, value, expected) in cases {
+            let writes = [("matches/a", Some(RECORD)), (key, value)];
+            let transactions =
+                writes.map(|(key, value)| create_write(key, Some(Revision(1)), Revision(1), value));
+            let batch = Batch { transactions: transactions.into(), time_to_live: None };
+            assert_eq!(changes_only_members(&Request::Batch(batch)), expected, "{key} {value:?}");
         }
     }
 }
