@@ -241,7 +241,7 @@ impl Detector {
                 let body = HeartbeatBody::Report(HeartbeatReport { introduction, ..report });
                 send_heartbeat(peer.get_address(), Heartbeat { receiver, reply_address, body });
             }
-            if let Some(delay) = peer.get_probe_delay(active_now) {
+            if let Some(delay) = peer.get_probe_delay(active_now, self.base_timeout) {
                 self.next_deadline = self.next_deadline.min(now + delay);
             }
         }

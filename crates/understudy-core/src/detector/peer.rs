@@ -228,12 +228,21 @@ impl Peer {
     }
 
     /// Returns the time until a probe or a verdict may be due.
-    pub(super) fn get_probe_delay(&self, active_now: HostTime) -> Option<Duration> {
+    pub(super) fn get_probe_delay(
+        &self,
+        active_now: HostTime,
+        base_timeout: Duration,
+    ) -> Option<Duration> {
         self.is_evaluated().then(|| {
-            self.intervals
-                .overdue_silence
+            let probe_delay = (self.intervals.overdue_silence)
                 .saturating_sub(self.get_silence(active_now))
-                .max(self.intervals.probe)
+                .max(self.intervals.probe);
+            let failure_at = self.heard_at + self.get_timeout(active_now, base_timeout);
+            if active_now < failure_at {
+                probe_delay.min(failure_at - active_now)
+            } else {
+                probe_delay
+            }
         })
     }
 
