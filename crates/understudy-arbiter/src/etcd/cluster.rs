@@ -1,9 +1,6 @@
 //! Hedged resends, and probes of the members.
 //!
-//! A request to a dead member, or one that is forwarded to a dead leader, is lost without an error.
-//! Resends on a short timer would multiply the load of a cluster that is only slow. So a client that
-//! waits checks another member with a linearizable read, which completes when there is a leader. It
-//! resends at once if the term has changed, and otherwise only if that member is much faster.
+//! A request is resent at once after an election, and otherwise only if another member is much faster.
 //! Earlier attempts stay open in case they are only slow.
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,7 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
+use super::add_jitter;
 use super::congestion::Congestion;
+use super::loss::{Attempt, CheckResult, LossDetector};
 use super::member::Member;
 use super::messages::{Method, RangeRequest};
 use super::route::Route;
@@ -34,15 +33,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A random delay of up to as much is added.
 const REPROBE_DELAY: Duration = Duration::from_secs(2);
 
-/// The wait before another member is checked. With the detection of a failure before it, it ends no
-/// later than the shortest election.
-const CHECK_DELAY: Duration = Duration::from_millis(50);
-/// The wait between further checks.
-const CHECK_INTERVAL: Duration = Duration::from_millis(225);
-/// Without an election, a request is resent only once it has taken this many times as long as a check.
-const CHECK_LATENCY_FACTOR: u32 = 4;
-/// The least wait before such a resend, if the request went to the leader, which the check proves to
-/// be alive, or if it is slow by nature.
+/// The least wait before a resend without an election, if the request went to the leader, which a check
+/// proves to be alive, or if it is slow by nature.
 const SLOW_RESEND_DELAY: Duration = Duration::from_millis(500);
 /// The wait before a resend if no check succeeds. With half of it, a starved etcd may not recover.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,16 +49,6 @@ pub(super) enum Target {
     Leader,
     /// A follower, for a scan, whose work would delay the claims and heartbeats of the leader.
     Follower,
-}
-
-/// The result of a linearizable read at a member.
-enum CheckResult {
-    /// The member serves, with a leader of this term.
-    Serving {
-        term: u64,
-    },
-    LeaderChanged,
-    Failed,
 }
 
 /// The state that requests and probes share.
@@ -156,13 +138,18 @@ impl Cluster {
         };
         congestion.record_request(Instant::now());
         let mut attempts = JoinSet::new();
+        let mut loss_detector = LossDetector::new(|index: usize| {
+            check_member(self.members[index].clone(), shared.check_key.clone())
+        });
         let mut failure_count = 0;
         let mut index = first_index;
         loop {
             let term = shared.lock_route().get_term();
             let is_follower = shared.lock_route().is_follower(index);
             let is_leader = shared.lock_route().is_leader(index);
-            let other_index = shared.lock_route().select_alternative(index);
+            let other_indexes = shared.lock_route().rank_alternatives(index);
+            let other_index = other_indexes[0];
+            let has_known_follower = shared.lock_route().is_follower(other_index);
             let (member, request) = (self.members[index].clone(), request.clone());
             // A call that times out meanwhile sends nothing, which sheds load.
             let send_delay =
@@ -181,18 +168,19 @@ impl Cluster {
             }
             let check = async {
                 sleep(send_delay).await;
-                let member = &self.members[other_index];
-                wait_for_loss(member, &shared.check_key, term, resend_delay).await
+                let attempt = Attempt { term, other_indexes, has_known_follower, resend_delay };
+                loss_detector.wait_for_loss(attempt).await
             };
             let (responder_index, request_term, result) = tokio::select! {
                 biased;
                 Some(Ok(outcome)) = attempts.join_next() => outcome,
-                new_term = check => {
+                (checked_index, new_term) = check => {
                     // An election explains the silence of a follower.
                     if new_term <= term || !is_follower {
                         shared.lock_route().record_failure(index);
-                        index = other_index;
                     }
+                    shared.lock_route().record_response(checked_index);
+                    index = checked_index;
                     if new_term > term {
                         self.report_election(index, new_term).await;
                     }
@@ -247,30 +235,8 @@ impl Cluster {
     }
 }
 
-/// Returns the term of `member` once it shows that a request, which was sent to another member in
-/// `term`, is probably lost. Unless there is an election, that takes at least `resend_delay`.
-async fn wait_for_loss(member: &Member, key: &[u8], term: u64, resend_delay: Duration) -> u64 {
-    let started_at = Instant::now();
-    sleep(add_jitter(CHECK_DELAY)).await;
-    loop {
-        let sent_at = Instant::now();
-        match check_member(member, key).await {
-            CheckResult::LeaderChanged => return term + 1,
-            CheckResult::Serving { term: new_term } if new_term > term => return new_term,
-            CheckResult::Serving { .. } => {}
-            CheckResult::Failed => std::future::pending().await,
-        }
-        let least_wait = resend_delay.saturating_sub(started_at.elapsed());
-        let wait = least_wait.max(sent_at.elapsed() * CHECK_LATENCY_FACTOR);
-        sleep(wait.min(CHECK_INTERVAL)).await;
-        if wait <= CHECK_INTERVAL {
-            return term;
-        }
-    }
-}
-
-async fn check_member(member: &Member, key: &[u8]) -> CheckResult {
-    let request = RangeRequest { key: key.to_vec(), count_only: true, ..Default::default() };
+async fn check_member(member: Arc<Member>, key: Vec<u8>) -> CheckResult {
+    let request = RangeRequest { key, count_only: true, ..Default::default() };
     match member.send_request(request).await {
         Ok(response) => CheckResult::Serving { term: response.header.raft_term },
         Err(status) if is_leader_change(&status) => CheckResult::LeaderChanged,
@@ -336,9 +302,4 @@ fn is_retryable(status: &Status) -> bool {
         Code::ResourceExhausted => status.message().contains("too many requests"),
         _ => false,
     }
-}
-
-/// Scales `duration` by 0.9 to 1.1, so that clients that saw the same failure drift apart.
-fn add_jitter(duration: Duration) -> Duration {
-    duration.mul_f64(0.9 + 0.2 * fastrand::f64())
 }

@@ -3,9 +3,15 @@
 mod client;
 mod cluster;
 mod congestion;
+mod loss;
 mod member;
 mod messages;
 mod route;
 
 pub(crate) use client::EtcdClient;
 pub use member::{Member, create_members};
+
+/// Scales `duration` by 0.9 to 1.1, so that clients that saw the same failure drift apart.
+fn add_jitter(duration: std::time::Duration) -> std::time::Duration {
+    duration.mul_f64(0.9 + 0.2 * fastrand::f64())
+}

@@ -32,15 +32,22 @@ impl Route {
         self.leader.is_some_and(|(term, leader_index)| term == self.term && leader_index != index)
     }
 
-    /// Returns the member to ask if `index` does not answer. It avoids the leader, whose loss is a
-    /// possible cause. It is `index` only in a cluster of one.
+    /// Returns the member to ask if `index` does not answer.
     pub(super) fn select_alternative(&self, index: usize) -> usize {
+        self.rank_alternatives(index)[0]
+    }
+
+    /// Returns all members to ask if `index` does not answer, the best first. The loss of the leader is
+    /// a possible cause, so it follows the others. The result has `index` only in a cluster of one.
+    pub(super) fn rank_alternatives(&self, index: usize) -> Vec<usize> {
         let get_rank = |&other_index: &usize| {
             let failure_rank = self.failed_indexes.iter().position(|&it| it == other_index);
             (failure_rank, self.leader.is_some_and(|(_, leader_index)| leader_index == other_index))
         };
-        let other_indexes = self.preference.iter().copied().filter(|&it| it != index);
-        other_indexes.min_by_key(get_rank).unwrap_or(index)
+        let mut indexes = self.preference.clone();
+        indexes.retain(|&it| it != index || self.preference.len() == 1);
+        indexes.sort_by_key(get_rank);
+        indexes
     }
 
     /// Returns a member that has not failed, and if possible one that is not the leader.
