@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use understudy_protocol::ids::Revision;
 
@@ -43,6 +44,22 @@ struct Call {
     reply: oneshot::Sender<Reply>,
 }
 
+/// How a queue weighs the latency of its calls against the number of its requests.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pacing {
+    /// A call that just misses a batch leaves in a second one.
+    Urgent,
+    /// One batch is in flight, and after a slow one the next collects calls.
+    Economical,
+}
+
+enum BatchEnd {
+    /// With this latency.
+    Answered(Duration),
+    /// These calls must be sent again.
+    Interrupted(Vec<Call>),
+}
+
 /// A queue of transactions.
 pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
@@ -52,10 +69,10 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
-    pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
+    pub(crate) fn start_batcher(backend: Arc<Backend>, pacing: Pacing) -> Self {
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
-        tokio::spawn(dispatch_batches(backend.clone(), receiver, idle_sender));
+        tokio::spawn(dispatch_batches(backend.clone(), pacing, receiver, idle_sender));
         Self { queue, backend, is_idle }
     }
 
@@ -87,19 +104,35 @@ impl Batcher {
 
 async fn dispatch_batches(
     backend: Arc<Backend>,
+    pacing: Pacing,
     mut queue: mpsc::Receiver<Call>,
     is_idle: watch::Sender<bool>,
 ) {
-    let mut pending = VecDeque::new();
+    let get =
+        |name: &str, default: usize| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let max_batch_count = if pacing == Pacing::Urgent { get("XN", 2) } else { 1 };
+    let collects = pacing != Pacing::Urgent || get("XC", 0) == 1;
+    let (mut pending, mut batches) = (VecDeque::new(), JoinSet::new());
     let (mut answered_at, mut latency) = (Instant::now(), Duration::ZERO);
     loop {
-        if pending.is_empty() {
-            is_idle.send_replace(queue.is_empty());
-            let Some(call) = queue.recv().await else { return };
-            is_idle.send_replace(false);
-            pending.push_back(call);
+        if pending.is_empty() || batches.len() == max_batch_count {
+            let is_now_idle = batches.is_empty() && queue.is_empty();
+            is_idle.send_if_modified(|it| std::mem::replace(it, is_now_idle) != is_now_idle);
+            tokio::select! {
+                Some(Ok(end)) = batches.join_next() => match end {
+                    BatchEnd::Answered(duration) => (answered_at, latency) = (Instant::now(), duration),
+                    // The resend also carries the calls that have arrived during the election.
+                    BatchEnd::Interrupted(calls) => calls.into_iter().rev().for_each(|call| pending.push_front(call)),
+                },
+                call = queue.recv(), if pending.is_empty() => {
+                    let Some(call) = call else { return };
+                    is_idle.send_replace(false);
+                    pending.push_back(call);
+                }
+            }
+            continue;
         }
-        if latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
+        if collects && latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
         while pending.len() < MAX_OPERATION_COUNT
@@ -107,22 +140,22 @@ async fn dispatch_batches(
         {
             pending.push_back(call);
         }
-        let (batch, mut calls) = take_batch(&mut pending);
-        if calls.is_empty() {
-            continue;
+        let (batch, calls) = take_batch(&mut pending);
+        if !calls.is_empty() {
+            batches.spawn(send_batch(backend.clone(), batch, calls));
         }
-        let sent_at = Instant::now();
-        tokio::select! {
-            biased;
-            // The resend also carries the calls that have arrived during the election.
-            () = backend.wait_for_election() => {
-                calls.into_iter().rev().for_each(|call| pending.push_front(call));
-            }
-            () = wait_for_cancellation(&mut calls) => {}
-            result = backend.execute_batch(batch) => {
-                send_replies(calls, result);
-                (answered_at, latency) = (Instant::now(), sent_at.elapsed());
-            }
+    }
+}
+
+async fn send_batch(backend: Arc<Backend>, batch: Batch, mut calls: Vec<Call>) -> BatchEnd {
+    let sent_at = Instant::now();
+    tokio::select! {
+        biased;
+        () = backend.wait_for_election() => BatchEnd::Interrupted(calls),
+        () = wait_for_cancellation(&mut calls) => BatchEnd::Interrupted(Vec::new()),
+        result = backend.execute_batch(batch) => {
+            send_replies(calls, result);
+            BatchEnd::Answered(sent_at.elapsed())
         }
     }
 }

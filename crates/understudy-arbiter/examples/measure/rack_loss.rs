@@ -1,9 +1,11 @@
 //! The claims of a fleet that loses a host or a rack, on top of the calls of normal play.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_arbiter::{
@@ -38,9 +40,12 @@ pub struct RackLossArguments {
     /// The number of bursts for each value of --stop
     #[arg(long = "trials", default_value_t = 5)]
     trial_count: usize,
-    /// The milliseconds over which the claims of a burst begin
+    /// The milliseconds over which the hosts detect the failure
     #[arg(long, default_value_t = 10)]
     spread: u64,
+    /// The percentage of the claims that follow the others of their host by 4 to 20 ms
+    #[arg(long, default_value_t = 10)]
+    late_percent: u8,
     /// The bytes of labels in each record
     #[arg(long, default_value_t = 0)]
     label_bytes: usize,
@@ -69,8 +74,8 @@ enum StoppedMember {
     Leader,
 }
 
-/// A match that a burst claims, and the client of its survivor.
-type Claimant = (Arbiter, Versioned<MatchRecord>);
+/// A match that a burst claims, and the index of the client of its survivor.
+type Claimant = (usize, Versioned<MatchRecord>);
 
 fn draw_milliseconds(range: std::ops::Range<u64>) -> Duration {
     Duration::from_micros(fastrand::u64(range.start * 1000..=range.end * 1000))
@@ -117,6 +122,7 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
     };
     for &stopped_member in &arguments.stop {
         let (mut latencies, mut request_count, initial_term) = (Vec::new(), 0, find_term().await?);
+        let (mut cpus, mut ends) = (vec![], vec![]);
         for _ in 0..arguments.trial_count {
             // Clients need the longer time to find the leader again.
             let is_stopping = stopped_member != StoppedMember::None;
@@ -129,13 +135,24 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
                 stopped = Some((etcd, index));
             }
             let initial_count = count_requests();
-            let results = timeout(BURST_TIMEOUT, run_burst(claimants, &arguments)).await?;
+            let c0 = etcd_cpu();
+            let results =
+                timeout(BURST_TIMEOUT, run_burst(&clients, claimants, &arguments)).await?;
+            cpus.push(etcd_cpu() - c0);
+            ends.push(results.iter().map(|it| it.1.as_millis()).max().unwrap());
             request_count += count_requests() - initial_count;
             stopped.map(|(etcd, index)| etcd.continue_member(index)).transpose()?;
             latencies.extend(results.iter().map(|(_, latency)| *latency));
             claimants = results.into_iter().map(|(claimant, _)| claimant).collect();
         }
         latencies.sort();
+        cpus.sort();
+        ends.sort();
+        print!(
+            "cpu {} ms, median max {} ms; ",
+            cpus[cpus.len() / 2] / 1000000,
+            ends[ends.len() / 2]
+        );
         let [p50, p99, maximum] =
             [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
         println!(
@@ -190,9 +207,9 @@ async fn create_matches(clients: &[Arbiter], arguments: &RackLossArguments) -> V
             if arguments.label_bytes > 0 {
                 record.descriptor.labels.insert("label".into(), "x".repeat(arguments.label_bytes));
             }
-            let (creator, survivor) = (clients[0].clone(), clients[client_index].clone());
+            let creator = clients[0].clone();
             creations.spawn(async move {
-                (survivor, swap_record(&creator, Revision(0), &record).await)
+                (client_index, swap_record(&creator, Revision(0), &record).await)
             });
         }
         claimants.extend(creations.join_all().await);
@@ -213,29 +230,40 @@ async fn swap_record(
 
 /// Claims the next epoch of each match. Returns the time from when each claim was due until it had won.
 async fn run_burst(
+    clients: &[Arbiter],
     claimants: Vec<Claimant>,
     arguments: &RackLossArguments,
 ) -> Vec<(Claimant, Duration)> {
-    let RackLossArguments { spread, status_delay, .. } = *arguments;
-    let detected_at = Instant::now() + DETECTION_DELAY;
-    let claim_epoch =
-        async move |(arbiter, Versioned { value: mut record, revision }): Claimant| {
-            let due_at = detected_at + draw_milliseconds(0..spread);
-            record.epoch = record.epoch.get_next();
-            sleep_until(due_at).await;
+    let RackLossArguments { spread, late_percent, status_delay, .. } = *arguments;
+    let failed_at = Instant::now();
+    let draw_detection_time = |_| failed_at + DETECTION_DELAY + draw_milliseconds(0..spread);
+    let detection_times: Vec<_> = clients.iter().map(draw_detection_time).collect();
+    // An agent submits the claims that are due together from one task.
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (client_index, Versioned { value: mut record, revision }) in claimants {
+        let is_late = fastrand::u8(..100) < late_percent;
+        let delay = if is_late { draw_milliseconds(4..20) } else { Duration::ZERO };
+        let (arbiter, due_at) =
+            (clients[client_index].clone(), detection_times[client_index] + delay);
+        record.epoch = record.epoch.get_next();
+        groups.entry((client_index, due_at)).or_default().push(async move {
             let stored = swap_record(&arbiter, revision, &record).await;
             let latency = due_at.elapsed();
             if let Some(delay) = status_delay {
                 sleep(Duration::from_millis(delay)).await;
                 write_status(&arbiter.create_advisory_client(), &record).await;
             }
-            ((arbiter, stored), latency)
-        };
-    let mut claims = JoinSet::new();
-    for claimant in claimants {
-        claims.spawn(async move { claim_epoch(claimant).await });
+            ((client_index, stored), latency)
+        });
     }
-    claims.join_all().await
+    let mut tasks = JoinSet::new();
+    for ((_, due_at), claims) in groups {
+        tasks.spawn(async move {
+            sleep_until(due_at).await;
+            join_all(claims).await
+        });
+    }
+    tasks.join_all().await.concat()
 }
 
 async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
@@ -294,4 +322,25 @@ async fn run_churn(arbiter: Arbiter, match_index: usize, shard_index: u8) {
         }
         assert!(retry_call(|| arbiter.delete_record::<MatchRecord>(&name, Some(revision))).await);
     }
+}
+
+fn etcd_cpu() -> u64 {
+    let mut sum = 0;
+    for t in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
+        for pid in std::fs::read_to_string(t.path().join("children"))
+            .unwrap_or_default()
+            .split_whitespace()
+        {
+            for t in std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten() {
+                sum += std::fs::read_to_string(t.path().join("schedstat"))
+                    .unwrap()
+                    .split(' ')
+                    .next()
+                    .unwrap()
+                    .parse::<u64>()
+                    .unwrap();
+            }
+        }
+    }
+    sum
 }

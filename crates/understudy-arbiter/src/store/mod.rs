@@ -21,7 +21,7 @@ use understudy_protocol::ids::Revision;
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::backend::Backend;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, Pacing};
 use crate::error::ArbiterError;
 use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
 
@@ -90,7 +90,11 @@ impl Store {
     ) -> Result<Self, ArbiterError> {
         let backend = Arc::new(Backend::connect_backend(config).await?);
         Ok(Self {
-            batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
+            batchers: std::array::from_fn(|index| {
+                let is_urgent = index == Queue::Claims as usize;
+                let pacing = if is_urgent { Pacing::Urgent } else { Pacing::Economical };
+                Batcher::start_batcher(backend.clone(), pacing)
+            }),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             availability,
