@@ -1,7 +1,7 @@
 //! Combines concurrent transactions into batches, and bounds the load that one client can cause.
 //!
-//! One batch is in flight at a time, since etcd's cost follows the number of requests. The next batch
-//! forms from the transactions that arrive meanwhile. It is sent at once, unless the arbiter is slow.
+//! Few batches are in flight at a time, since etcd's cost follows the number of requests. The next batch
+//! forms from the transactions that arrive meanwhile.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ const MAX_OPERATION_COUNT: usize = 128;
 /// `--max-request-bytes` of 1.5 MiB.
 const MAX_BATCH_VALUE_BYTES: usize = 768 * 1024;
 
-/// A claim that just misses a slow batch waits for all of it. So after a batch that took this long, the
+/// A call that just misses a slow batch waits for all of it. So after a batch that took this long, the
 /// next one collects calls for half of that latency.
 const SLOW_BATCH_LATENCY: Duration = Duration::from_millis(20);
 const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(20);
@@ -108,10 +108,7 @@ async fn dispatch_batches(
     mut queue: mpsc::Receiver<Call>,
     is_idle: watch::Sender<bool>,
 ) {
-    let get =
-        |name: &str, default: usize| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let max_batch_count = if pacing == Pacing::Urgent { get("XN", 2) } else { 1 };
-    let collects = pacing != Pacing::Urgent || get("XC", 0) == 1;
+    let max_batch_count = if pacing == Pacing::Urgent { 2 } else { 1 };
     let (mut pending, mut batches) = (VecDeque::new(), JoinSet::new());
     let (mut answered_at, mut latency) = (Instant::now(), Duration::ZERO);
     loop {
@@ -132,7 +129,10 @@ async fn dispatch_batches(
             }
             continue;
         }
-        if collects && latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
+        if pacing == Pacing::Economical
+            && latency >= SLOW_BATCH_LATENCY
+            && answered_at.elapsed() < LATENCY_LIFETIME
+        {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
         while pending.len() < MAX_OPERATION_COUNT

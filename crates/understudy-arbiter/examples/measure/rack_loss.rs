@@ -122,7 +122,6 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
     };
     for &stopped_member in &arguments.stop {
         let (mut latencies, mut request_count, initial_term) = (Vec::new(), 0, find_term().await?);
-        let (mut cpus, mut ends) = (vec![], vec![]);
         for _ in 0..arguments.trial_count {
             // Clients need the longer time to find the leader again.
             let is_stopping = stopped_member != StoppedMember::None;
@@ -135,24 +134,14 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
                 stopped = Some((etcd, index));
             }
             let initial_count = count_requests();
-            let c0 = etcd_cpu();
             let results =
                 timeout(BURST_TIMEOUT, run_burst(&clients, claimants, &arguments)).await?;
-            cpus.push(etcd_cpu() - c0);
-            ends.push(results.iter().map(|it| it.1.as_millis()).max().unwrap());
             request_count += count_requests() - initial_count;
             stopped.map(|(etcd, index)| etcd.continue_member(index)).transpose()?;
             latencies.extend(results.iter().map(|(_, latency)| *latency));
             claimants = results.into_iter().map(|(claimant, _)| claimant).collect();
         }
         latencies.sort();
-        cpus.sort();
-        ends.sort();
-        print!(
-            "cpu {} ms, median max {} ms; ",
-            cpus[cpus.len() / 2] / 1000000,
-            ends[ends.len() / 2]
-        );
         let [p50, p99, maximum] =
             [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
         println!(
@@ -322,25 +311,4 @@ async fn run_churn(arbiter: Arbiter, match_index: usize, shard_index: u8) {
         }
         assert!(retry_call(|| arbiter.delete_record::<MatchRecord>(&name, Some(revision))).await);
     }
-}
-
-fn etcd_cpu() -> u64 {
-    let mut sum = 0;
-    for t in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
-        for pid in std::fs::read_to_string(t.path().join("children"))
-            .unwrap_or_default()
-            .split_whitespace()
-        {
-            for t in std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten() {
-                sum += std::fs::read_to_string(t.path().join("schedstat"))
-                    .unwrap()
-                    .split(' ')
-                    .next()
-                    .unwrap()
-                    .parse::<u64>()
-                    .unwrap();
-            }
-        }
-    }
-    sum
 }

@@ -71,32 +71,6 @@ impl EtcdClient {
             Some(time_to_live) => self.renew_lease(time_to_live).await?,
             None => NO_LEASE,
         };
-        if std::env::var("XF").is_ok()
-            && batch.transactions.iter().all(|it| it.writes.len() == 1 && it.conditions.len() == 1)
-        {
-            let transactions = batch.transactions.iter();
-            let request = TxnRequest {
-                compare: transactions
-                    .clone()
-                    .flat_map(|it| &it.conditions)
-                    .map(|it| self.encode_condition(it))
-                    .collect(),
-                success: transactions
-                    .flat_map(|it| &it.writes)
-                    .map(|it| self.encode_write(it, lease))
-                    .collect(),
-                failure: Vec::new(),
-            };
-            let response = self.cluster.send_hedged(Target::Leader, request).await?;
-            self.cluster.record_term(response.header.raft_term);
-            let revision = Revision(response.header.revision as u64);
-            if response.succeeded {
-                return Ok(BatchResult {
-                    outcomes: vec![Outcome::Written(revision); batch.transactions.len()],
-                    revision,
-                });
-            }
-        }
         let transactions = batch.transactions.iter();
         let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
         let request = TxnRequest { success: success.collect(), ..Default::default() };
