@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use understudy_arbiter::Arbiter;
-use understudy_core::replica::ReplicaContext;
+use understudy_core::replica::{ReplayPermits, ReplicaContext};
 use understudy_network::link::LinkPool;
 use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::MatchId;
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     pub load: Arc<LoadTracker>,
     pub spares: SparePool,
     pub scheduler: TransferScheduler,
+    pub replay_permits: Mutex<ReplayPermits>,
     pub mailboxes: Arc<[Mailbox]>,
 }
 

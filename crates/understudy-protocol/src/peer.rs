@@ -92,6 +92,8 @@ pub struct Append<'a> {
     pub fragment: &'a [u8],
     /// Whether the follower should answer before it has run the records.
     pub is_probe: bool,
+    /// Whether the follower is far behind, and nothing waits for it.
+    pub can_wait: bool,
     /// The latest step that is committed, and up to which the leader has verified the receiver.
     pub committed_step: Step,
     /// The step after which the leader keeps the records for spares. A backup keeps the same ones.
@@ -190,6 +192,8 @@ pub struct Acknowledgement {
     pub response_delay: Duration,
     /// Whether the next record waits for file content.
     pub is_fetching_content: bool,
+    /// Whether the next record waits for other followers of the host, as `can_wait` allows.
+    pub is_queued: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
     /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.

@@ -1,17 +1,18 @@
 //! What a replica sees while it advances, and the actions that it asks for.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
-use understudy_protocol::ids::{AgentId, ContentHash};
+use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId};
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::sink::PacketSink;
-use understudy_protocol::time::WallTime;
+use understudy_protocol::time::{HostTime, WallTime};
 
 use crate::arbiter::Call;
 use crate::host::Agent;
@@ -52,6 +53,14 @@ impl Environment for SlotEnvironment<'_> {
     fn get_health(&self, agent: AgentId) -> PeerHealth {
         let health = self.agent.detector.get_health(agent);
         if self.misjudged_agent == Some(agent) { PeerHealth::Failed } else { health }
+    }
+
+    fn get_expected_pause(&self) -> Duration {
+        self.agent.detector.get_expected_pause()
+    }
+
+    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
+        self.agent.replay_permits.update_permit(now, replica, is_needed)
     }
 
     fn is_draining(&self, agent: AgentId) -> bool {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use understudy_core::detector::{Detector, POLL_INTERVAL, PeerHealth};
 use understudy_core::placement::{LIVENESS_RENEWAL_INTERVAL, Placement};
+use understudy_core::replica::ReplayPermits;
 use understudy_core::replica::{ReplicaContext, Role};
 use understudy_core::transfer::ProcessPool;
 use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody};
@@ -30,6 +31,9 @@ const REFRESH_INTERVAL: Time = 200 * MILLISECOND;
 const MIN_POLL_INTERVAL: Time = 500 * MILLISECOND;
 const POLL_INTERVAL_PER_HOST: Time = 25 * MILLISECOND;
 const POLLS_PER_LIVENESS_SCAN: u32 = 4;
+
+/// With one core, the few matches of a scenario also wait for permits to replay.
+const CORE_COUNT: usize = 1;
 
 /// Room for twice the 300 replicas of a busy host.
 const REPLICA_CAPACITY: u32 = 600;
@@ -61,6 +65,7 @@ pub(crate) struct Agent {
     pub isolated_until: Time,
     pub cordoned_until: Time,
     pub detector: Detector,
+    pub replay_permits: ReplayPermits,
     pub placement: Placement,
     detector_timer: Timer,
     /// The latest time that the detector has been given.
@@ -179,6 +184,7 @@ impl World {
         let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
         let now = clock.get_host_time(self.now);
         self.hosts[host].agent = Some(Box::new(Agent {
+            replay_permits: ReplayPermits::new(CORE_COUNT),
             detector: Detector::new(now, record.clone(), self.scenario.cluster.failure_timeout),
             placement: Placement::new(now, Arc::new(record), identity.agent.0),
             identity,

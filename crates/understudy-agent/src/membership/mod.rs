@@ -146,6 +146,11 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
+    /// Returns the time within which a failed host will probably be back.
+    pub fn get_expected_pause(&self) -> Duration {
+        self.work.shared.lock_detector().get_expected_pause()
+    }
+
     /// Records that data of a transfer has just arrived from `agent`, as evidence that it is alive.
     pub fn record_transfer_data(&self, agent: AgentId) {
         self.work.shared.lock_detector().handle_transfer_data(read_host_time(), agent);

@@ -8,6 +8,7 @@ use anyhow::Context;
 use tokio::sync::mpsc;
 use understudy_arbiter::{Arbiter, ArbiterConfig};
 use understudy_core::placement::CpuMeter;
+use understudy_core::replica::ReplayPermits;
 use understudy_network::link::{LinkListener, LinkPool, TlsIdentity};
 use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
 use understudy_operator::AgentConfig;
@@ -150,6 +151,7 @@ impl Node {
             spares: SparePool::default(),
             failure_timeout: limits.get_failure_timeout(),
             scheduler: TransferScheduler::default(),
+            replay_permits: ReplayPermits::new(understudy_operator::config::count_cores()).into(),
             mailboxes,
         });
         let (locate_requests, locate_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use understudy_core::detector::PeerHealth;
@@ -10,13 +11,13 @@ use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment};
 use understudy_network::datagram::DatagramSealer;
 use understudy_network::udp::SendBatch;
-use understudy_protocol::ids::{AgentId, MatchId};
+use understudy_protocol::ids::{AgentId, MatchId, ReplicaId};
 use understudy_protocol::peer::{HostTag, PeerMessage};
 use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 use understudy_protocol::sink::{PacketSink, UdpPath};
-use understudy_protocol::time::WallTime;
+use understudy_protocol::time::{HostTime, WallTime};
 use understudy_supervisor::StepChannel;
 
 use super::peer_outbox::{Destination, PeerOutbox, encode_channel};
@@ -98,6 +99,14 @@ impl Environment for ShardEnvironment<'_> {
 
     fn get_health(&self, agent: AgentId) -> PeerHealth {
         self.host_states.get_state(&self.host.membership, agent).0
+    }
+
+    fn get_expected_pause(&self) -> Duration {
+        self.host.membership.get_expected_pause()
+    }
+
+    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
+        self.host.replay_permits.lock().update_permit(now, replica, is_needed)
     }
 
     fn is_arbiter_answering(&self, descriptor: &MatchDescriptor) -> bool {

@@ -7,6 +7,7 @@
 
 mod intervals;
 mod local_health;
+mod pause_history;
 mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use understudy_protocol::time::HostTime;
 
 use self::intervals::Intervals;
 use self::local_health::{ActiveClock, LocalHealth};
+use self::pause_history::PauseHistory;
 use self::peer::Peer;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
@@ -64,6 +66,7 @@ pub struct Detector {
     intervals: Intervals,
     clock: ActiveClock,
     local_health: LocalHealth,
+    pause_history: PauseHistory,
     peers: BTreeMap<AgentId, Peer>,
     partners: BTreeSet<AgentId>,
     next_round_at: HostTime,
@@ -86,6 +89,7 @@ impl Detector {
             intervals: Intervals::from_timeout(base_timeout),
             clock: ActiveClock::new(now),
             local_health: LocalHealth::default(),
+            pause_history: PauseHistory::default(),
             peers: BTreeMap::new(),
             partners: BTreeSet::new(),
             next_round_at: now,
@@ -177,12 +181,13 @@ impl Detector {
                     return;
                 }
                 let is_probe = report.is_probe;
-                self.peers
-                    .entry(sender)
-                    .or_insert_with(|| {
-                        Peer::new(active_now, heartbeat.reply_address, self.intervals)
-                    })
-                    .handle_report(now, active_now, self.base_timeout, report);
+                let peer = self.peers.entry(sender).or_insert_with(|| {
+                    Peer::new(active_now, heartbeat.reply_address, self.intervals)
+                });
+                if let Some(pause) = peer.get_failed_silence(active_now) {
+                    self.pause_history.record_pause(active_now, pause);
+                }
+                peer.handle_report(now, active_now, self.base_timeout, report);
                 is_probe
             }
             HeartbeatBody::Report(_) if self.replacement_notices.len() < MAX_PEER_COUNT => {
@@ -270,6 +275,12 @@ impl Detector {
     /// Returns the verdict on `agent`. An agent that is not watched counts as alive.
     pub fn get_health(&self, agent: AgentId) -> PeerHealth {
         self.peers.get(&agent).map_or(PeerHealth::Alive, Peer::get_health)
+    }
+
+    /// Returns the time within which a failed peer will probably be back, by the pauses of the last
+    /// minutes. It is zero if there was none.
+    pub fn get_expected_pause(&self) -> Duration {
+        self.pause_history.get_expected_pause(self.clock.get_time())
     }
 
     /// Returns the arrival time of the latest heartbeat of `agent`.

@@ -251,6 +251,11 @@ impl Peer {
         (active_now - self.heard_at.max(self.watched_at)).max(self.heard_at - self.acknowledged_at)
     }
 
+    /// Returns the time for which a peer that has failed has sent nothing.
+    pub(super) fn get_failed_silence(&self, active_now: HostTime) -> Option<Duration> {
+        (self.health == PeerHealth::Failed).then(|| active_now - self.heard_at)
+    }
+
     fn get_noise(&self, active_now: HostTime) -> Duration {
         let (silence, ended_at) = self.noise;
         silence.saturating_sub((active_now - ended_at) / NOISE_DECAY_DIVISOR)

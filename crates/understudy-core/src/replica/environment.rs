@@ -1,6 +1,7 @@
 //! The boundary between a replica and its driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
@@ -10,7 +11,7 @@ use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::records::{
     HostIdentity, MatchDescriptor, MatchRecord, ReconfigurationReport,
 };
-use understudy_protocol::time::WallTime;
+use understudy_protocol::time::{HostTime, WallTime};
 
 use super::signals::SignalCommand;
 use crate::detector::PeerHealth;
@@ -27,6 +28,10 @@ pub trait Environment: PacketSink {
     fn get_wall_time(&self) -> WallTime;
     /// Returns the verdict of the failure detector on a host in `Replica::list_watched_hosts`.
     fn get_health(&self, agent: AgentId) -> PeerHealth;
+    /// Returns the result of `Detector::get_expected_pause`.
+    fn get_expected_pause(&self) -> Duration;
+    /// Calls `ReplayPermits::update_permit` on the permits of the host.
+    fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool;
     /// Returns whether the host is being emptied, so that its spares must move.
     fn is_draining(&self, agent: AgentId) -> bool;
     /// Returns whether the arbiter of the match has just answered this host with a quorum.

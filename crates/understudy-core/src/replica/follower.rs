@@ -16,8 +16,9 @@ use super::execution::Execution;
 use super::log_stream::LogSender;
 use super::retained_log::RetainedLog;
 use super::timeouts::{
-    CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION,
-    MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
+    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_FLUSH_DELAY,
+    MAX_GRANT_DURATION, MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG,
+    STALL_TIMEOUT,
 };
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
@@ -70,6 +71,7 @@ pub(super) struct FollowerProgress {
     flushed_step: Step,
     /// The time for which records accumulate under [`Pacing::Batched`].
     batch_interval: Duration,
+    has_backlog: bool,
     should_flush: bool,
     should_probe: bool,
     acknowledgement: Option<Acknowledgement>,
@@ -110,6 +112,7 @@ impl FollowerProgress {
             unflushed_since: None,
             flushed_step: position.step,
             batch_interval: SPARE_LAG,
+            has_backlog: false,
             should_flush: true,
             should_probe: true,
             acknowledgement: None,
@@ -174,6 +177,12 @@ impl FollowerProgress {
     /// which it was not heard, or lacked the records or their content, does not count.
     pub fn get_running_duration(&self) -> Duration {
         self.seen_running.1 - self.seen_running.0
+    }
+
+    /// Notes whether the follower is far behind the local `execution`.
+    pub fn update_backlog(&mut self, now: HostTime, execution: &Execution) {
+        self.has_backlog = (execution.find_step(self.verified_step.get_next()))
+            .is_some_and(|step| now - step.finished_at > BACKLOG_AGE);
     }
 
     fn is_fetching_content(&self) -> bool {
@@ -248,6 +257,7 @@ impl FollowerProgress {
         if has_run_steps
             || has_run_all
             || has_fetched_content
+            || acknowledgement.is_queued
             || (has_received_bytes && was_window_limited)
         {
             self.progressed_at = now;
@@ -391,6 +401,7 @@ impl FollowerProgress {
             offset: self.sender.get_sent_offset(),
             fragment: &[],
             is_probe: is_probe || self.sender.is_window_limited(),
+            can_wait: leader.pacing == Pacing::Batched && self.has_backlog,
             // A follower that has drifted must not write its own artifacts as the committed ones.
             committed_step: match self.is_confirmed {
                 true => leader.committed_step.min(self.verified_step),

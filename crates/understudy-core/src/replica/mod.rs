@@ -9,6 +9,7 @@
 mod advance_context;
 mod arbitration;
 mod artifacts;
+mod backlog;
 mod candidacy;
 mod channel;
 mod commit;
@@ -54,6 +55,7 @@ use understudy_protocol::token::ClusterKey;
 
 use self::advance_context::AdvanceContext;
 use self::arbitration::ArbiterAccess;
+pub use self::backlog::ReplayPermits;
 pub use self::environment::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Prerequisites, ReplicaEvent,
     StartFailure, TransferKind, TransferProgress, TransferRequest,

@@ -189,7 +189,11 @@ impl Replica {
         if is_catching_up || !context.is_due(self.provisioning.next_attempt_at) {
             return;
         }
-        let host = reusable_host.or(target).or_else(|| self.choose_spare_host(context));
+        let known_host = reusable_host.or(target);
+        if known_host.is_none() && self.wait_for_paused_spare(context) {
+            return;
+        }
+        let host = known_host.or_else(|| self.choose_spare_host(context));
         if let Some(host) = host {
             self.provisioning.is_unplaceable = false;
             return self.start_transfer(context, host, kind);
@@ -206,6 +210,20 @@ impl Replica {
         self.provisioning.is_unplaceable = !self.spares.spares.iter().any(Spare::is_responsive);
         self.provisioning.next_attempt_at = context.now + SPARE_REPLACEMENT_DELAY;
         context.wake_at(self.provisioning.next_attempt_at);
+    }
+
+    /// Returns whether the host of a spare is probably only paused. It would then be back before most
+    /// copies are complete, and hundreds of them would load the links and the cores in vain.
+    fn wait_for_paused_spare<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> bool {
+        let failure_times = (self.spares.spares.iter())
+            .filter(|spare| spare.has_most_pages() && !spare.has_stalled)
+            .filter_map(|spare| spare.unresponsive_since);
+        let Some(failed_at) = failure_times.max() else { return false };
+        self.provisioning.next_attempt_at = failed_at + context.environment.get_expected_pause();
+        !context.is_due(self.provisioning.next_attempt_at)
     }
 
     /// Drops all but the spare on the host of `agent`, and refreshes its pages when that is due.

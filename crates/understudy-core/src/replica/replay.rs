@@ -10,6 +10,7 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
+use super::backlog::Backlog;
 use super::environment::{Action, Environment};
 use super::execution::ExecutionError;
 use super::log_stream::LogReceiver;
@@ -43,6 +44,9 @@ pub(super) struct Replay {
     pub committed_step: Step,
     /// The step after which a leader keeps records for spares.
     pub retained_step: Step,
+    /// The `can_wait` of the latest append.
+    pub can_wait: bool,
+    pub backlog: Backlog,
     content_fetch: ContentFetch,
     /// Whether a step was preempted here. A slower host may preempt a step that the leader did not.
     pub was_preempted: bool,
@@ -71,6 +75,7 @@ impl Replay {
         }
         self.committed_step = self.committed_step.max(append.committed_step);
         self.retained_step = self.retained_step.max(append.retained_step);
+        self.can_wait = append.can_wait;
         self.receiver.receive_fragment(append.offset, append.fragment);
         upstream.heard_at = now;
         upstream.is_awaiting_steps = true;
@@ -105,7 +110,10 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> Result<(), ExecutionError> {
-        if self.stage.is_sealed() || self.is_suspended_for_snapshot() {
+        if self.stage.is_sealed()
+            || self.is_suspended_for_snapshot()
+            || self.wait_for_replay_permit(context)
+        {
             return Ok(());
         }
         while self.execution.get_running_byte_count() < MAX_RUNNING_BYTES
@@ -177,6 +185,7 @@ impl Replica {
                     // Repeated attempts are no progress.
                     is_fetching_content: !has_file_fault
                         && matches!(replay.content_fetch, ContentFetch::Running(..)),
+                    is_queued: replay.backlog == Backlog::Queued,
                     was_preempted: replay.was_preempted,
                     is_candidate,
                     configuration_version: version,

@@ -68,6 +68,8 @@ pub(super) struct Spare {
     pub unresponsive_since: Option<HostTime>,
     /// Whether its replica has stalled on a live host. The other member could learn that only by waiting.
     pub has_stalled: bool,
+    /// Until when its pages are not used, because their former member is about to offer itself.
+    pub offer_deadline: Option<HostTime>,
     pub cost: TransferCost,
     failure_count: u32,
 }
@@ -193,6 +195,7 @@ impl SpareSet {
     pub fn find_pages(&self, is_allowed: impl Fn(&Spare) -> bool) -> Option<&Spare> {
         (self.spares.iter())
             .filter(|spare| !spare.is_replaying() && spare.is_responsive() && is_allowed(spare))
+            .filter(|spare| spare.offer_deadline.is_none())
             .max_by_key(|spare| (spare.has_most_pages(), spare.is_ready))
     }
 
@@ -209,6 +212,7 @@ impl SpareSet {
             is_ready: false,
             unresponsive_since: None,
             has_stalled: false,
+            offer_deadline: None,
             cost: TransferCost::default(),
             failure_count,
         })
@@ -262,6 +266,7 @@ impl SpareSet {
         for spare in &mut self.spares {
             if let Some(progress) = spare.get_progress_mut() {
                 progress.verify_digests(execution, log);
+                progress.update_backlog(context.now, execution);
                 if progress.drift_step.is_some()
                     || progress.was_preempted()
                     || progress.count_missing_bytes(log) > MAX_BUFFERED_BYTES as u64
@@ -273,6 +278,9 @@ impl SpareSet {
             spare.is_ready |= spare.has_caught_up()
                 && matches!(spare.holding, Holding::Following { snapshot_step, .. }
                     if snapshot_step <= Some(execution.metadata.committed_step));
+            if spare.offer_deadline.take_if(|deadline| context.is_due(*deadline)).is_some() {
+                spare.record_failure();
+            }
             let stall_deadline = match &spare.holding {
                 Holding::Attaching { started_at, .. } => {
                     Some((*started_at).max(observing_since) + STALL_TIMEOUT)

@@ -36,6 +36,13 @@ pub(super) const MAX_BATCH_DURATION: Duration = from_milliseconds(8);
 /// The longest time for which the snapshot for a new spare waits for the end of a tick.
 pub(super) const MAX_TICK_WAIT: Duration = from_milliseconds(60);
 
+/// A spare that is this far behind replays only with a permit of its host, unless a failover waits for it.
+pub(super) const BACKLOG_AGE: Duration = SPARE_LAG.saturating_mul(3);
+
+/// The interval at which it asks for that permit, and the time after which the next spare may start too.
+pub(super) const REPLAY_PERMIT_POLL_INTERVAL: Duration = from_milliseconds(10);
+pub(super) const MAX_REPLAY_PERMIT_TIME: Duration = from_milliseconds(200);
+
 /// The longest silence towards a follower.
 pub(super) const KEEPALIVE_INTERVAL: Duration = from_milliseconds(250);
 

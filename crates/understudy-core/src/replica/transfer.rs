@@ -252,7 +252,9 @@ impl Replica {
                 return;
             }
             Refusal::Busy => _ = self.keep_partial_copy(transfer),
-            Refusal::Retiring => self.keep_partial_copy(transfer).record_failure(),
+            Refusal::Retiring => {
+                self.keep_partial_copy(transfer).offer_deadline = Some(now + STALL_TIMEOUT)
+            }
             Refusal::Draining => self.spares.exclude_host(now, host.agent),
             Refusal::StaleEpoch(_) => {
                 self.keep_partial_copy(transfer).record_failure();

@@ -7,8 +7,8 @@ use std::time::Duration;
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
 
-/// The number of queued transfers that a host sends at once. More would only share the same link, and
-/// delay the largest matches.
+/// The number of whole copies that a host sends at once, and also that of incremental ones, which thus
+/// never wait for a whole copy. More would only share the same link, and delay the largest matches.
 const MAX_RUNNING_COUNT: usize = 3;
 
 /// Queued transfers pause for this long after each chunk of a repair.
@@ -28,13 +28,17 @@ impl TransferPriority {
     pub fn new(is_incremental: bool, size_bytes: u64) -> Self {
         Self(if is_incremental { u32::MAX } else { size_bytes.checked_ilog2().unwrap_or(0) })
     }
+
+    fn is_incremental(self) -> bool {
+        self.0 == u32::MAX
+    }
 }
 
 /// The queued transfers of one host, each with a value `T` that its driver needs to start it. A replica
 /// has one transfer at most, which bounds the queue.
 #[derive(Debug)]
 pub struct TransferQueue<T> {
-    running_ids: Vec<ReplicaId>,
+    running: Vec<(ReplicaId, TransferPriority)>,
     waiting: BTreeMap<(TransferPriority, Reverse<u64>), (ReplicaId, T)>,
     arrival_count: u64,
     /// When a repair last sent or received a chunk.
@@ -44,7 +48,7 @@ pub struct TransferQueue<T> {
 impl<T> Default for TransferQueue<T> {
     fn default() -> Self {
         Self {
-            running_ids: Vec::new(),
+            running: Vec::new(),
             waiting: BTreeMap::new(),
             arrival_count: 0,
             repair_advanced_at: None,
@@ -61,15 +65,19 @@ impl<T> TransferQueue<T> {
 
     /// Removes a transfer that waits or runs.
     pub fn remove_transfer(&mut self, id: ReplicaId) {
-        self.running_ids.retain(|running_id| *running_id != id);
+        self.running.retain(|(running_id, _)| *running_id != id);
         self.waiting.retain(|_, (waiting_id, _)| *waiting_id != id);
     }
 
     /// Returns the value of a transfer that starts now. The driver calls it after each change.
     pub fn poll_start(&mut self) -> Option<T> {
-        (self.running_ids.len() < MAX_RUNNING_COUNT).then_some(())?;
-        let (id, value) = self.waiting.pop_last()?.1;
-        self.running_ids.push(id);
+        let incremental_count = self.running.iter().filter(|it| it.1.is_incremental()).count();
+        let entry = self.waiting.last_entry()?;
+        let priority = entry.key().0;
+        let competing_count =
+            if priority.is_incremental() { incremental_count } else { self.running.len() };
+        let (id, value) = (competing_count < MAX_RUNNING_COUNT).then(|| entry.remove())?;
+        self.running.push((id, priority));
         Some(value)
     }
 
@@ -102,6 +110,10 @@ mod tests {
         assert_eq!(queue.poll_start(), None);
         queue.remove_transfer(ReplicaId(2));
         assert_eq!(queue.poll_start(), Some(4));
+        for index in 5..8 {
+            queue.push_transfer(ReplicaId(index as u64), TransferPriority::new(true, 1), index);
+        }
+        assert_eq!(std::iter::from_fn(|| queue.poll_start()).collect::<Vec<_>>(), [5, 6]);
     }
 
     #[test]

@@ -82,6 +82,14 @@ impl Environment for Effects {
         PeerHealth::Alive
     }
 
+    fn get_expected_pause(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn update_replay_permit(&mut self, _: HostTime, _: ReplicaId, is_needed: bool) -> bool {
+        is_needed
+    }
+
     fn is_draining(&self, _: AgentId) -> bool {
         false
     }
