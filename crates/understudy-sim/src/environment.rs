@@ -55,8 +55,8 @@ impl Environment for SlotEnvironment<'_> {
         if self.misjudged_agent == Some(agent) { PeerHealth::Failed } else { health }
     }
 
-    fn get_expected_pause(&self) -> Duration {
-        self.agent.detector.get_expected_pause()
+    fn get_expected_pause(&self, agent: AgentId) -> Duration {
+        self.agent.detector.get_expected_pause(agent)
     }
 
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {

@@ -146,9 +146,9 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
-    /// Returns the time within which a failed host will probably be back.
-    pub fn get_expected_pause(&self) -> Duration {
-        self.work.shared.lock_detector().get_expected_pause()
+    /// Returns the time within which the failed host of `agent` will probably be back.
+    pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
+        self.work.shared.lock_detector().get_expected_pause(agent)
     }
 
     /// Records that data of a transfer has just arrived from `agent`, as evidence that it is alive.

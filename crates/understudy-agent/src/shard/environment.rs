@@ -101,8 +101,8 @@ impl Environment for ShardEnvironment<'_> {
         self.host_states.get_state(&self.host.membership, agent).0
     }
 
-    fn get_expected_pause(&self) -> Duration {
-        self.host.membership.get_expected_pause()
+    fn get_expected_pause(&self, agent: AgentId) -> Duration {
+        self.host.membership.get_expected_pause(agent)
     }
 
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {

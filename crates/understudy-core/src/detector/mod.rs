@@ -277,10 +277,22 @@ impl Detector {
         self.peers.get(&agent).map_or(PeerHealth::Alive, Peer::get_health)
     }
 
-    /// Returns the time within which a failed peer will probably be back, by the pauses of the last
-    /// minutes. It is zero if there was none.
-    pub fn get_expected_pause(&self) -> Duration {
-        self.pause_history.get_expected_pause(self.clock.get_time())
+    /// Returns the time within which `agent`, which has failed, will probably be back, by the pauses of
+    /// the last minutes. It is zero if there was none, or if its rack has failed with it.
+    pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
+        let active_now = self.clock.get_time();
+        let get_failure = |peer| Some((Peer::get_rack(peer), peer.get_failed_silence(active_now)?));
+        let Some((rack, silence)) = self.peers.get(&agent).and_then(get_failure) else {
+            return Duration::ZERO;
+        };
+        let failures = self.peers.values().filter_map(get_failure);
+        match failures
+            .filter(|it| it.0 == rack && it.1.abs_diff(silence) < self.base_timeout)
+            .count()
+        {
+            1 => self.pause_history.get_expected_pause(active_now),
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns the arrival time of the latest heartbeat of `agent`.

@@ -29,7 +29,7 @@ pub trait Environment: PacketSink {
     /// Returns the verdict of the failure detector on a host in `Replica::list_watched_hosts`.
     fn get_health(&self, agent: AgentId) -> PeerHealth;
     /// Returns the result of `Detector::get_expected_pause`.
-    fn get_expected_pause(&self) -> Duration;
+    fn get_expected_pause(&self, agent: AgentId) -> Duration;
     /// Calls `ReplayPermits::update_permit` on the permits of the host.
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool;
     /// Returns whether the host is being emptied, so that its spares must move.

@@ -218,11 +218,12 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> bool {
-        let failure_times = (self.spares.spares.iter())
-            .filter(|spare| spare.has_most_pages() && !spare.has_stalled)
-            .filter_map(|spare| spare.unresponsive_since);
-        let Some(failed_at) = failure_times.max() else { return false };
-        self.provisioning.next_attempt_at = failed_at + context.environment.get_expected_pause();
+        let get_return_time = |spare: &Spare| {
+            let failed_at = spare.unresponsive_since.filter(|_| spare.has_most_pages())?;
+            Some(failed_at + context.environment.get_expected_pause(spare.host.agent))
+        };
+        let return_time = self.spares.spares.iter().filter_map(get_return_time).max();
+        self.provisioning.next_attempt_at = return_time.unwrap_or(context.now);
         !context.is_due(self.provisioning.next_attempt_at)
     }
 

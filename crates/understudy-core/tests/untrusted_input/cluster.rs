@@ -13,7 +13,7 @@ use understudy_core::replica::{
 };
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
-use understudy_protocol::ids::{AgentId, MatchId, Revision};
+use understudy_protocol::ids::{AgentId, MatchId, ReplicaId, Revision};
 use understudy_protocol::log::Record;
 use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::player::MAX_PACKET_BYTES;
@@ -82,7 +82,7 @@ impl Environment for Effects {
         PeerHealth::Alive
     }
 
-    fn get_expected_pause(&self) -> Duration {
+    fn get_expected_pause(&self, _: AgentId) -> Duration {
         Duration::ZERO
     }
 
