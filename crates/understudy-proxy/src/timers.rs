@@ -1,56 +1,46 @@
 //! Timers that are cheap to postpone, as nearly every packet does with the timer of its session.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 use understudy_protocol::time::HostTime;
 
-#[derive(Debug, Clone, Copy)]
-struct Timer {
-    deadline: HostTime,
-    /// The time of its entry in the queue, at or before `deadline`.
-    check_at: HostTime,
-}
+const STOPPED_TIMER: HostTime = HostTime(u64::MAX);
 
-/// At most one timer for each index. Indexes must be dense.
+/// At most one timer for each index. Indexes must be dense, since an expiry scans all timers.
 #[derive(Debug, Default)]
 pub(crate) struct Timers {
-    timers: Vec<Option<Timer>>,
-    /// An obsolete entry leaves within a second, which is the longest timer of the proxy.
-    checks: BinaryHeap<Reverse<(HostTime, usize)>>,
+    deadlines: Vec<HostTime>,
+    /// At or before the earliest deadline.
+    next_scan_at: Option<HostTime>,
 }
 
 impl Timers {
     /// Replaces the timer `index`.
     pub(crate) fn set_deadline(&mut self, index: usize, deadline: HostTime) {
-        if self.timers.len() <= index {
-            self.timers.resize(index + 1, None);
+        if self.deadlines.len() <= index {
+            self.deadlines.resize(index + 1, STOPPED_TIMER);
         }
-        match &mut self.timers[index] {
-            Some(timer) if timer.check_at <= deadline => timer.deadline = deadline,
-            timer => {
-                *timer = Some(Timer { deadline, check_at: deadline });
-                self.checks.push(Reverse((deadline, index)));
-            }
-        }
+        self.deadlines[index] = deadline;
+        self.next_scan_at = Some(self.next_scan_at.map_or(deadline, |other| other.min(deadline)));
     }
 
-    /// Returns the time at which [`Self::pop_expired`] must be called.
-    pub(crate) fn get_next_check(&self) -> Option<HostTime> {
-        self.checks.peek().map(|&Reverse((check_at, _))| check_at)
+    /// Returns the time at which [`Self::expire_timers`] must be called.
+    pub(crate) fn get_next_scan(&self) -> Option<HostTime> {
+        self.next_scan_at
     }
 
-    /// Stops a timer whose deadline is at or before `now`, and returns its index.
-    pub(crate) fn pop_expired(&mut self, now: HostTime) -> Option<usize> {
-        while self.get_next_check()? <= now {
-            let Reverse((check_at, index)) = self.checks.pop()?;
-            match self.timers[index].take_if(|timer| timer.check_at == check_at) {
-                Some(timer) if timer.deadline <= now => return Some(index),
-                Some(timer) => self.set_deadline(index, timer.deadline),
-                None => {}
-            }
+    /// Stops each timer whose deadline is at or before `now`, and passes its index to `handle_expiry`.
+    pub(crate) fn expire_timers(&mut self, now: HostTime, mut handle_expiry: impl FnMut(usize)) {
+        if self.next_scan_at.is_none_or(|next_scan_at| now < next_scan_at) {
+            return;
         }
-        None
+        let mut earliest_deadline = STOPPED_TIMER;
+        for (index, deadline) in self.deadlines.iter_mut().enumerate() {
+            if *deadline <= now {
+                *deadline = STOPPED_TIMER;
+                handle_expiry(index);
+            }
+            earliest_deadline = earliest_deadline.min(*deadline);
+        }
+        self.next_scan_at = Some(earliest_deadline).filter(|&deadline| deadline != STOPPED_TIMER);
     }
 }
 
@@ -65,9 +55,11 @@ mod tests {
             deadlines.into_iter().for_each(|time| timers.set_deadline(index, HostTime(time)));
         }
         let mut expirations = Vec::new();
-        while let Some(now) = timers.get_next_check() {
-            expirations.extend(timers.pop_expired(now).map(|index| (index, now.0)));
+        for time in 0..10 {
+            if timers.get_next_scan() == Some(HostTime(time)) {
+                timers.expire_timers(HostTime(time), |index| expirations.push((index, time)));
+            }
         }
-        assert_eq!(expirations, [(5, 3), (2, 4), (0, 6)]);
+        assert_eq!((expirations, timers.get_next_scan()), (vec![(5, 3), (2, 4), (0, 6)], None));
     }
 }

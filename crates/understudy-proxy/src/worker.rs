@@ -99,8 +99,12 @@ pub(crate) struct Worker {
     /// The listeners that may have queued datagrams or a new schedule in this iteration.
     active_listeners: Vec<usize>,
     table: SessionTable,
-    /// The timer of each source, by its token.
-    timers: Timers,
+    session_timers: Timers,
+    /// The next scheduled read of each listener.
+    listener_timers: Timers,
+    /// Sockets that have failed, and the time at which all of them are read again.
+    failed_sources: Vec<Source>,
+    retry_at: Option<HostTime>,
     /// The sessions of the current batch of packets.
     batch_keys: Vec<usize>,
     /// Sockets that may still have packets. Each gets a bounded turn per iteration, so none starves.
@@ -143,7 +147,10 @@ impl Worker {
             listeners,
             active_listeners: Vec::new(),
             table: SessionTable::default(),
-            timers: Timers::default(),
+            session_timers: Timers::default(),
+            listener_timers: Timers::default(),
+            failed_sources: Vec::new(),
+            retry_at: None,
             batch_keys: Vec::new(),
             readable_sources: Vec::new(),
             agent_packets: ReceiveBatch::with_max_packet_bytes(MAX_COALESCED_BYTES),
@@ -195,11 +202,9 @@ impl Worker {
         for index in self.active_listeners.drain(..) {
             let Some(listener) = self.listeners[index].get_udp_listener() else { continue };
             listener.batch.flush_packets();
-            let source = Source::Listener(index);
-            if let Some(read_at) =
-                listener.apply_input_schedule(now, self.poll.registry(), source.to_token())
-            {
-                self.timers.set_deadline(source.to_token().0, read_at);
+            let token = Source::Listener(index).to_token();
+            if let Some(read_at) = listener.apply_input_schedule(now, self.poll.registry(), token) {
+                self.listener_timers.set_deadline(index, read_at);
             }
         }
     }
@@ -208,12 +213,9 @@ impl Worker {
         if !self.readable_sources.is_empty() {
             return Some(Duration::ZERO);
         }
-        let timer = self.timers.get_next_check();
-        timer
-            .into_iter()
-            .chain(self.stop_deadline)
-            .min()
-            .map(|deadline| deadline - self.clock.read_time())
+        let scans = [&self.session_timers, &self.listener_timers].map(Timers::get_next_scan);
+        let deadlines = scans.into_iter().chain([self.retry_at, self.stop_deadline]);
+        deadlines.flatten().min().map(|deadline| deadline - self.clock.read_time())
     }
 
     fn handle_event(&mut self, now: HostTime, event: &mio::event::Event) {
@@ -236,11 +238,12 @@ impl Worker {
     }
 
     fn fire_timers(&mut self, now: HostTime) {
-        while let Some(index) = self.timers.pop_expired(now) {
-            match Source::from_token(Token(index)) {
-                Source::Session(key) => _ = self.table.queue_session(key),
-                source => self.readable_sources.push(source),
-            }
+        self.session_timers.expire_timers(now, |key| _ = self.table.queue_session(key));
+        let readable_sources = &mut self.readable_sources;
+        self.listener_timers
+            .expire_timers(now, |index| readable_sources.push(Source::Listener(index)));
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            readable_sources.append(&mut self.failed_sources);
         }
     }
 
@@ -262,7 +265,10 @@ impl Worker {
         };
         result.unwrap_or_else(|error| {
             tracing::warn!(?source, %error, "cannot read from a socket; retrying");
-            self.timers.set_deadline(source.to_token().0, now + SOCKET_RETRY_DELAY);
+            if !self.failed_sources.contains(&source) {
+                self.failed_sources.push(source);
+            }
+            self.retry_at.get_or_insert(now + SOCKET_RETRY_DELAY);
             false
         })
     }
@@ -367,7 +373,7 @@ impl Worker {
             },
         };
         let deadline = HostTime(deadline.0.next_multiple_of(TIMER_GRANULARITY_NANOSECONDS));
-        self.timers.set_deadline(Source::Session(key).to_token().0, deadline);
+        self.session_timers.set_deadline(key, deadline);
     }
 
     fn remove_session(&mut self, key: usize) {
