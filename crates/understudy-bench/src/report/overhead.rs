@@ -21,6 +21,8 @@ pub struct LatencyRow {
     pub added_update: Distribution,
     /// `reply` less that of the unprotected binary, at each percentile.
     pub added_reply: Distribution,
+    /// From sending an input to the arrival of the update that includes it.
+    pub input: Distribution,
     /// A lower bound on how late ticks started.
     pub tick_lateness: Distribution,
     /// The length that the injected stalls really had.
@@ -48,6 +50,7 @@ impl LatencyRow {
                 .subtract_baseline(&Distribution::summarize_histogram(&baseline.reply_latency)),
             update,
             reply,
+            input: Distribution::summarize_histogram(&measurements.input_latency),
             tick_lateness: Distribution::summarize_histogram(&measurements.tick_lateness),
             injected_stall,
             measurements,
@@ -81,11 +84,12 @@ impl LatencyReport {
 impl fmt::Display for LatencyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         type Table = (&'static str, fn(&LatencyRow) -> &Distribution, usize);
-        let tables: [Table; 6] = [
+        let tables: [Table; 7] = [
             ("Tick update latency in ms", |row| &row.update, 0),
             ("Added to tick updates in ms", |row| &row.added_update, 1),
             ("Reply latency in ms", |row| &row.reply, 0),
             ("Added to replies in ms", |row| &row.added_reply, 1),
+            ("Input to update in ms", |row| &row.input, 0),
             ("Lateness of tick starts in ms", |row| &row.tick_lateness, 0),
             ("Injected stalls in ms", |row| &row.injected_stall, 1),
         ];

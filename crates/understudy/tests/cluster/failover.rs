@@ -35,6 +35,16 @@ fn matches_survive_five_host_deaths_on_etcd() {
     fail_five_hosts("etcd");
 }
 
+/// The game sleeps until its tick, so the proxy sends inputs in batches, and both directions use bundles.
+#[test]
+fn players_of_a_proxy_survive_host_deaths_with_uneven_traffic() {
+    let report = TestContext::acquire_context("failover-proxy").run_benchmark(
+        "failover --via proxy --io drain --profile skewed --memory 4 --matches 3 --hosts 4 \
+         --failures 3 --interval 1 --seed 1 --control-duration 0",
+    );
+    assert!(report["freeze"]["affected"]["count"].as_u64().unwrap() >= 3, "{report:#}");
+}
+
 /// Returns the most that a reconfiguration sent to its new backup in three host deaths, in MiB.
 fn measure_sent_mebibytes(name: &str, options: &str) -> f64 {
     let report = TestContext::acquire_context(name).run_benchmark(&format!(
