@@ -38,6 +38,11 @@ Updates above about 1,345 bytes take two packets on every path, as they did befo
 Inputs are small, so clients simply stay within 1,232 bytes. A client of 0.1.0 still merges inputs into packets of 1,400 bytes. I looked for a way for the agent
 to prevent that, and found none: its window is a fixed 256 KiB beyond the consumed offset, and it takes an acknowledged range as final.
 
+I ran the proxy of `39055b7` behind a router that drops packets above 1,280 bytes, with 30 inputs of 200 bytes a second, and killed the primary. With ICMP, all inputs arrived.
+Without it, updates went on and no further input was applied in 55 s, with no error: the client merges its waiting inputs for a new primary, and resends that packet
+unchanged. Acknowledged ranges could shorten its stream bytes, but by less than the 168 that are needed. The agent now treats a gap in the inputs that lasts for 15 checks
+as a stall, and closes the session, so the player can at least join again. It sees no gap if no later packet is short enough.
+
 ## Between hosts
 
 Peer datagrams have a fixed limit of 1,232 bytes, which lowers a log fragment from 1,240 to 1,072 bytes. Its cost is in all three rows above, and was not measured by itself.

@@ -88,7 +88,7 @@ typedef enum UnderstudyReason {
    */
   UNDERSTUDY_REASON_MATCH_LOST = 4,
   /**
-   * The client did not read its updates.
+   * The client did not read its updates, or its inputs did not arrive.
    */
   UNDERSTUDY_REASON_TOO_SLOW = 5,
   /**

@@ -78,7 +78,7 @@ pub enum UnderstudyReason {
     MatchEnded = 3,
     /// Both replicas of the match are gone.
     MatchLost = 4,
-    /// The client did not read its updates.
+    /// The client did not read its updates, or its inputs did not arrive.
     TooSlow = 5,
     /// The match received nothing from the client for too long.
     IdleTimeout = 6,

@@ -41,7 +41,7 @@ const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 21;
 
 /// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
 /// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
-/// back-pressure, until the match has ended.
+/// back-pressure, until the match has ended. A lasting gap in the inputs counts too.
 const MAX_STALLED_CHECK_COUNT: u8 = 15;
 
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
@@ -137,6 +137,8 @@ pub(super) struct Link {
     stalled_check_count: u8,
     pub(super) logged_failed_checks: FailedChecks,
     checked_consumed_offset: u64,
+    /// The start of the first gap in the inputs at the latest check.
+    checked_gap_offset: Option<u64>,
     pub(super) queues: QueueMembership,
 }
 
@@ -176,6 +178,7 @@ impl Link {
             stalled_check_count: 0,
             logged_failed_checks: FailedChecks::default(),
             checked_consumed_offset: 0,
+            checked_gap_offset: None,
             queues: QueueMembership::default(),
         }
     }
@@ -341,12 +344,17 @@ impl Link {
         let must_read = self.transport == Transport::Udp
             || is_gateway
             || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));
-        let is_stalled = must_read
+        // The first clients resend inputs in packets that a narrow path drops, and never shorten them.
+        let gap_offset = self.inputs.has_gap().then(|| self.inputs.get_received_offset());
+        let previous_gap_offset = std::mem::replace(&mut self.checked_gap_offset, gap_offset);
+        let is_input_stalled = gap_offset.is_some() && gap_offset == previous_gap_offset;
+        let is_reader_stalled = must_read
             && match self.committed.update_length.saturating_sub(consumed_offset) {
                 0 => false,
                 1..=MAX_SUSTAINED_BACKLOG_BYTES => consumed_offset == self.checked_consumed_offset,
                 _ => true,
             };
+        let is_stalled = is_reader_stalled || is_input_stalled;
         self.checked_consumed_offset = consumed_offset;
         // A player that sends nothing is idle, which has a longer timeout.
         let increment = u8::from(self.idle_check_count == 0);

@@ -64,7 +64,7 @@ pub enum CloseReason {
     MatchEnded(ExitStatus),
     /// Both replicas of the match are gone.
     MatchLost,
-    /// The player did not read its updates.
+    /// The player did not read its updates, or its inputs did not arrive.
     TooSlow,
     /// The agent received nothing from the player for too long.
     IdleTimeout,
@@ -91,7 +91,7 @@ impl fmt::Display for CloseReason {
             Self::Left => "the player left",
             Self::ClosedByProgram => "the program closed the connection",
             Self::MatchLost => "the match is lost: both of its replicas are gone",
-            Self::TooSlow => "the player did not read its updates",
+            Self::TooSlow => "the player did not read its updates, or its inputs did not arrive",
             Self::IdleTimeout => "the agent received no packet from the player before the timeout",
             Self::ProtocolViolation => "the player sent an invalid frame",
             Self::UnknownSession => "the match no longer has this session",

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use understudy_protocol::player::MAX_PACKET_BYTES;
+use understudy_client::DisconnectReason;
+use understudy_protocol::player::{CloseReason, MAX_PACKET_BYTES};
 use understudy_protocol::sink::BASE_PACKET_BYTES;
 
 use super::game::Behavior;
@@ -83,4 +84,21 @@ fn recovers_within_one_timeout_when_the_path_mtu_falls() {
     echo_messages(&mut world, 1_300, 60);
     let max_delay = find_max_delay(&world);
     assert!((TICK_INTERVAL..Duration::from_millis(150)).contains(&max_delay), "{max_delay:?}");
+}
+
+/// That is how a path of the minimum MTU treats a client that resends inputs in packets of 1,400 bytes.
+#[test]
+fn disconnects_a_player_whose_long_packets_never_arrive() {
+    let mut world = create_world(BASE_PACKET_BYTES / 2, Conditions::PERFECT);
+    let start = world.now;
+    echo_messages(&mut world, 1_000, 1);
+    while world.players[0].disconnect_reason.is_none() {
+        assert!(world.now - start < Duration::from_secs(20), "the player is still connected");
+        echo_messages(&mut world, 10, 1);
+    }
+    assert!(world.now - start >= Duration::from_secs(15));
+    assert_eq!(
+        world.players[0].disconnect_reason,
+        Some(DisconnectReason::Closed(CloseReason::TooSlow))
+    );
 }

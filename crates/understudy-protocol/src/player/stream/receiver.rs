@@ -54,6 +54,11 @@ impl StreamReceiver {
         self.received_offset
     }
 
+    /// Returns whether bytes beyond that prefix have arrived.
+    pub fn has_gap(&self) -> bool {
+        !self.ranges.is_empty()
+    }
+
     /// Returns the time by which an acknowledgement must be sent.
     pub fn get_acknowledgement_deadline(&self) -> Option<HostTime> {
         self.acknowledgement_deadline
