@@ -9,11 +9,12 @@ use std::os::unix::net::UnixStream;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use rustix::fs::{CWD, RenameFlags};
 use tempfile::TempDir;
 use understudy_channel::control::{MAX_CHUNK_PAYLOAD_BYTES, MAX_EXPORT_BYTES, Reply, read_payload};
 
+use crate::scheduling::read_cpu_time;
 use crate::snapshot_port::create_unexpected_reply_error;
 
 /// The disk space that a reply can take beyond its payload.
@@ -21,6 +22,11 @@ const REPLY_OVERHEAD_BYTES: u64 = 4096;
 
 /// The bound on replies that wait for the disk. Beyond it the process waits, up to a timeout.
 const MAX_QUEUED_REPLY_COUNT: usize = 16;
+
+/// A process hangs if it sends nothing and uses no CPU for this many consecutive intervals. A pause of the
+/// whole host counts as one.
+const MAX_IDLE_POLL_COUNT: u32 = 20;
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A reply with its payload.
 type ExportItem = (Reply, Vec<u8>);
@@ -91,9 +97,30 @@ impl<'a> FileExporter<'a> {
         Ok(Self { output_directory, temporary_directory, state: Ok(None) })
     }
 
-    /// Writes `items` until their queue is closed.
-    pub fn write_items(&mut self, items: Receiver<ExportItem>) {
-        for (reply, bytes) in items {
+    /// Writes `items` until their queue is closed. It calls `report_hang` while `process_id`, which sends
+    /// them, hangs.
+    pub fn write_items(
+        &mut self,
+        items: Receiver<ExportItem>,
+        process_id: u32,
+        report_hang: impl Fn(),
+    ) {
+        let (mut idle_count, mut cpu_time) = (0, None);
+        loop {
+            let (reply, bytes) = match items.recv_timeout(IDLE_POLL_INTERVAL) {
+                Ok(item) => item,
+                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) => {
+                    let previous_time =
+                        std::mem::replace(&mut cpu_time, read_cpu_time(process_id.cast_signed()));
+                    idle_count = if cpu_time == previous_time { idle_count + 1 } else { 0 };
+                    if idle_count >= MAX_IDLE_POLL_COUNT {
+                        report_hang();
+                    }
+                    continue;
+                }
+            };
+            idle_count = 0;
             match reply {
                 Reply::Directory(path) => self.create_directory(&path),
                 Reply::File { path, size } => self.create_file(&path, size),

@@ -172,22 +172,26 @@ impl SnapshotPort {
     /// Each file goes to its absolute path in the match, taken relative to `directory`, and
     /// replaces an earlier export. Symbolic links are omitted. The process runs no step meanwhile.
     pub fn export_files(&self, directory: &Path) -> Result<(), SnapshotError> {
-        self.export_files_with_timeout(directory, Duration::MAX)
+        self.export_files_with_timeout(directory, Duration::MAX, || {})
     }
 
     /// Like [`Self::export_files`]. If the disk makes no progress for `disk_timeout`, the process
-    /// continues, and the call fails once the disk answers.
+    /// continues, and the call fails once the disk answers. If the process neither answers nor computes
+    /// for 2 s, another thread calls `report_hang`, and the call goes on waiting.
     pub fn export_files_with_timeout(
         &self,
         directory: &Path,
         disk_timeout: Duration,
+        report_hang: impl Fn() + Send,
     ) -> Result<(), SnapshotError> {
         let mut exporter = FileExporter::new(directory).map_err(SnapshotError::Export)?;
         let (mut queue, items) = ExportQueue::new(disk_timeout);
         thread::scope(|scope| {
             let writer = thread::Builder::new().name("match-export".into());
             writer
-                .spawn_scoped(scope, || exporter.write_items(items))
+                .spawn_scoped(scope, || {
+                    exporter.write_items(items, self.child.get_raw_id(), report_hang)
+                })
                 .map_err(SnapshotError::Export)?;
             let request = ControlRequest::ExportFiles;
             exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {

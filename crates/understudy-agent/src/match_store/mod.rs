@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
 use understudy_supervisor::{Progress, SnapshotPort};
@@ -107,6 +107,19 @@ pub(crate) fn create_temporary_directory(path: &Path) -> io::Result<TempDir> {
     let parent_directory = path.parent().unwrap_or(path);
     create_private_directory(parent_directory)?;
     TempDir::new_in(parent_directory)
+}
+
+/// Runs `export` on a thread that may block forever, and fails once it reports that its process hangs.
+async fn run_export<T: Send + 'static>(
+    export: impl FnOnce(&(dyn Fn() + Sync)) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let hang = Arc::new(Notify::new());
+    let reporter = hang.clone();
+    tokio::select! {
+        biased;
+        result = start_file_operation(Arc::default(), move |_| export(&|| reporter.notify_one())) => result,
+        () = hang.notified() => anyhow::bail!("the match process hangs"),
+    }
 }
 
 fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>, state: &WriterState) {
@@ -309,11 +322,10 @@ impl MatchStore {
     ) -> anyhow::Result<()> {
         let directory = self.get_directory(match_id);
         let path = self.get_files_path(match_id);
-        let guard = self.export_locks.lock_match(match_id).await;
-        start_file_operation(Arc::default(), move |_| {
-            let _guard = guard;
+        let _guard = self.export_locks.lock_match(match_id).await;
+        run_export(move |report_hang| {
             create_private_directory(&directory)?;
-            anyhow::Ok(snapshots.export_files(&path)?)
+            Ok(snapshots.export_files_with_timeout(&path, Duration::MAX, report_hang)?)
         })
         .await
     }
@@ -325,10 +337,11 @@ impl MatchStore {
         snapshots: SnapshotPort,
     ) -> anyhow::Result<LiveExport> {
         let export = self.create_export_directory(match_id).await?;
-        let save_files = move |_: &_| {
-            snapshots.export_files_with_timeout(&export.0, URGENT_FILE_TIMEOUT).map(|()| export)
-        };
-        start_file_operation(Arc::default(), save_files).await
+        run_export(move |report_hang| {
+            snapshots.export_files_with_timeout(&export.0, URGENT_FILE_TIMEOUT, report_hang)?;
+            Ok(export)
+        })
+        .await
     }
 
     async fn create_export_directory(&self, match_id: MatchId) -> anyhow::Result<LiveExport> {
@@ -350,7 +363,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_process_that_does_not_answer_delays_no_export_of_another_match() {
+    async fn only_the_exports_of_a_hung_process_fail() {
         let directory = tempfile::tempdir().unwrap();
         let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
         let [stopped, healthy] = [(); 2].map(|()| {
@@ -361,20 +374,23 @@ mod tests {
         });
         let process_id = Pid::from_raw(stopped.get_process().steps.get_process_id() as i32);
         kill_process(process_id.unwrap(), Signal::STOP).unwrap();
-        let export_healthy = async {
-            store.wait_for_disk(MatchId(2)).await;
-            store.export_files(MatchId(2), healthy.get_process().snapshots.clone()).await
+        let get_port = |runner: &LocalRunner| runner.get_process().snapshots.clone();
+        let exports = async {
+            tokio::join!(
+                store.export_files(MatchId(1), get_port(&stopped)),
+                store.export_live_files(MatchId(1), get_port(&stopped)),
+                store.wait_for_export(MatchId(1)),
+                store.export_files(MatchId(2), get_port(&healthy)),
+            )
         };
-        tokio::select! {
-            biased;
-            result = store.export_files(MatchId(1), stopped.get_process().snapshots.clone()) => {
-                panic!("the stopped process answered with {result:?}")
-            }
-            result = timeout(Duration::from_secs(60), export_healthy) => {
-                result.unwrap().unwrap();
-                assert!(store.get_files_path(MatchId(2)).join("tmp/score").exists());
-            }
+        let (final_result, live_result, wait_result, healthy_result) =
+            timeout(Duration::from_secs(60), exports).await.unwrap();
+        for result in [final_result, live_result.map(drop)] {
+            assert_eq!(result.unwrap_err().to_string(), "the match process hangs");
         }
+        wait_result.and(healthy_result).unwrap();
+        assert!(!store.get_files_path(MatchId(1)).exists());
+        assert!(store.get_files_path(MatchId(2)).join("tmp/score").exists());
     }
 
     #[tokio::test]
