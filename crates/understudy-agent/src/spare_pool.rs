@@ -25,6 +25,11 @@ const MAX_STOPPED_POLL_COUNT: u32 = 2;
 
 const DISPLACEMENT_MESSAGE: &str = "another transfer has taken the process";
 
+/// Returns the scheduler state of a process, as in proc_pid_stat(5).
+pub(crate) fn read_process_state(process_id: u32) -> Option<char> {
+    Some(Process::new(process_id.cast_signed()).ok()?.stat().ok()?.state)
+}
+
 /// A match process with its share of the load.
 pub(crate) struct HostedProcess {
     pub process: MatchProcess,
@@ -217,8 +222,7 @@ impl SpareWriter {
         for _ in 0..timeout.as_millis() / PROCESS_POLL_INTERVAL.as_millis() {
             tokio::time::sleep(PROCESS_POLL_INTERVAL).await;
             self.record_progress();
-            let stat = Process::new(self.process_id.cast_signed()).and_then(|it| it.stat());
-            let is_stopped = stat.is_ok_and(|stat| matches!(stat.state, 'T' | 't'));
+            let is_stopped = matches!(read_process_state(self.process_id), Some('T' | 't'));
             stopped_count = if is_stopped { stopped_count + 1 } else { 0 };
             if stopped_count == MAX_STOPPED_POLL_COUNT {
                 return anyhow!("the spare process is stopped");

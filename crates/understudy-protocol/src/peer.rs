@@ -194,6 +194,9 @@ pub struct Acknowledgement {
     pub is_fetching_content: bool,
     /// Whether the next record waits for other followers of the host, as `can_wait` allows.
     pub is_queued: bool,
+    /// Whether the follower knows that it cannot run the next record: its process hangs, or it has failed
+    /// to fetch the content from this leader.
+    pub is_blocked: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
     /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.

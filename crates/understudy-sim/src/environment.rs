@@ -35,6 +35,7 @@ pub(crate) struct SlotEnvironment<'a> {
     pub now: Time,
     pub agent: &'a mut Agent,
     pub effects: &'a mut Vec<Effect>,
+    pub is_process_blocked: bool,
     /// The agent that `Defect::FalseVerdict` reports as failed.
     pub misjudged_agent: Option<AgentId>,
 }
@@ -95,6 +96,10 @@ impl Environment for SlotEnvironment<'_> {
 
     fn submit_record(&mut self, record: &[u8]) {
         self.effects.push(Effect::Record(record.to_vec()));
+    }
+
+    fn is_process_blocked(&self) -> bool {
+        self.is_process_blocked
     }
 
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {

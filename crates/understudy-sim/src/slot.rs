@@ -40,6 +40,8 @@ pub(crate) struct Process {
     pub digest: OutputDigest,
     pub log_digest: u64,
     pub stopped_until: Time,
+    /// The part of that time in which its host sees it blocked. In the rest it spins.
+    pub blocked_until: Time,
     pub is_dead: bool,
 }
 
@@ -75,6 +77,7 @@ impl World {
             digest: OutputDigest::default(),
             log_digest: 0,
             stopped_until: 0,
+            blocked_until: 0,
             is_dead: false,
         };
         self.insert_slot(host, Box::new(replica), process);
@@ -299,8 +302,13 @@ impl World {
         let misjudged_agent =
             replica.get_peer().filter(|_| has_false_verdict).map(|peer| peer.host.agent);
         let mut effects = std::mem::take(&mut self.effects);
-        let environment =
-            &mut SlotEnvironment { now: self.now, agent, effects: &mut effects, misjudged_agent };
+        let environment = &mut SlotEnvironment {
+            now: self.now,
+            agent,
+            effects: &mut effects,
+            is_process_blocked: self.now < state.process.blocked_until,
+            misjudged_agent,
+        };
         let role = replica.get_role();
         let deadline = replica.advance_state(replica_time, environment);
 

@@ -25,6 +25,7 @@ use crate::clock::read_wall_time;
 use crate::host::Host;
 use crate::match_store::QueueReservation;
 use crate::membership::Membership;
+use crate::spare_pool::read_process_state;
 
 /// The sending side of the sockets of a shard.
 pub(super) struct Outbox {
@@ -144,6 +145,12 @@ impl Environment for ShardEnvironment<'_> {
         if let Some(steps) = &mut self.steps {
             steps.submit_record(record);
         }
+    }
+
+    fn is_process_blocked(&self) -> bool {
+        let process_id = self.steps.as_ref().map(|steps| steps.get_process_id());
+        // An interruptible sleep may mean that the process has just finished its step.
+        matches!(process_id.and_then(read_process_state), Some('T' | 't' | 'D'))
     }
 
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {

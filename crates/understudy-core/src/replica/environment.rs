@@ -44,6 +44,8 @@ pub trait Environment: PacketSink {
     fn send_message(&mut self, host: &HostIdentity, message: &PeerMessage<'_>);
     /// Gives the next record to the match process. Answer: `Replica::handle_step_output`.
     fn submit_record(&mut self, record: &[u8]);
+    /// Returns whether the match process is stopped, or waits in the kernel. It may take a syscall.
+    fn is_process_blocked(&self) -> bool;
     /// Writes committed bytes of an artifact. They are the same on every replica.
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]);
     /// Starts an infrequent operation.

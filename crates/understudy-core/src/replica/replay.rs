@@ -6,6 +6,7 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{AgentId, ContentHash, Step};
 use understudy_protocol::log::Record;
 use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, LogPosition, PeerBody};
+use understudy_protocol::records::Member;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
@@ -15,7 +16,7 @@ use super::environment::{Action, Environment};
 use super::execution::ExecutionError;
 use super::log_stream::LogReceiver;
 use super::role::{RoleState, Upstream};
-use super::timeouts::MAX_GRANT_DURATION;
+use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_GRANT_DURATION};
 use crate::clock::MatchClock;
 
 /// A grant lasts longer than its lease by one part in this many, which covers unequal clock rates.
@@ -48,6 +49,10 @@ pub(super) struct Replay {
     pub can_wait: bool,
     pub backlog: Backlog,
     content_fetch: ContentFetch,
+    /// The fetches without a result. One from an earlier leader may still run.
+    running_fetch_count: u32,
+    /// The agent from which the latest fetch has failed.
+    failed_source: Option<AgentId>,
     /// Whether a step was preempted here. A slower host may preempt a step that the leader did not.
     pub was_preempted: bool,
 }
@@ -92,10 +97,13 @@ impl Replica {
         is_present: bool,
     ) {
         let Some(replay) = self.role.get_replay_mut() else { return };
-        let ContentFetch::Running(content, _) = &replay.content_fetch else { return };
-        if content.hash != hash {
+        replay.running_fetch_count = replay.running_fetch_count.saturating_sub(1);
+        let ContentFetch::Running(content, source) = &replay.content_fetch else { return };
+        let is_present = is_present && content.hash == hash;
+        if !is_present && replay.running_fetch_count > 0 {
             return;
         }
+        replay.failed_source = (!is_present).then_some(*source);
         replay.content_fetch = if is_present {
             self.execution.metadata.insert_content(content.clone());
             ContentFetch::Idle
@@ -155,6 +163,7 @@ impl Replica {
         };
         if should_fetch {
             replay.content_fetch = ContentFetch::Running(content.clone(), source.agent);
+            replay.running_fetch_count += 1;
             context.environment.perform_action(Action::FetchContent { source, content });
         }
     }
@@ -167,8 +176,11 @@ impl Replica {
         let (sender, has_file_fault) = (self.get_sender(), self.has_file_fault());
         let (execution, log) = (&self.execution, &self.log);
         let executed_step = execution.get_executed_step();
+        let is_step_overdue = matches!(self.role, RoleState::Spare(_))
+            && !execution.is_idle()
+            && context.now - execution.started_at.max(self.observing_since) >= BLOCKED_STEP_TIMEOUT;
         let mut acknowledge =
-            |replay: &Replay, upstream: &mut Upstream, member, is_candidate, version| {
+            |replay: &Replay, upstream: &mut Upstream, member: &Member, is_candidate, version| {
                 (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
                 let acknowledgement = Acknowledgement {
                     received_offset: replay.receiver.received_offset,
@@ -186,6 +198,8 @@ impl Replica {
                     is_fetching_content: !has_file_fault
                         && matches!(replay.content_fetch, ContentFetch::Running(..)),
                     is_queued: replay.backlog == Backlog::Queued,
+                    is_blocked: (has_file_fault && replay.failed_source == Some(member.host.agent))
+                        || (is_step_overdue && context.environment.is_process_blocked()),
                     was_preempted: replay.was_preempted,
                     is_candidate,
                     configuration_version: version,

@@ -285,6 +285,11 @@ impl SpareSet {
                 Holding::Attaching { started_at, .. } => {
                     Some((*started_at).max(observing_since) + STALL_TIMEOUT)
                 }
+                Holding::Following { progress, .. }
+                    if progress.get_acknowledgement().is_some_and(|it| it.is_blocked) =>
+                {
+                    Some(context.now)
+                }
                 Holding::Following { progress, .. } => {
                     progress.get_stall_deadline(execution, observing_since)
                 }

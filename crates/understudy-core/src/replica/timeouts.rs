@@ -60,6 +60,9 @@ pub(super) const REPLACEMENT_REQUEST_LIFETIME: Duration = from_milliseconds(500)
 /// that players wait for, if it does not advance for this long.
 pub(super) const STALL_TIMEOUT: Duration = from_milliseconds(350);
 
+/// A spare has stalled much earlier if its host sees the process blocked after this long in one step.
+pub(super) const BLOCKED_STEP_TIMEOUT: Duration = from_milliseconds(50);
+
 /// A member on a live host has failed if it is silent for this long, or takes this long to list the
 /// pages of its snapshot.
 pub(super) const SILENCE_TIMEOUT: Duration = from_milliseconds(1_200);

@@ -90,6 +90,10 @@ impl Environment for Effects {
         is_needed
     }
 
+    fn is_process_blocked(&self) -> bool {
+        false
+    }
+
     fn is_draining(&self, _: AgentId) -> bool {
         false
     }

@@ -216,6 +216,20 @@ fn target_whose_transfers_stall_costs_at_most_500_ms() {
 }
 
 #[test]
+fn death_at_any_time_after_a_hang_of_the_spare_costs_at_most_500_ms() {
+    for target in [Primary, Backup] {
+        for delay in [0, 150, 450, 900] {
+            let outcomes = run_with_replay(&[
+                plan_fault(START, Spare, Fault::StopProcess, 5_000),
+                plan_fault(START + delay, target, Fault::Crash, 0),
+            ]);
+            // A replacement is ready for a late death.
+            assert_freeze(&outcomes, if delay >= 900 { 120 } else { 500 });
+        }
+    }
+}
+
+#[test]
 fn migration_to_the_host_of_the_spare_copies_nothing() {
     for seed in 0..SEED_COUNT {
         let run_faults = |faults| {

@@ -6,6 +6,8 @@
 //   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
 // It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
+// On SIGUSR2 it reads $OPEN_PATH.
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <signal.h>
@@ -26,6 +28,12 @@ static void report_signal(int signal_number) {
     if (write(STDOUT_FILENO, signal_number == SIGTERM ? "SIGTERM\n" : "SIGUSR1\n", 8) != 8) abort();
 }
 
+static void read_file(int signal_number) {
+    (void)signal_number;
+    char byte;
+    if (read(open(getenv("OPEN_PATH"), O_RDONLY), &byte, 1) != 1) abort();
+}
+
 static void write_file(const char *path, const char *text) {
     FILE *file = fopen(path, "w");
     if (!file || fputs(text, file) < 0 || fclose(file) != 0) abort();
@@ -42,6 +50,7 @@ int main(int argument_count, char **arguments) {
         signal(SIGTERM, report_signal);
         signal(SIGUSR1, report_signal);
     }
+    if (getenv("OPEN_PATH")) signal(SIGUSR2, read_file);
     setvbuf(stdout, NULL, _IOLBF, 0);
     if (getenv("PADDING_BYTES")) printf("%*s", atoi(getenv("PADDING_BYTES")), "");
     mkdir("saves", 0755);

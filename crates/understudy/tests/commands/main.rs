@@ -12,6 +12,7 @@ mod placement;
 mod results;
 mod shards;
 mod signals;
+mod stalled_spares;
 mod status_page;
 mod stopped_clock;
 mod support;

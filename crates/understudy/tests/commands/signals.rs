@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use futures_util::{StreamExt, stream};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::json;
 use understudy_operator::ApiClient;
 use understudy_operator::api::SignalRequest;
@@ -12,7 +12,7 @@ use understudy_operator::client::transport::{ApiRequest, Transport};
 use understudy_testing::wait_until;
 
 use crate::api::load_admin_config;
-use crate::support::{TIMEOUT, TestCluster, get_text};
+use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 fn start_reporting_match(cluster: &TestCluster) {
     cluster.run_command("match start --name one --udp 7000 -- ./counter reporting");
@@ -133,20 +133,14 @@ async fn refuses_signals_beyond_the_limit_but_not_a_retry_or_a_stop() {
     assert_eq!(counts, [MAX_SIGNAL_COUNT, 1]);
 }
 
-fn signal_process(cluster: &TestCluster, host: &str, signal: Signal) {
-    let replicas = cluster.list_items(&format!("host replicas {host}"));
-    let pid = Pid::from_raw(replicas[0]["process_id"].as_i64().unwrap() as i32);
-    kill_process(pid.unwrap(), signal).unwrap();
-}
-
 #[test]
 fn stops_a_match_whose_processes_both_hang() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     start_reporting_match(&cluster);
-    for host in ["host-1", "host-2"] {
-        signal_process(&cluster, host, Signal::STOP);
-    }
+    let processes = ["host-1", "host-2"].map(|host| cluster.signal_process(host, Signal::STOP));
     assert!(cluster.read_json("match stop one --timeout 0s")["ended_at"].is_string());
+    cluster.expect_failure("match files one --output-dir files", "files");
+    wait_until(|| !processes.into_iter().any(is_process_alive), TIMEOUT);
     wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
 }
 
@@ -155,7 +149,7 @@ fn a_signal_fails_and_the_reason_names_the_hosts_once_both_processes_have_died()
     let cluster = TestCluster::start_cluster("--hosts 2");
     start_reporting_match(&cluster);
     for signal in [Signal::STOP, Signal::KILL] {
-        ["host-1", "host-2"].into_iter().for_each(|host| signal_process(&cluster, host, signal));
+        ["host-1", "host-2"].into_iter().for_each(|host| _ = cluster.signal_process(host, signal));
     }
     cluster.expect_failure("match signal one 10", "match one is lost");
     let reason = get_text(&cluster.get_match("one")["reason"]).to_owned();

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::Value;
 use tempfile::TempDir;
 use understudy_arbiter::Arbiter;
@@ -137,6 +137,14 @@ impl TestCluster {
 
     pub fn signal_host(&self, host: &str, signal: Signal) {
         kill_process_group(self.read_agent_pid(host), signal).unwrap();
+    }
+
+    /// Sends `signal` to the first match process on `host`, and returns that process.
+    pub fn signal_process(&self, host: &str, signal: Signal) -> Pid {
+        let replicas = self.list_items(&format!("host replicas {host}"));
+        let pid = Pid::from_raw(replicas[0]["process_id"].as_i64().unwrap() as i32).unwrap();
+        kill_process(pid, signal).unwrap();
+        pid
     }
 
     pub fn count_replicas(&self) -> usize {

@@ -1,0 +1,83 @@
+//! A spare that cannot run the log, on a host that is alive, is replaced.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use understudy_operator::AgentConfig;
+use understudy_testing::{enter_network_namespace, expect_success, wait_until};
+
+use crate::support::{EXECUTABLE, TIMEOUT, TestCluster};
+
+const MEMBERS: &str = "--primary-host host-1 --backup-host host-2 --spare replay";
+
+/// Waits for the spare on `host-3`, and then adds a host for its replacement.
+fn add_fourth_host(cluster: &TestCluster) {
+    wait_until(|| cluster.get_match("one")["spare"] == "host-3", TIMEOUT);
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+}
+
+fn assert_takeover_uses_replacement(cluster: &TestCluster) {
+    wait_until(|| cluster.get_match("one")["spare"] == "host-4", TIMEOUT);
+    cluster.signal_host("host-1", Signal::STOP);
+    wait_until(|| cluster.get_match("one")["primary"] == "host-2", TIMEOUT);
+    assert_eq!(cluster.get_match("one")["backup"], "host-4");
+}
+
+#[test]
+fn a_spare_whose_process_hangs_is_replaced_before_a_failure() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 500ms");
+    cluster.start_match("one", MEMBERS);
+    add_fourth_host(&cluster);
+    cluster.signal_process("host-3", Signal::STOP);
+    assert_takeover_uses_replacement(&cluster);
+}
+
+#[test]
+fn a_spare_gives_up_a_fetch_over_a_silent_connection_and_is_replaced() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 500ms");
+    let path = cluster.get_path("assets/map");
+    fs::create_dir(cluster.get_path("assets")).unwrap();
+    fs::write(&path, "content").unwrap();
+    // The third host has no copy of the file.
+    let script = r#"mount -t tmpfs tmpfs assets && "$0" cluster up --state-dir cluster --hosts 3"#;
+    let mut command = Command::new("unshare");
+    expect_success(
+        command.args(["--mount", "sh", "-c", script, EXECUTABLE]).current_dir(cluster.get_path("")),
+    );
+    // A file that only `/` covers enters the log when it is first opened.
+    cluster.start_match("one", &format!("{MEMBERS} --read / --env OPEN_PATH={}", path.display()));
+    add_fourth_host(&cluster);
+
+    let mut rules =
+        "add table ip test; add chain ip test input { type filter hook input priority 0; }"
+            .to_owned();
+    for host in ["host-1", "host-2"] {
+        let config =
+            AgentConfig::load_file(cluster.get_path(format!("cluster/hosts/{host}/agent.toml")));
+        let address = config.unwrap().peer_address;
+        rules += &format!(
+            "; add rule ip test input ip daddr {} tcp dport {} drop",
+            address.ip(),
+            address.port()
+        );
+    }
+    expect_success(Command::new("nft").arg(rules));
+    cluster.run_command(&format!("match signal one {}", Signal::USR2.as_raw()));
+
+    // The progress deadline ends the fetch, and not the much longer timeout of its link.
+    let log_path = cluster.get_path("cluster/hosts/host-3/agent.log");
+    let find_failure = || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.split_inclusive('\n')
+            .find(|line| line.contains("cannot fetch content") && line.ends_with('\n'))
+            .map(str::to_owned)
+    };
+    wait_until(|| find_failure().is_some(), TIMEOUT);
+    let failure = find_failure().unwrap();
+    assert!(failure.contains("neither the disk nor host host-1 advanced"), "{failure}");
+    assert_takeover_uses_replacement(&cluster);
+}
