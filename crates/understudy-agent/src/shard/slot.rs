@@ -301,7 +301,8 @@ impl Slot {
         }
         if self.start_reply.is_some()
             && self.replica.has_listened()
-            && self.replica.is_spare_settled()
+            && (self.replica.is_spare_settled()
+                || self.replica.is_spare_backlogged(read_host_time()))
         {
             self.answer_start();
         }

@@ -30,6 +30,9 @@ const MIN_REFRESH_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 /// A pass below this size costs more CPU than it saves time in a failover.
 const MIN_USEFUL_REFRESH_BYTES: u64 = 64 << 10;
 
+/// The longest time for which the start of a protected match waits until the copy for its spare begins.
+const SPARE_BACKLOG_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Returns the time until the next pass, after one of `duration` that sent `changed_bytes` of a match
 /// of `size_bytes`. A first pass has no `changed_bytes`.
 fn compute_refresh_interval(
@@ -138,6 +141,13 @@ impl Transfer {
 impl Replica {
     pub(super) fn is_suspended_for_snapshot(&self) -> bool {
         self.provisioning.transfer.as_ref().is_some_and(Transfer::is_suspending_process)
+    }
+
+    /// Returns whether the copy for a spare still waits behind those of other matches, long after the
+    /// epoch began. On a host that cannot keep up, that wait has no bound.
+    pub fn is_spare_backlogged(&self, now: HostTime) -> bool {
+        self.provisioning.transfer.as_ref().is_some_and(|transfer| transfer.phase == Phase::Queued)
+            && now - self.epoch_started_at >= SPARE_BACKLOG_TIMEOUT
     }
 
     /// Starts a transfer to `host`. No other is in progress.

@@ -139,6 +139,8 @@ pub struct Cluster {
     pub completions: Vec<Completion>,
     pub player: Connection,
     pub staging_pass_count: usize,
+    /// Whether queued transfers never begin.
+    pub is_transfer_queue_blocked: bool,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -179,6 +181,7 @@ impl Cluster {
             record: None,
             completions: Vec::new(),
             staging_pass_count: 0,
+            is_transfer_queue_blocked: false,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -193,6 +196,10 @@ impl Cluster {
         for slot in self.slots.iter_mut().filter(|slot| slot.replica.get_role() == role) {
             slot.replica.handle_event(self.now, ReplicaEvent::RequestMigration(None));
         }
+    }
+
+    pub fn has_backlogged_spare(&self) -> bool {
+        self.slots.iter().any(|slot| slot.replica.is_spare_backlogged(self.now))
     }
 
     pub fn get_time(&self) -> HostTime {
@@ -292,6 +299,11 @@ impl Cluster {
             Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
             Action::FetchContent { content, .. } => {
                 ReplicaEvent::ContentFetched { hash: content.hash, is_present: false }
+            }
+            Action::StartTransfer(request)
+                if self.is_transfer_queue_blocked && request.kind.is_queued() =>
+            {
+                return None;
             }
             Action::StartTransfer(request) if request.kind == TransferKind::Staging => {
                 self.staging_pass_count += 1;

@@ -5,6 +5,7 @@ mod cluster;
 mod heartbeats;
 mod memory;
 mod mutator;
+mod spare_backlog;
 
 use std::time::Duration;
 
