@@ -80,6 +80,14 @@ pub enum PeerBody<'a> {
     Gone,
     /// Primary to backup, once: how the epoch began.
     Report(Box<ReconfigurationReport>),
+    /// Primary to backup, once: log bytes that a later `Append` repeats. They run only in a takeover.
+    Preview {
+        /// The stream offset of `fragment`.
+        offset: u64,
+        /// The bytes.
+        #[serde(with = "serde_bytes")]
+        fragment: &'a [u8],
+    },
 }
 
 /// A part of the log, which is a byte stream of records that each follow a 32-bit little-endian length.
@@ -92,8 +100,8 @@ pub struct Append<'a> {
     pub fragment: &'a [u8],
     /// Whether the follower should answer before it has run the records.
     pub is_probe: bool,
-    /// Whether the follower is far behind, and nothing waits for it.
-    pub can_wait: bool,
+    /// What waits for the follower.
+    pub urgency: AppendUrgency,
     /// The latest step that is committed, and up to which the leader has verified the receiver.
     pub committed_step: Step,
     /// The step after which the leader keeps the records for spares. A backup keeps the same ones.
@@ -102,6 +110,18 @@ pub struct Append<'a> {
     pub role: FollowerRole,
     /// The lease that the leader asks for.
     pub lease: LeaseTerm,
+}
+
+/// What waits for the records of an [`Append`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendUrgency {
+    /// Nothing does, and the follower is far behind.
+    Backlog,
+    /// The commit does if the follower is the backup.
+    #[default]
+    Normal,
+    /// The leader prepares a claim that names the follower.
+    Reconfiguration,
 }
 
 /// What a follower is to its leader.
@@ -192,11 +212,13 @@ pub struct Acknowledgement {
     pub response_delay: Duration,
     /// Whether the next record waits for file content.
     pub is_fetching_content: bool,
-    /// Whether the next record waits for other followers of the host, as `can_wait` allows.
+    /// Whether the next record waits for other followers of the host, as [`AppendUrgency::Backlog`] allows.
     pub is_queued: bool,
     /// Whether the follower knows that it cannot run the next record: its process hangs, or it has failed
     /// to fetch the content from this leader.
     pub is_blocked: bool,
+    /// Whether the latest append of the other member had [`AppendUrgency::Reconfiguration`].
+    pub has_competing_leader: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
     /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.

@@ -104,6 +104,7 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         tick_interval: SECOND / choose_item(random, [10, 20, 30]),
         is_ticking,
         answers_inputs: !is_ticking || random.u8(..3) == 0,
+        wakes_on_input: random.bool(),
         step_duration: sample_logarithmic(random, 20 * MICROSECOND, 5 * MILLISECOND),
         slow_tick: (random.u8(..16) == 0).then(|| (random.u32(5..30), random.u64(..3 * SECOND))),
         padding_bytes: if random.u8(..8) == 0 {

@@ -179,7 +179,7 @@ impl Program {
             status.file_request = None;
         }
         status.next_timer = self.next_tick_at;
-        status.wakes_on_input = plan.answers_inputs;
+        status.wakes_on_input = plan.answers_inputs || plan.wakes_on_input;
         status.exit_status = self.exit_status.clone();
         output.clear();
         encode_into(&status, output);

@@ -82,6 +82,8 @@ pub struct MatchPlan {
     pub is_ticking: bool,
     /// Whether the program answers each input at once. Otherwise it reads inputs once a tick.
     pub answers_inputs: bool,
+    /// Whether each input gets a step even if the program does not answer it.
+    pub wakes_on_input: bool,
     /// The CPU time of a step.
     pub step_duration: Time,
     /// A tick that takes much longer on every replica, and its CPU time.
@@ -112,6 +114,7 @@ impl Default for MatchPlan {
             tick_interval: SECOND / 30,
             is_ticking: true,
             answers_inputs: false,
+            wakes_on_input: false,
             step_duration: 100 * MICROSECOND,
             slow_tick: None,
             padding_bytes: 0,

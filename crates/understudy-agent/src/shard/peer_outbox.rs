@@ -198,7 +198,7 @@ mod tests {
             offset: u64::MAX,
             fragment: &[0; MAX_LOG_FRAGMENT_BYTES],
             is_probe: true,
-            can_wait: false,
+            urgency: Default::default(),
             committed_step: Step(u64::MAX),
             retained_step: Step(u64::MAX),
             role: FollowerRole::Backup,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use understudy_protocol::ids::Step;
 use understudy_protocol::peer::{
-    Acknowledgement, Append, FollowerRole, LeaseTerm, LogPosition, PeerBody, RECENT_CHECK_COUNT,
+    Acknowledgement, Append, AppendUrgency, FollowerRole, LeaseTerm, LogPosition, PeerBody,
+    RECENT_CHECK_COUNT,
 };
 use understudy_protocol::time::HostTime;
 
@@ -16,9 +17,9 @@ use super::execution::Execution;
 use super::log_stream::LogSender;
 use super::retained_log::RetainedLog;
 use super::timeouts::{
-    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_FLUSH_DELAY,
-    MAX_GRANT_DURATION, MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG,
-    STALL_TIMEOUT,
+    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_BURST_LEASE_DURATION,
+    MAX_FLUSH_DELAY, MAX_GRANT_DURATION, MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT,
+    SPARE_LAG, STALL_TIMEOUT,
 };
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
@@ -93,6 +94,8 @@ pub(super) struct FollowerProgress {
     seen_running: (HostTime, HostTime),
     /// The time of the latest request that was answered. Answers to earlier ones are ignored.
     answered_request_at: HostTime,
+    /// When the latest answer arrived.
+    answered_at: HostTime,
     latest_request_at: Option<HostTime>,
     /// Since when an answer is overdue if none arrives within the probe timeout.
     probe_timer_started_at: HostTime,
@@ -100,6 +103,8 @@ pub(super) struct FollowerProgress {
     /// The time until a request is answered, with and without the steps that it causes.
     response_time: DurationEstimate,
     round_trip_time: DurationEstimate,
+    /// The longest recent round trip. It decays with each sample.
+    peak_round_trip_time: Duration,
     /// The log bytes that were sent, with retransmissions.
     pub sent_byte_count: u64,
 }
@@ -126,11 +131,13 @@ impl FollowerProgress {
             stepped_at: now,
             seen_running: (now, now),
             answered_request_at: now,
+            answered_at: now,
             latest_request_at: None,
             probe_timer_started_at: now,
             unanswered_probe_count: 0,
             response_time: DurationEstimate::default(),
             round_trip_time: DurationEstimate::default(),
+            peak_round_trip_time: Duration::ZERO,
             sent_byte_count: 0,
         }
     }
@@ -153,6 +160,10 @@ impl FollowerProgress {
     /// Returns the bytes of `log` that the follower has not acknowledged.
     pub fn count_missing_bytes(&self, log: &RetainedLog) -> u64 {
         log.get_end().offset - self.sender.get_acknowledged_offset()
+    }
+
+    pub fn get_sent_offset(&self) -> u64 {
+        self.sender.get_sent_offset()
     }
 
     pub fn get_acknowledgement(&self) -> Option<&Acknowledgement> {
@@ -243,10 +254,11 @@ impl FollowerProgress {
             self.lease_expiry =
                 self.lease_expiry.max(requested_at + duration.min(MAX_GRANT_DURATION));
             self.response_time.add_sample(now - requested_at);
-            self.round_trip_time
-                .add_sample((now - requested_at).saturating_sub(acknowledgement.response_delay));
+            let sample = (now - requested_at).saturating_sub(acknowledgement.response_delay);
+            self.round_trip_time.add_sample(sample);
+            self.peak_round_trip_time = sample.max(self.peak_round_trip_time * 7 / 8);
         }
-        self.answered_request_at = requested_at;
+        (self.answered_request_at, self.answered_at) = (requested_at, now);
         let was_window_limited = self.sender.is_window_limited();
         let has_received_bytes =
             self.sender.acknowledge_bytes(acknowledgement.received_offset, log);
@@ -370,6 +382,19 @@ impl FollowerProgress {
         }
     }
 
+    /// Returns a lease that is still valid when its grant arrives. The mean round trip follows a queue
+    /// that builds up too slowly, and each grant that arrives late holds the output for another one.
+    fn choose_lease_duration(&self, now: HostTime, is_answer_outstanding: bool) -> Duration {
+        let waiting_time = if is_answer_outstanding {
+            now - self.answered_at.max(self.progressed_at)
+        } else {
+            Duration::ZERO
+        };
+        let burst_duration =
+            (2 * self.peak_round_trip_time.max(waiting_time)).min(MAX_BURST_LEASE_DURATION);
+        (3 * self.round_trip_time.mean).max(burst_duration).min(MAX_LEASE_DURATION)
+    }
+
     /// Sends the log bytes, probes and lease requests that are due.
     pub fn send_appends<E: Environment>(
         &mut self,
@@ -396,12 +421,16 @@ impl FollowerProgress {
             }
         }
 
-        let duration = (3 * self.round_trip_time.mean).min(MAX_LEASE_DURATION);
+        let duration = self.choose_lease_duration(now, was_outstanding);
         let mut append = Append {
             offset: self.sender.get_sent_offset(),
             fragment: &[],
             is_probe: is_probe || self.sender.is_window_limited(),
-            can_wait: leader.pacing == Pacing::Batched && self.has_backlog,
+            urgency: match leader.pacing {
+                Pacing::Batched if self.has_backlog => AppendUrgency::Backlog,
+                Pacing::Batched | Pacing::OnOutput => AppendUrgency::Normal,
+                Pacing::Immediate => AppendUrgency::Reconfiguration,
+            },
             // A follower that has drifted must not write its own artifacts as the committed ones.
             committed_step: match self.is_confirmed {
                 true => leader.committed_step.min(self.verified_step),

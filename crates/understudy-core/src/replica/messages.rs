@@ -123,6 +123,12 @@ impl Replica {
                 let progress = self.role.get_backup_progress_mut()?;
                 progress.handle_acknowledgement(now, acknowledgement, &self.log);
             }
+            PeerBody::Preview { offset, fragment } => {
+                if let RoleState::Backup(state) = &mut self.role {
+                    let received_offset = state.replay.receiver.received_offset;
+                    state.preview.receive_fragment(received_offset, offset, fragment);
+                }
+            }
             PeerBody::Configuration(configuration) => {
                 self.handle_configuration(now, *configuration)
             }

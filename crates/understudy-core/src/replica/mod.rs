@@ -24,6 +24,7 @@ mod log_stream;
 mod messages;
 mod migration;
 mod outbound;
+mod preview;
 mod provisioning;
 mod reconfiguration;
 mod replay;
@@ -446,6 +447,7 @@ impl Replica {
         self.send_acknowledgements(context);
         self.notify_peer(context);
         self.send_to_backup(context, needs_lease);
+        self.send_preview(context.environment);
         self.send_to_spares(context);
         self.trim_log(context.now);
         if matches!(self.role, RoleState::Primary(_)) && std::mem::take(&mut self.is_status_stale) {

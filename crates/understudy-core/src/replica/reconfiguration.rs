@@ -18,7 +18,8 @@ use super::provisioning::Provisioning;
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY, SPARE_REPLACEMENT_DELAY,
+    MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY, PRIMARY_HEAD_START,
+    SPARE_REPLACEMENT_DELAY,
 };
 use crate::authority::CommittedStep;
 
@@ -128,6 +129,7 @@ impl Replica {
         if self.arbiter.claim.is_some() || matches!(self.role, RoleState::Spare(_)) {
             return;
         }
+        self.answer_offer(context);
         self.spares.update_spares(context, &self.execution, &self.log, self.observing_since);
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
@@ -135,7 +137,6 @@ impl Replica {
         {
             self.spares.reject_memory_drift();
         }
-        self.answer_offer(context);
         self.advance_transfer(context);
         self.plan_migration(context);
         // A seal is never withdrawn, even if the other member answers again.
@@ -221,6 +222,7 @@ impl Replica {
 
     /// Asks each spare for its state, and sends it the records that it lacks.
     fn begin_catch_up(&mut self, now: HostTime, cause: ReconfigurationCause) -> Timeline {
+        self.accept_preview();
         if let RoleState::Backup(state) = &self.role {
             state.spare.iter().for_each(|location| self.spares.add_location(now, location));
         }
@@ -273,6 +275,9 @@ impl Replica {
         if !self.is_arbiter_ready(context) || !self.spares.spares.iter().any(is_prepared) {
             return;
         }
+        if self.yield_to_primary(context, &timeline) {
+            return;
+        }
         // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
         let is_planned = timeline.cause == ReconfigurationCause::Migration
             || (timeline.cause == ReconfigurationCause::Drift
@@ -290,6 +295,21 @@ impl Replica {
         for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
             progress.request_answer();
         }
+    }
+
+    /// Returns whether this backup delays its seal, because the spare hears the primary prepare a claim.
+    /// Then only the path between the members has failed. If the primary wins, the players keep their
+    /// address, and this replica becomes the spare without a copy.
+    fn yield_to_primary<E>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+        timeline: &Timeline,
+    ) -> bool {
+        let mut answers =
+            (self.spares.spares.iter()).filter_map(|it| it.get_progress()?.get_acknowledgement());
+        timeline.cause == ReconfigurationCause::PrimaryLost
+            && answers.any(|answer| answer.has_competing_leader)
+            && timeline.decided_at.is_some_and(|time| !context.is_due(time + PRIMARY_HEAD_START))
     }
 
     fn try_claim_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
@@ -410,6 +430,7 @@ impl Replica {
             resumed_at: HostTime(0),
             configuration_version: 1,
             next_configuration_at: now,
+            previewed_offset: 0,
         });
         self.sessions.activate_epoch(now, epoch);
         self.sessions.commit_step(CommittedStep(self.execution.metadata.committed_step));

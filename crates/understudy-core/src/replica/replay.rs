@@ -5,7 +5,9 @@ use std::time::Duration;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{AgentId, ContentHash, Step};
 use understudy_protocol::log::Record;
-use understudy_protocol::peer::{Acknowledgement, Append, LeaseTerm, LogPosition, PeerBody};
+use understudy_protocol::peer::{
+    Acknowledgement, Append, AppendUrgency, LeaseTerm, LogPosition, PeerBody,
+};
 use understudy_protocol::records::Member;
 use understudy_protocol::time::HostTime;
 
@@ -45,7 +47,7 @@ pub(super) struct Replay {
     pub committed_step: Step,
     /// The step after which a leader keeps records for spares.
     pub retained_step: Step,
-    /// The `can_wait` of the latest append.
+    /// Whether the latest append was for a backlog.
     pub can_wait: bool,
     pub backlog: Backlog,
     content_fetch: ContentFetch,
@@ -80,7 +82,8 @@ impl Replay {
         }
         self.committed_step = self.committed_step.max(append.committed_step);
         self.retained_step = self.retained_step.max(append.retained_step);
-        self.can_wait = append.can_wait;
+        self.can_wait = append.urgency == AppendUrgency::Backlog;
+        upstream.is_reconfiguring = append.urgency == AppendUrgency::Reconfiguration;
         self.receiver.receive_fragment(append.offset, append.fragment);
         upstream.heard_at = now;
         upstream.is_awaiting_steps = true;
@@ -179,6 +182,12 @@ impl Replica {
         let is_step_overdue = matches!(self.role, RoleState::Spare(_))
             && !execution.is_idle()
             && context.now - execution.started_at.max(self.observing_since) >= BLOCKED_STEP_TIMEOUT;
+        let claimant_count = match &self.role {
+            RoleState::Spare(state) => (state.leaders.iter().filter_map(|it| it.upstream.as_ref()))
+                .filter(|upstream| upstream.is_reconfiguring)
+                .count(),
+            _ => 0,
+        };
         let mut acknowledge =
             |replay: &Replay, upstream: &mut Upstream, member: &Member, is_candidate, version| {
                 (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
@@ -200,6 +209,7 @@ impl Replica {
                     is_queued: replay.backlog == Backlog::Queued,
                     is_blocked: (has_file_fault && replay.failed_source == Some(member.host.agent))
                         || (is_step_overdue && context.environment.is_process_blocked()),
+                    has_competing_leader: claimant_count > usize::from(upstream.is_reconfiguring),
                     was_preempted: replay.was_preempted,
                     is_candidate,
                     configuration_version: version,

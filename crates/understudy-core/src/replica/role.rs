@@ -8,6 +8,7 @@ use understudy_protocol::time::HostTime;
 use super::advance_context::AdvanceContext;
 use super::candidacy::Candidacy;
 use super::follower::FollowerProgress;
+use super::preview::Preview;
 use super::replay::Replay;
 use super::timeouts::{NOTICE_INTERVAL, REPLACEMENT_REQUEST_LIFETIME};
 
@@ -42,6 +43,8 @@ pub(super) struct PrimaryState {
     /// The `version` of the `Configuration` that the backup should have.
     pub configuration_version: u32,
     pub next_configuration_at: HostTime,
+    /// The end of the log when previews were last sent.
+    pub previewed_offset: u64,
 }
 
 impl PrimaryState {
@@ -57,6 +60,7 @@ pub(super) struct BackupState {
     pub primary: Peer,
     pub upstream: Upstream,
     pub replay: Replay,
+    pub preview: Preview,
     /// The `version` of the latest `Configuration`, or 0.
     pub configuration_version: u32,
     /// The spare in that `Configuration`.
@@ -121,6 +125,8 @@ pub(super) struct Upstream {
     /// Whether the leader waits for steps that have not been acknowledged.
     pub is_awaiting_steps: bool,
     pub acknowledged_step: Step,
+    /// Whether the latest append was for a reconfiguration.
+    pub is_reconfiguring: bool,
 }
 
 impl Upstream {
@@ -131,6 +137,7 @@ impl Upstream {
             is_answer_due: false,
             is_awaiting_steps: false,
             acknowledged_step: Step(0),
+            is_reconfiguring: false,
         }
     }
 }

@@ -11,6 +11,7 @@ use understudy_protocol::time::HostTime;
 use super::advance_context::AdvanceContext;
 use super::environment::{Completion, Environment};
 use super::messages::{create_reply, expects_answer};
+use super::preview::Preview;
 use super::replay::Replay;
 use super::role::{BackupState, Leader, Peer, RoleState, SpareState, Upstream};
 use super::timeouts::{
@@ -30,6 +31,13 @@ impl SpareState {
             let known = leaders.iter_mut().find(|leader| leader.member.replica == member.replica);
             Leader { upstream: known.and_then(|leader| leader.upstream.take()), member }
         }));
+    }
+
+    /// Makes an acknowledgement to each attached leader due.
+    fn notify_leaders(&mut self) {
+        for upstream in self.leaders.iter_mut().filter_map(|leader| leader.upstream.as_mut()) {
+            upstream.is_answer_due = true;
+        }
     }
 
     fn attach_leader(&mut self, now: HostTime, replica: ReplicaId, host: HostIdentity) {
@@ -132,6 +140,7 @@ impl Replica {
             primary: Peer::new(now, primary),
             upstream,
             replay: std::mem::replace(&mut state.replay, Replay::new(self.log.get_end())),
+            preview: Preview::default(),
             configuration_version: 0,
             spare: None,
         });
@@ -179,7 +188,11 @@ impl Replica {
             (PeerBody::Append(append), Some(Leader { upstream: Some(upstream), .. }))
                 if !is_later && state.candidacy.admit_append(now, message.sender, append.role) =>
             {
+                let was_reconfiguring = upstream.is_reconfiguring;
                 let expiry = state.replay.handle_append(now, upstream, append);
+                if upstream.is_reconfiguring != was_reconfiguring {
+                    state.notify_leaders();
+                }
                 self.granted_lease_expiry = self.granted_lease_expiry.max(expiry);
                 state.heard_at = now;
             }

@@ -18,6 +18,9 @@ const TICK_INTERVAL: Duration = from_milliseconds(34);
 /// The bound on the shortest lease. Up to it, the lease follows the failure timeout.
 const MAX_BASE_LEASE_DURATION: Duration = from_milliseconds(80);
 
+/// The longest lease that a few late answers lead to. A takeover just after them waits for it.
+pub(super) const MAX_BURST_LEASE_DURATION: Duration = from_milliseconds(150);
+
 /// The longest lease that a slow link leads to.
 pub(super) const MAX_LEASE_DURATION: Duration = Duration::from_secs(1);
 
@@ -81,6 +84,9 @@ pub(super) const CONTENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The time that a member leaves to the other, which has sealed, before it competes with it.
 pub(super) const SEALED_PEER_TIMEOUT: Duration = from_milliseconds(300);
+
+/// The head start of a primary whose backup learns from the spare that both suspect each other.
+pub(super) const PRIMARY_HEAD_START: Duration = from_milliseconds(25);
 
 /// Early in an epoch, the reports of players describe the freeze that preceded it.
 pub(super) const PLAYER_REPORT_DELAY: Duration = Duration::from_secs(1);
