@@ -121,9 +121,9 @@ impl HostLimits {
         }
     }
 
-    /// Returns `shard_count` or its default.
+    /// Returns `shard_count` or its default. Shards take about half of the CPU time of a full host.
     pub fn get_shard_count(&self) -> usize {
-        self.shard_count.map_or_else(|| count_cores().div_ceil(4), NonZeroUsize::get)
+        self.shard_count.map_or_else(|| count_cores().div_ceil(2), NonZeroUsize::get)
     }
 
     /// Returns `replica_capacity` or its default.
