@@ -37,8 +37,8 @@ const PIPE_READ_BYTES: usize = 4096;
 /// Enough reads to empty a pipe of the default capacity and to see its end. Whatever remains was
 /// written later, and so raises another readiness event.
 const MAX_PIPE_READ_COUNT: usize = 18;
-/// The pages of both rings are freed after this many records, because a stall fills pages that
-/// ordinary steps never use. The next step then takes one fault in each process for each 4 KiB.
+/// The pages of both rings that this many records have not used are freed, because a stall fills
+/// pages that ordinary steps never need.
 pub(crate) const RELEASE_RECORD_COUNT: u64 = 512;
 
 /// The reason why a channel is unusable.

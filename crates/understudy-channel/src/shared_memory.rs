@@ -29,6 +29,10 @@ pub(crate) struct RingPositions {
     /// The position of the first byte of the ring. The writer moves it to each frame that finds the
     /// ring empty, so that small frames reuse the same pages and cache lines.
     pub origin: AtomicU32,
+    /// The prefix of the ring that was written since the latest release of pages.
+    used_bytes: AtomicU32,
+    /// The prefix of the ring that the latest release of pages has kept.
+    kept_bytes: AtomicU32,
 }
 
 /// The layout of the mapping. Every bit pattern is a valid value, and zero is the initial one.
@@ -98,10 +102,19 @@ impl Ring<'_> {
         }
     }
 
-    /// Frees the whole pages of the ring, which must be empty. They read as zeros afterwards.
+    /// Frees the whole pages that were not written since the previous call, if they are at least half
+    /// of the resident ones. The ring must be empty. Steady traffic thus takes no page fault.
     pub fn release_pages(&self) {
+        let RingPositions { used_bytes, kept_bytes, .. } = self.positions;
+        let used = used_bytes.swap(0, Ordering::Relaxed);
+        if kept_bytes.fetch_max(used, Ordering::Relaxed) / 2 <= used {
+            return;
+        }
+        kept_bytes.store(used, Ordering::Relaxed);
         let base = self.bytes.get().cast::<u8>();
-        let offset = base.align_offset(PAGE_BYTES);
+        // The process can write the counters.
+        let offset = used as usize + base.wrapping_add(used as usize).align_offset(PAGE_BYTES);
+        let offset = offset.min(self.get_capacity());
         let length = (self.get_capacity() - offset) / PAGE_BYTES * PAGE_BYTES;
         // SAFETY: the range is inside the ring, and no reference to it exists. After an error the
         // pages only stay resident.
@@ -112,6 +125,10 @@ impl Ring<'_> {
     pub fn write_bytes(&self, position: u32, source: &[u8]) {
         let (offset, first_length) = self.split_span(position, source.len());
         let (first, second) = source.split_at(first_length);
+        // Only the writer raises it. A locked instruction would wait for the preceding copy.
+        let used_bytes = self.positions.used_bytes.load(Ordering::Relaxed);
+        let end = (offset + first_length) as u32;
+        self.positions.used_bytes.store(used_bytes.max(end), Ordering::Relaxed);
         let base = self.bytes.get().cast::<u8>();
         // SAFETY: `split_span` keeps both parts inside the ring, and no reference to it exists.
         unsafe {

@@ -35,7 +35,7 @@ fn poll_outputs(steps: &mut StepEnd) -> Result<Vec<Vec<u8>>, ChannelError> {
 }
 
 #[test]
-fn frees_the_pages_of_a_burst_once_every_record_is_answered() {
+fn frees_the_pages_of_a_burst_after_a_period_without_use() {
     let (AgentEnd { mut steps, .. }, descriptors) = create_channel().unwrap();
     let (_, [file, _]) = receive_message(descriptors.control.as_fd()).unwrap();
     let memory = SharedMemory::map_file(file.as_fd()).unwrap();
@@ -53,8 +53,11 @@ fn frees_the_pages_of_a_burst_once_every_record_is_answered() {
         rustix::fs::fstat(&file).unwrap().st_blocks
     };
     let expected_block_count = measure_after_echo(1);
-    assert!(measure_after_echo(2 * RELEASE_RECORD_COUNT) > expected_block_count);
-    assert_eq!(measure_after_echo(1), expected_block_count);
+    let burst_block_count = measure_after_echo(2 * RELEASE_RECORD_COUNT);
+    assert!(burst_block_count > expected_block_count);
+    let block_counts: Vec<_> = (0..=RELEASE_RECORD_COUNT).map(|_| measure_after_echo(1)).collect();
+    assert_eq!(block_counts.first(), Some(&burst_block_count));
+    assert_eq!(block_counts.last(), Some(&expected_block_count));
 }
 
 #[test]
