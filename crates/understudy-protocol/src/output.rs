@@ -29,9 +29,6 @@ pub struct StepStatus {
     pub next_timer: Option<GuestTime>,
     /// Whether a join or an input could unblock a thread before `next_timer`.
     pub wakes_on_input: bool,
-    /// Whether the step sent an update before a sleep that it skipped. In a step that delivers inputs
-    /// just before a timer, such an update is an answer to them.
-    pub has_early_update: bool,
     /// A request that suspends the whole process. The next record must hold the result.
     pub file_request: Option<FileRequest>,
     /// Whether a clock read waits for the next record, which is due at once. There is no `next_timer`,

@@ -2,10 +2,10 @@
 
 use understudy_kernel::identity::PARENT_PROCESS_ID;
 use understudy_kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
-use understudy_protocol::codec::{DecodeError, SequenceDecoder};
+use understudy_protocol::codec::DecodeError;
 use understudy_protocol::files::FileRequest;
 use understudy_protocol::log::{Event, MachineVersion, Record};
-use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, Output, StepStatus};
+use understudy_protocol::output::{MAX_STEP_OUTPUT_BYTES, StepStatus};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::GuestTime;
 
@@ -104,8 +104,7 @@ impl<'a> Executor<'a> {
             }
             self.begin_computation();
             self.load_first_program();
-            (status.next_timer, status.wakes_on_input) =
-                self.run_threads(&mut status.has_early_update);
+            (status.next_timer, status.wakes_on_input) = self.run_threads();
             self.close_guards();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
             status.measurement = self.finish_computation();
@@ -126,8 +125,7 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns the next timer, and whether an input could wake a thread before it.
-    fn run_threads(&mut self, has_early_update: &mut bool) -> (Option<GuestTime>, bool) {
-        let mut has_skipped_sleep = false;
+    fn run_threads(&mut self) -> (Option<GuestTime>, bool) {
         let initial_output_bytes = self.outputs.len();
         loop {
             if self.task.exit_status.is_some() || self.task.start_up.is_sample_requested {
@@ -155,10 +153,6 @@ impl<'a> Executor<'a> {
                 && timer.0.saturating_sub(now.0) <= MAX_SKIPPED_SLEEP_NANOSECONDS
                 && !self.is_too_far_ahead(timer)
             {
-                if !std::mem::replace(&mut has_skipped_sleep, true) {
-                    *has_early_update = SequenceDecoder::new(self.outputs)
-                        .any(|output| matches!(output, Ok(Output::Update { .. })));
-                }
                 self.task.clock.advance_to(timer.max(GuestTime(now.0 + SYSCALL_NANOSECONDS)));
                 continue;
             }

@@ -155,7 +155,6 @@ pub(super) struct ExecutedStep {
 /// What a step means for replication.
 pub(super) struct StepSummary {
     pub has_player_output: bool,
-    pub has_update: bool,
     /// Whether a fact has changed that `Replica::get_status` reports.
     pub has_changed_status: bool,
     pub has_just_exited: bool,
@@ -168,7 +167,7 @@ pub(super) struct Execution {
     /// The records that the process has been given and has not finished.
     running_records: ByteQueue,
     pub submitted_step: Step,
-    /// When the process could start the oldest running record.
+    /// When the process could start the oldest running record, or else finished the latest.
     pub started_at: HostTime,
     /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
@@ -287,7 +286,6 @@ impl Execution {
         }
         let summary = StepSummary {
             has_player_output: effects.has_player_output,
-            has_update: effects.update_bytes > 0,
             has_changed_status: metadata.summarize_status() != previous_status,
             has_just_exited: output.status.exit_status.is_some()
                 && metadata.status.exit_status.is_none(),

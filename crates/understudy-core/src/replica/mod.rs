@@ -14,6 +14,7 @@ mod candidacy;
 mod channel;
 mod commit;
 mod console_quota;
+mod digest_schedule;
 mod environment;
 mod execution;
 mod failure;
@@ -355,7 +356,7 @@ impl Replica {
         }
         self.is_status_stale |= summary.has_changed_status;
         self.is_status_stale |= self.sequencer.record_step_cost(&self.execution.metadata);
-        self.sequencer.record_step_result(&summary, status);
+        self.sequencer.record_step_result(&summary);
         self.sequencer.align_tick(status.next_timer, &mut self.clock);
         if summary.has_player_output || summary.has_just_exited {
             self.role

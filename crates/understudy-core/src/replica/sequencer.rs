@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use understudy_protocol::log::{Event, MachineVersion, RecordWriter};
-use understudy_protocol::output::StepStatus;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::{GuestTime, HostTime, WallTime};
 
 use super::advance_context::AdvanceContext;
+use super::digest_schedule::DigestSchedule;
 use super::environment::Environment;
 use super::execution::{ReplicatedMetadata, StepSummary};
 use super::file_lookup::FileLookup;
@@ -25,36 +25,12 @@ const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
 /// The match also pauses once it holds this much output, or its backup lacks this much log.
 pub(super) const MAX_HELD_BYTES: u64 = 16 << 20;
 
-/// The time between steps for inputs, while the program rarely answers them at once.
-const INPUT_BATCH_WINDOW: Duration = Duration::from_micros(3_500);
+/// The time between steps for inputs, while the program rarely answers them at once. With the commit
+/// of an answer it stays within 4 ms. Any input may be answered, so no history makes it longer.
+const INPUT_BATCH_WINDOW: Duration = Duration::from_micros(3_200);
 
-/// The time between steps for inputs, while the program only collects them for its next timer.
-const COLLECTING_BATCH_WINDOW: Duration = Duration::from_millis(20);
-
-/// Collected inputs wait for a timer that is at most this long after the latest step, which covers a
-/// tick of 30 Hz. The first answer after a period of collecting is late by at most this.
-const MAX_COLLECTING_TIME: Duration = Duration::from_millis(35);
-
-/// Collected inputs still get a step of their own this often, since a step that they share with a
-/// timer does not reveal every reaction.
-const REACTION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A program is presumed to react to inputs for this long after it has done so.
-const REACTION_MEMORY: Duration = Duration::from_secs(60);
-
-/// The same after a join, because a handshake is likely to follow.
-const HANDSHAKE_TIME: Duration = Duration::from_secs(1);
-
-/// A step that brings the next timer forward by more than this has set a new one. Less can result
-/// from a timeout in whole milliseconds.
-const TIMER_ROUNDING: Duration = Duration::from_millis(2);
-
-/// How far the clock of a process can advance within one step.
-const MAX_STEP_LEAD: Duration = Duration::from_millis(1);
-
-/// Inputs that share a step with a timer arrive this long before it, so that the program reads them
-/// before its tick. The runtime skips a sleep of this length, so the timer fires in the same step.
-const INPUT_LEAD_NANOSECONDS: u64 = 200_000;
+/// Packets wait undecrypted for a timer that is at most this far away, which covers a tick of 30 Hz.
+const MAX_PACKET_DEFERRAL: Duration = Duration::from_millis(35);
 
 /// The time between steps for inputs, while the program answers most of them at once. A client
 /// that waits for each answer is limited to one request per window.
@@ -65,11 +41,6 @@ pub const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(12);
 
 /// The longest time for which events that nothing waits for stay out of the log.
 const LAZY_EVENT_DELAY: Duration = Duration::from_millis(250);
-
-const MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The same for a match with a tick phase. It is so light that a digest costs as much as several ticks.
-const LIGHT_MEMORY_DIGEST_INTERVAL: Duration = Duration::from_secs(4);
 
 /// A timer may be this much before the end of a deferral, since a timer that is set again for the
 /// same deadline moves by the cost of a few syscalls.
@@ -94,6 +65,7 @@ pub struct OutputDeferral {
 enum Trigger {
     Timer,
     Input,
+    MemoryDigest,
     Other,
 }
 
@@ -106,20 +78,15 @@ pub(super) struct Sequencer {
     pub overload_monitor: OverloadMonitor,
     appended_at: HostTime,
     appended_wall_time: WallTime,
-    input_step_at: HostTime,
-    memory_digested_at: HostTime,
+    digest_schedule: DigestSchedule,
     running_trigger: Trigger,
-    /// Whether the running step delivers inputs just before its timer.
-    has_input_lead: bool,
     /// The clock sample of the running step.
     running_time: GuestTime,
     /// The timer that the program had set before the running step.
     preceding_timer: Option<GuestTime>,
-    /// Until this time the program is presumed to react to inputs. After it, it collects them.
-    reactive_until: HostTime,
     output_deferral: Option<OutputDeferral>,
     /// For each trigger, one bit for each of its latest 16 steps: whether it had output for players.
-    output_history: [u16; 3],
+    output_history: [u16; 4],
     aligner: TickAligner,
     /// Whether no player can have a TCP stream, whose throughput depends on prompt acknowledgements.
     is_udp_only: bool,
@@ -135,15 +102,12 @@ impl Sequencer {
             overload_monitor: OverloadMonitor::default(),
             appended_at: now,
             appended_wall_time: WallTime(0),
-            input_step_at: now,
-            memory_digested_at: now,
+            digest_schedule: DigestSchedule::new(now),
             running_trigger: Trigger::Other,
-            has_input_lead: false,
             running_time: GuestTime(0),
             preceding_timer: None,
-            reactive_until: now,
             output_deferral: None,
-            output_history: [u16::MAX, 0, 0],
+            output_history: [u16::MAX, 0, 0, 0],
             aligner: TickAligner::default(),
             is_udp_only: ports.iter().all(|port| port.transport == Transport::Udp),
             buffer: Vec::new(),
@@ -152,28 +116,16 @@ impl Sequencer {
 
     /// Keeps the memory digest out of the next steps. Players wait for the first one after a takeover.
     pub fn postpone_memory_digest(&mut self, now: HostTime) {
-        self.memory_digested_at = now;
+        self.digest_schedule = DigestSchedule::new(now);
     }
 
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
     }
 
-    pub fn record_step_result(&mut self, summary: &StepSummary, status: &StepStatus) {
+    pub fn record_step_result(&mut self, summary: &StepSummary) {
         let history = &mut self.output_history[self.running_trigger as usize];
         *history = *history << 1 | u16::from(summary.has_player_output);
-        // Without a timer, only inputs drive the program.
-        let has_same_timer = (self.preceding_timer.zip(status.next_timer))
-            .is_some_and(|(preceding, next)| preceding - next <= TIMER_ROUNDING);
-        // A timer that is nearly due can fire in the step, and its updates answer no input.
-        let is_timer_near =
-            self.preceding_timer.is_some_and(|timer| timer - self.running_time <= MAX_STEP_LEAD);
-        let has_reacted = (summary.has_update && !is_timer_near) || !has_same_timer;
-        if (self.running_trigger == Trigger::Input && has_reacted)
-            || (self.has_input_lead && status.has_early_update)
-        {
-            self.reactive_until = self.appended_at + REACTION_MEMORY;
-        }
     }
 
     /// Records the CPU time of the finished step. Returns whether there is a new report of an overload.
@@ -197,28 +149,19 @@ impl Sequencer {
         }
     }
 
-    /// Returns whether waiting inputs need no step before the timer at `timer_due_at`.
-    fn can_inputs_wait(&self, timer_due_at: HostTime) -> bool {
-        self.get_batch_window().is_none()
-            && timer_due_at - self.appended_at <= MAX_COLLECTING_TIME
-            && self.appended_at - self.input_step_at < REACTION_CHECK_INTERVAL
-    }
-
-    /// Returns the time between steps for inputs, or `None` if the program only collects them.
-    fn get_batch_window(&self) -> Option<Duration> {
+    /// Returns the time between steps for inputs.
+    fn get_batch_window(&self) -> Duration {
         if self.is_output_likely(Trigger::Input) {
-            Some(REQUEST_BATCH_WINDOW)
+            REQUEST_BATCH_WINDOW
         } else {
-            (self.appended_at < self.reactive_until).then_some(INPUT_BATCH_WINDOW)
+            INPUT_BATCH_WINDOW
         }
     }
 
     /// Returns the earliest time of the next step for inputs.
     fn get_next_input_time(&self) -> HostTime {
         // All matches of a host use the same multiples, so one wake-up of the driver serves many.
-        self.get_batch_window().map_or(self.appended_at + COLLECTING_BATCH_WINDOW, |window| {
-            self.appended_at.get_next_multiple(window)
-        })
+        self.appended_at.get_next_multiple(self.get_batch_window())
     }
 
     /// Returns whether enough of the latest 16 steps with this trigger had output for players. An
@@ -244,17 +187,7 @@ impl Replica {
         let Some(trigger) = trigger else { return };
 
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
-        let urgency = self.sessions.get_pending_urgency();
-        if urgency == Some(Urgency::Immediate) {
-            sequencer.reactive_until = sequencer.reactive_until.max(context.now + HANDSHAKE_TIME);
-        }
-        let has_input_lead = trigger == Trigger::Timer
-            && urgency == Some(Urgency::Input)
-            && metadata.status.wakes_on_input
-            && sequencer.get_batch_window().is_none();
-        let lead = if has_input_lead { INPUT_LEAD_NANOSECONDS } else { 0 };
-        let time_limit =
-            metadata.status.get_time_limit().map(|timer| GuestTime(timer.0.saturating_sub(lead)));
+        let time_limit = metadata.status.get_time_limit();
         sequencer.appended_wall_time = context.environment.get_wall_time();
         let header =
             self.clock.sample_header(context.now, sequencer.appended_wall_time, time_limit);
@@ -279,23 +212,22 @@ impl Replica {
             }
             sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
             self.sessions.write_pending_events(&mut writer);
-            let digest_interval = (sequencer.aligner.phase)
-                .map_or(MEMORY_DIGEST_INTERVAL, |_| LIGHT_MEMORY_DIGEST_INTERVAL);
-            if context.now - sequencer.memory_digested_at >= digest_interval {
-                sequencer.memory_digested_at = context.now;
+            let is_own_step = trigger == Trigger::MemoryDigest;
+            if sequencer.digest_schedule.record_step(
+                context.now,
+                sequencer.aligner.phase,
+                is_own_step,
+            ) {
                 writer.write_event(&Event::DigestMemory);
             }
         }
         sequencer.appended_at = context.now;
         sequencer.running_trigger = trigger;
-        sequencer.has_input_lead = has_input_lead;
-        if trigger == Trigger::Input {
-            sequencer.input_step_at = context.now;
-        }
 
-        // Log ahead: if the step is likely to have output, the backup runs it at the same time.
+        // Log ahead: if the step is likely to have output, the backup runs it at the same time. A digest
+        // would otherwise reach it with the next tick, and delay that.
         if let Some(backup) = self.role.get_backup_progress_mut()
-            && sequencer.is_output_likely(trigger)
+            && (sequencer.is_output_likely(trigger) || trigger == Trigger::MemoryDigest)
         {
             backup.request_flush();
         }
@@ -350,7 +282,7 @@ impl Replica {
         if self.get_role() != Role::Primary || !self.execution.metadata.status.wakes_on_input {
             MAX_INPUT_POLL_INTERVAL
         } else {
-            self.sequencer.get_batch_window().unwrap_or(MAX_INPUT_POLL_INTERVAL)
+            self.sequencer.get_batch_window()
         }
     }
 
@@ -360,8 +292,8 @@ impl Replica {
         let status = &self.execution.metadata.status;
         self.sequencer.is_udp_only
             && self.get_tick_interval().is_some()
-            && deadline - now <= MAX_COLLECTING_TIME
-            && (!status.wakes_on_input || self.sequencer.can_inputs_wait(deadline))
+            && deadline - now <= MAX_PACKET_DEFERRAL
+            && !status.wakes_on_input
     }
 
     /// Returns whether a backup that has sent its claim runs its overdue timer, so that the first update
@@ -410,12 +342,17 @@ impl Replica {
         {
             return Some(Trigger::Other);
         }
+        let digest_due_at = (sequencer.digest_schedule).find_step_time(
+            context.now,
+            self.execution.started_at,
+            timer_due_at,
+        );
+        if digest_due_at.is_some_and(|due_at| context.is_due(due_at)) {
+            return Some(Trigger::MemoryDigest);
+        }
         let get_next_multiple = |interval| sequencer.appended_at.get_next_multiple(interval);
         let (trigger, due_at) = match self.sessions.get_pending_urgency()? {
             Urgency::Input if metadata.status.wakes_on_input => {
-                if timer_due_at.is_some_and(|due_at| sequencer.can_inputs_wait(due_at)) {
-                    return None;
-                }
                 (Trigger::Input, sequencer.get_next_input_time())
             }
             Urgency::Immediate => (Trigger::Input, get_next_multiple(REQUEST_BATCH_WINDOW)),
@@ -429,76 +366,22 @@ impl Replica {
 mod tests {
     use super::*;
 
-    const MILLISECOND: u64 = 1_000_000;
-
-    fn create_summary(has_update: bool) -> StepSummary {
-        StepSummary {
-            has_player_output: has_update,
-            has_update,
-            has_changed_status: false,
-            has_just_exited: false,
-        }
-    }
-
-    /// Records an input step at guest time 0, with the timers before and after it in milliseconds.
-    fn record_input_step(has_update: bool, timers: [Option<u64>; 2]) -> Sequencer {
-        let [preceding_timer, next_timer] =
-            timers.map(|timer| timer.map(|milliseconds| GuestTime(milliseconds * MILLISECOND)));
-        let mut sequencer = Sequencer {
-            running_trigger: Trigger::Input,
-            preceding_timer,
-            ..Sequencer::new(HostTime(MILLISECOND), &[])
-        };
-        let summary = create_summary(has_update);
-        sequencer.record_step_result(&summary, &StepStatus { next_timer, ..StepStatus::default() });
-        sequencer
-    }
-
     #[test]
-    fn widens_the_window_only_for_a_program_that_collects_inputs_for_its_timer() {
-        let cases = [
-            (false, [Some(30), Some(30)], 21_000),
-            (false, [Some(30), Some(29)], 21_000),
-            (true, [Some(1), Some(34)], 21_000),
-            (true, [Some(30), Some(30)], 3_500),
-            (false, [Some(30), Some(5)], 3_500),
-            (false, [None, Some(30)], 3_500),
-            (false, [None, None], 3_500),
-        ];
-        for (has_update, timers, expected_microseconds) in cases {
-            assert_eq!(
-                record_input_step(has_update, timers).get_next_input_time(),
-                HostTime(expected_microseconds * 1_000),
-                "has_update={has_update} timers={timers:?}"
-            );
+    fn batch_window_is_short_for_requests_and_bounded_however_rare_the_answers() {
+        let mut sequencer =
+            Sequencer { running_trigger: Trigger::Input, ..Sequencer::new(HostTime(0), &[]) };
+        for (has_player_output, expected_microseconds) in [(true, 500), (false, 3_200)] {
+            let summary = StepSummary {
+                has_player_output,
+                has_changed_status: false,
+                has_just_exited: false,
+            };
+            for _ in 0..100_000 {
+                sequencer.appended_at = sequencer.get_next_input_time();
+                sequencer.record_step_result(&summary);
+            }
+            let window = sequencer.get_next_input_time() - sequencer.appended_at;
+            assert_eq!(window, Duration::from_micros(expected_microseconds));
         }
-    }
-
-    #[test]
-    fn holds_inputs_for_a_near_timer_until_an_early_update_or_a_reaction_check() {
-        let mut sequencer = record_input_step(false, [Some(30), Some(30)]);
-        assert!(sequencer.can_inputs_wait(sequencer.appended_at + MAX_COLLECTING_TIME));
-        assert!(!sequencer.can_inputs_wait(sequencer.appended_at + 2 * MAX_COLLECTING_TIME));
-        sequencer.appended_at = sequencer.appended_at + REACTION_CHECK_INTERVAL;
-        assert!(!sequencer.can_inputs_wait(sequencer.appended_at));
-
-        sequencer.input_step_at = sequencer.appended_at;
-        sequencer.running_trigger = Trigger::Timer;
-        for (has_input_lead, has_early_update) in [(true, false), (false, true), (true, true)] {
-            sequencer.has_input_lead = has_input_lead;
-            let status = StepStatus { has_early_update, ..StepStatus::default() };
-            sequencer.record_step_result(&create_summary(true), &status);
-            let has_answered = has_input_lead && has_early_update;
-            assert_eq!(sequencer.can_inputs_wait(sequencer.appended_at), !has_answered);
-        }
-    }
-
-    #[test]
-    fn forgets_an_answer_after_the_reaction_memory() {
-        let mut sequencer = record_input_step(true, [Some(30), Some(30)]);
-        sequencer.appended_at = HostTime(0) + REACTION_MEMORY;
-        assert_eq!(sequencer.get_batch_window(), Some(INPUT_BATCH_WINDOW));
-        sequencer.appended_at = HostTime(MILLISECOND) + REACTION_MEMORY;
-        assert_eq!(sequencer.get_batch_window(), None);
     }
 }

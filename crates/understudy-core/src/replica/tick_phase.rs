@@ -1,5 +1,5 @@
-//! Moves the ticks of a match to a phase that its host chooses, so that matches with the same backup
-//! host tick together and share wake-ups and datagrams. No tick is delayed: the clock of the match
+//! Moves the ticks of a match to a phase that its host chooses, so that light matches share wake-ups
+//! and datagrams, and the others do not wait for each other. No tick is delayed: the clock of the match
 //! runs slightly fast or slow until the phase is reached.
 
 use std::time::Duration;
@@ -20,9 +20,14 @@ const MIN_STEADY_TICK_COUNT: u32 = 8;
 /// so stays exact.
 const MAX_SHIFT_DIVISOR: i64 = 100;
 
-/// The position of a tick within its interval, in 1/65,536.
+/// When a match ticks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct TickPhase(pub u16);
+pub struct TickPhase {
+    /// The position of a tick within its interval, in 1/65,536.
+    pub position: u16,
+    /// Whether the match is light enough to tick together with others.
+    pub is_shared: bool,
+}
 
 /// Returns the whole frequency or the whole number of milliseconds that `interval` stands for, as
 /// nanoseconds.
@@ -59,7 +64,8 @@ impl TickAligner {
             if is_equal { self.steady_tick_count.saturating_add(1) } else { 1 };
         let (Some(interval), Some(phase)) = (self.get_interval(), self.phase) else { return 0 };
         let interval = interval.as_nanos() as i64;
-        let offset = ((interval * i64::from(phase.0)) >> 16) - (due_at.0 % interval as u64) as i64;
+        let offset =
+            ((interval * i64::from(phase.position)) >> 16) - (due_at.0 % interval as u64) as i64;
         let shortest_offset = (offset + interval / 2).rem_euclid(interval) - interval / 2;
         shortest_offset.clamp(-interval / MAX_SHIFT_DIVISOR, interval / MAX_SHIFT_DIVISOR)
     }
@@ -84,11 +90,12 @@ mod tests {
 
     #[test]
     fn reaches_the_phase_from_any_start_in_shifts_of_one_percent() {
+        let phase = Some(TickPhase { position: 1 << 14, is_shared: true });
         for (intervals, nominal) in
             [([33_330_333, 33_336_333], 33_333_333), ([33_000_000, 33_002_000], 33_000_000)]
         {
             for first_due in (0..40).map(|index| (1 << 50) + index * 1_000_003) {
-                let (shifts, due) = run_ticks(&intervals, first_due, Some(TickPhase(1 << 14)));
+                let (shifts, due) = run_ticks(&intervals, first_due, phase);
                 assert_eq!(due % nominal, nominal / 4, "first_due={first_due}");
                 assert!(shifts.iter().all(|shift| shift.unsigned_abs() <= nominal / 100));
                 assert!(shifts.iter().sum::<i64>().unsigned_abs() <= nominal * 51 / 100);
@@ -98,7 +105,7 @@ mod tests {
 
     #[test]
     fn shifts_nothing_without_a_phase_or_a_constant_nominal_interval() {
-        let phase = Some(TickPhase(0));
+        let phase = Some(TickPhase { position: 0, is_shared: true });
         let cases: [(&[u64], _); 6] = [
             (&[33_333_333], None),
             (&[33_000_000, 33_000_000, 34_000_000], phase),
