@@ -23,7 +23,7 @@ use super::timeouts::{
 };
 
 /// The longest time for which records accumulate for a spare.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
