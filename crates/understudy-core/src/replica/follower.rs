@@ -22,9 +22,6 @@ use super::timeouts::{
     SPARE_LAG, STALL_TIMEOUT,
 };
 
-/// The longest time for which records accumulate for a spare.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(400);
-
 /// A smoothed duration and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
 struct DurationEstimate {
@@ -119,7 +116,7 @@ impl FollowerProgress {
             sender: LogSender::new(position.offset),
             unflushed_since: None,
             flushed_step: position.step,
-            batch_interval: MAX_BATCH_INTERVAL,
+            batch_interval: SPARE_LAG,
             has_backlog: false,
             should_flush: true,
             should_probe: true,
@@ -306,7 +303,7 @@ impl FollowerProgress {
     fn adapt_batch_interval(&mut self, batch_duration: Duration) {
         self.batch_interval = match batch_duration > MAX_BATCH_DURATION {
             true => self.batch_interval / 2,
-            false => (self.batch_interval + MAX_BATCH_INTERVAL / 16).min(MAX_BATCH_INTERVAL),
+            false => (self.batch_interval + SPARE_LAG / 16).min(SPARE_LAG),
         };
     }
 
