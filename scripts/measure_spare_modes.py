@@ -17,8 +17,9 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from measure_server_overhead import (
     FIRST_PORT,
@@ -95,7 +96,7 @@ class Players:
         self.executor = ThreadPoolExecutor(server.client_count)
         self.results = self.executor.map(self.run_client, self.times)
 
-    def __enter__(self) -> "Players":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -109,7 +110,7 @@ class Players:
 
     def find_longest_gap(self, start: float, end: float) -> float:
         """Returns the longest gap in milliseconds that begins between `start` and `end`."""
-        pairs = (pair for times in self.times for pair in zip(times, times[1:]))
+        pairs = (pair for times in self.times for pair in pairwise(times))
         return 1e3 * max((right - left for left, right in pairs if start <= left < end), default=0)
 
 
@@ -196,7 +197,7 @@ def run_benchmark() -> None:
         parser.error("no option may be negative, and --duration must be at least 1")
     enter_namespaces()
 
-    print("Cores of the host of each replica; MiB and KiB/s of the spare's host; longest gap in ms.")
+    print("Cores of each host; MiB and KiB/s of the spare's host; longest gap in ms.")
     print("For each failure: freeze in ms/MiB sent/s until staged/longest gap in ms until then.")
     print("server mode    primary  backup   spare    MiB   KiB/s   gap  failures")
     for name in options.servers:
