@@ -80,6 +80,9 @@ pub enum PeerBody<'a> {
     Gone,
     /// Primary to backup, once: how the epoch began.
     Report(Box<ReconfigurationReport>),
+    /// Leader to spare: no claim relies on a [`FollowerRole::Candidate`] that the sender has sent before
+    /// this time of its clock.
+    Release(HostTime),
     /// Primary to backup, once: log bytes that a later `Append` repeats. They run only in a takeover.
     Preview {
         /// The stream offset of `fragment`.
@@ -129,8 +132,8 @@ pub enum AppendUrgency {
 pub enum FollowerRole {
     /// It does not count for commit.
     Spare,
-    /// The leader has sealed its epoch and may name the receiver in its claim. The receiver must
-    /// therefore stay until it learns of a later epoch.
+    /// The leader may name the receiver in a claim. The receiver must therefore stay until it learns
+    /// of a later epoch, or gets a later [`Self::Spare`] or [`PeerBody::Release`] from that leader.
     Candidate,
     /// The leader has sent a claim that names the receiver, and the other member may lack these records.
     /// The receiver drops them if it is a candidate of that member too.

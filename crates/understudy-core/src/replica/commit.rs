@@ -188,7 +188,7 @@ impl Replica {
                 _ => committed_step,
             }),
             committed_step,
-            role: if sealed_step.is_some() { FollowerRole::Candidate } else { FollowerRole::Spare },
+            role: if is_stable { FollowerRole::Spare } else { FollowerRole::Candidate },
             pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
             needs_answer: false,
             min_lease_duration: self.get_min_lease_duration(context.now),
@@ -215,7 +215,11 @@ impl Replica {
                         let lead = self.base_lease_duration.as_nanos() as u64 / 2;
                         let renew_at = HostTime(progress.lease_expiry.0.saturating_sub(lead));
                         LeaderState {
-                            last_step: self.execution.submitted_step,
+                            // As for a backup, only a tick leaves before it has run here.
+                            last_step: match self.role {
+                                RoleState::Backup(_) => self.execution.submitted_step,
+                                _ => self.execution.get_executed_step(),
+                            },
                             role: FollowerRole::Nominee,
                             needs_answer: context.is_due(renew_at),
                             ..leader

@@ -12,7 +12,10 @@ use super::role::{ReplacementRequest, RoleState};
 
 /// Returns whether the sender of `body` waits for an answer. Refusals get none, so they cannot loop.
 pub(super) fn expects_answer(body: &PeerBody<'_>) -> bool {
-    !matches!(body, PeerBody::Gone | PeerBody::Dismissed | PeerBody::LeaseReturned)
+    !matches!(
+        body,
+        PeerBody::Gone | PeerBody::Dismissed | PeerBody::LeaseReturned | PeerBody::Release(_)
+    )
 }
 
 pub(super) fn create_reply(
@@ -64,7 +67,16 @@ impl Replica {
         let is_stale = message.epoch < self.epoch;
         let committed_step = self.execution.metadata.committed_step;
         let dismissal = create_reply(&message, self.epoch, PeerBody::Dismissed);
+        let release = create_reply(&message, self.epoch, PeerBody::Release(now));
         match (message.body, self.spares.find_by_replica(sender)) {
+            // A claim names only a spare that follows, and that has answered since it began to.
+            (PeerBody::Acknowledgement(acknowledgement), spare)
+                if acknowledgement.is_candidate
+                    && message.epoch == self.epoch
+                    && spare.as_ref().is_none_or(|it| it.get_progress().is_none()) =>
+            {
+                return Some(release);
+            }
             (PeerBody::Acknowledgement(acknowledgement), Some(spare)) => {
                 let progress = spare.get_progress_mut().filter(|_| !is_stale)?;
                 progress.handle_acknowledgement(now, acknowledgement, &self.log);
@@ -158,7 +170,7 @@ impl Replica {
             PeerBody::Gone => peer.is_gone = true,
             PeerBody::Report(report) => self.inherited_report = Some(*report),
             // These were sent while the backup was a spare.
-            PeerBody::Follow(_) | PeerBody::Offer(_) => {}
+            PeerBody::Follow(_) | PeerBody::Offer(_) | PeerBody::Release(_) => {}
         }
         None
     }

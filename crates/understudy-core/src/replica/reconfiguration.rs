@@ -29,6 +29,7 @@ pub(super) struct Timeline {
     cause: ReconfigurationCause,
     /// The last message of a lost member, or else `noticed_at`.
     started_at: HostTime,
+    /// A claim relies only on answers to requests from this time on, none of which releases the spare.
     noticed_at: HostTime,
     decided_at: Option<HostTime>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
@@ -38,7 +39,7 @@ pub(super) struct Timeline {
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Stage {
     Stable,
-    /// The other member is suspected, or is to be replaced, and a spare gets what it lacks.
+    /// The other member is suspected, or is to be replaced. A spare is pinned, and gets what it lacks.
     CatchingUp(Timeline),
     /// This replica acknowledges and commits nothing more in its epoch. A spare must confirm `step`.
     Sealed {
@@ -179,7 +180,12 @@ impl Replica {
         } else if !was_stable {
             // A replica that this backup has created offers itself to the primary.
             self.cancel_transfer(context.environment);
-            self.spares.spares.clear();
+            let sender = self.get_sender();
+            for spare in self.spares.spares.drain(..) {
+                let Some(replica) = spare.get_replica() else { continue };
+                let channel = sender.open_channel(replica, &spare.host);
+                channel.send_body(context.environment, PeerBody::Release(context.now));
+            }
         }
     }
 
@@ -275,7 +281,7 @@ impl Replica {
         if !self.is_arbiter_ready(context) || !self.spares.spares.iter().any(is_prepared) {
             return;
         }
-        if self.yield_to_primary(context, &timeline) {
+        if self.yield_to_primary(context, timeline) {
             return;
         }
         // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
@@ -292,24 +298,37 @@ impl Replica {
         };
         self.stage = Stage::Sealed { timeline, step };
         self.role.get_peer_mut().into_iter().for_each(Peer::reset_notice_timer);
-        for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
-            progress.request_answer();
-        }
+        self.request_answers();
     }
 
     /// Returns whether this backup delays its seal, because the spare hears the primary prepare a claim.
     /// Then only the path between the members has failed. If the primary wins, the players keep their
     /// address, and this replica becomes the spare without a copy.
     fn yield_to_primary<E>(
-        &self,
+        &mut self,
         context: &mut AdvanceContext<'_, E>,
-        timeline: &Timeline,
+        timeline: Timeline,
     ) -> bool {
+        let Some(end) = timeline.decided_at.map(|time| time + PRIMARY_HEAD_START) else {
+            return false;
+        };
         let mut answers =
             (self.spares.spares.iter()).filter_map(|it| it.get_progress()?.get_acknowledgement());
-        timeline.cause == ReconfigurationCause::PrimaryLost
-            && answers.any(|answer| answer.has_competing_leader)
-            && timeline.decided_at.is_some_and(|time| !context.is_due(time + PRIMARY_HEAD_START))
+        let should_yield = timeline.cause == ReconfigurationCause::PrimaryLost
+            && timeline.noticed_at < end
+            && answers.any(|answer| answer.has_competing_leader);
+        if should_yield && context.is_due(end) {
+            // The spare knows by now if the primary has won, so only a new answer counts.
+            self.stage = Stage::CatchingUp(Timeline { noticed_at: context.now, ..timeline });
+            self.request_answers();
+        }
+        should_yield
+    }
+
+    fn request_answers(&mut self) {
+        for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
+            progress.request_answer();
+        }
     }
 
     fn try_claim_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
@@ -320,6 +339,7 @@ impl Replica {
             // The new backup may succeed this replica at once, so it must wait out the same leases.
             let knows_leases = self.granted_lease_expiry <= now.max(progress.lease_expiry);
             (progress.has_confirmed(step)
+                && progress.has_answered_since(timeline.noticed_at)
                 && progress.get_acknowledgement()?.is_candidate
                 && knows_leases)
                 .then_some(())?;

@@ -234,7 +234,7 @@ impl Replica {
                     let Some(upstream) = &mut leader.upstream else { continue };
                     if upstream.is_answer_due || (upstream.is_awaiting_steps && has_run_all) {
                         upstream.is_awaiting_steps &= !has_run_all;
-                        let is_candidate = state.candidacy.is_open_to(leader.member.replica);
+                        let is_candidate = state.candidacy.is_pinned_by(leader.member.replica);
                         acknowledge(&state.replay, upstream, &leader.member, is_candidate, 0);
                     }
                 }

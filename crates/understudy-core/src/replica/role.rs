@@ -76,6 +76,8 @@ pub(super) struct SpareState {
     /// When a leader last sent records or asked for the position.
     pub heard_at: HostTime,
     pub next_offer_at: HostTime,
+    /// When a leader that has pinned this spare is next reminded of that.
+    pub next_reminder_at: HostTime,
 }
 
 impl SpareState {
@@ -91,11 +93,12 @@ impl SpareState {
             candidacy: Candidacy::default(),
             heard_at: now,
             next_offer_at: now,
+            next_reminder_at: now,
         }
     }
 
     pub fn is_candidate(&self) -> bool {
-        self.candidacy.since.is_some()
+        self.candidacy.get_start_time().is_some()
     }
 
     /// Returns the attached leader that was heard last.

@@ -15,7 +15,8 @@ use super::preview::Preview;
 use super::replay::Replay;
 use super::role::{BackupState, Leader, Peer, RoleState, SpareState, Upstream};
 use super::timeouts::{
-    LEADER_TIMEOUT, MAX_POLL_INTERVAL, NOTICE_INTERVAL, ORPHAN_LIFETIME, SEALED_PEER_TIMEOUT,
+    KEEPALIVE_INTERVAL, LEADER_TIMEOUT, MAX_POLL_INTERVAL, NOTICE_INTERVAL, ORPHAN_LIFETIME,
+    SEALED_PEER_TIMEOUT,
 };
 use super::{Replica, ReplicaContext};
 use crate::detector::PeerHealth;
@@ -37,6 +38,21 @@ impl SpareState {
     fn notify_leaders(&mut self) {
         for upstream in self.leaders.iter_mut().filter_map(|leader| leader.upstream.as_mut()) {
             upstream.is_answer_due = true;
+        }
+    }
+
+    /// Repeats the acknowledgement to each leader with a pin, whose release may have been lost.
+    fn remind_leaders<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let Some(since) = self.candidacy.get_start_time() else { return };
+        if !context.is_due(self.next_reminder_at.max(since + KEEPALIVE_INTERVAL)) {
+            return;
+        }
+        self.next_reminder_at = context.now + KEEPALIVE_INTERVAL;
+        context.wake_at(self.next_reminder_at);
+        for Leader { member, upstream } in &mut self.leaders {
+            if let Some(upstream) = upstream {
+                upstream.is_answer_due |= self.candidacy.is_pinned_by(member.replica);
+            }
         }
     }
 
@@ -104,7 +120,7 @@ impl Replica {
     /// Returns whether this spare has just become a candidate, so that a claim will probably name it.
     pub(crate) fn is_awaiting_claim(&self, now: HostTime) -> bool {
         matches!(&self.role, RoleState::Spare(state)
-            if state.candidacy.since.is_some_and(|since| now < since + SEALED_PEER_TIMEOUT))
+            if state.candidacy.get_start_time().is_some_and(|since| now < since + SEALED_PEER_TIMEOUT))
     }
 
     /// Retires this replica so that a transfer can use its process, unless it is or may become a member.
@@ -186,7 +202,13 @@ impl Replica {
                 return self.handle_message(now, message);
             }
             (PeerBody::Append(append), Some(Leader { upstream: Some(upstream), .. }))
-                if !is_later && state.candidacy.admit_append(now, message.sender, append.role) =>
+                if !is_later
+                    && state.candidacy.admit_append(
+                        now,
+                        message.sender,
+                        append.role,
+                        append.lease.requested_at.max(upstream.lease.0.requested_at),
+                    ) =>
             {
                 let was_reconfiguring = upstream.is_reconfiguring;
                 let expiry = state.replay.handle_append(now, upstream, append);
@@ -197,6 +219,7 @@ impl Replica {
                 state.heard_at = now;
             }
             _ if is_later => self.arbiter.request_read(),
+            (PeerBody::Release(time), _) => state.candidacy.release_pin(message.sender, *time),
             (PeerBody::Gone, Some(_)) if is_candidate => self.arbiter.request_read(),
             // Only one member exists in epoch 0, and it never takes back a dismissal.
             (PeerBody::Dismissed, _) if !is_candidate || self.epoch == Epoch(0) => {
@@ -225,6 +248,7 @@ impl Replica {
             self.completion = Some(Completion::Retired);
             return;
         }
+        state.remind_leaders(context);
         let leader = state.find_latest_leader();
         let is_leader_lost = state.is_candidate()
             && leader.is_some_and(|it| {

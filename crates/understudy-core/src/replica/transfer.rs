@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::ids::{Epoch, ReplicaId};
-use understudy_protocol::peer::{LogPosition, TransferCost};
+use understudy_protocol::peer::{LogPosition, PeerBody, TransferCost};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, Member};
 use understudy_protocol::time::{GuestTime, HostTime};
 
@@ -166,6 +166,12 @@ impl Replica {
             *replaced_replica = Some((host.agent, replica));
         }
         let replaced = replaced_replica.filter(|(agent, _)| *agent == host.agent);
+        // A candidate keeps its process. A lost release draws `Busy`, and the next attempt repeats it.
+        if let Some(&(_, replica)) = replaced.as_ref() {
+            let channel = self.get_sender().open_channel(replica, &host);
+            channel.send_body(context.environment, PeerBody::Release(context.now));
+        }
+        let spare = self.spares.find_by_host(host.agent).map(|spare| &*spare);
         let request = TransferRequest {
             replica: ReplicaId(self.random.u64(..)),
             target: host,

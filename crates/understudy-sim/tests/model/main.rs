@@ -54,8 +54,18 @@ fn claim_before_sealing_loses_released_state() {
 }
 
 #[test]
-fn confirmation_before_sealing_loses_released_state() {
-    assert_violation(Mutation::ConfirmationBeforeSealing, MEMBERS_HOLD_RELEASED_STATE);
+fn outdated_confirmation_loses_released_state() {
+    assert_violation(Mutation::OutdatedConfirmation, MEMBERS_HOLD_RELEASED_STATE);
+}
+
+#[test]
+fn outdated_confirmation_allows_two_senders() {
+    assert_violation(Mutation::OutdatedConfirmation, ONE_SENDER);
+}
+
+#[test]
+fn claiming_with_a_released_spare_loses_the_match() {
+    assert_violation(Mutation::ConfirmationAfterRelease, MATCH_SURVIVES);
 }
 
 #[test]

@@ -7,8 +7,10 @@ pub enum Mutation {
     ClaimBeforeSeeding,
     /// The order is confirm, claim, seal.
     ClaimBeforeSealing,
-    /// The confirmation of the spare precedes the seal.
-    ConfirmationBeforeSealing,
+    /// A confirmation that precedes the seal still counts after a further step or lease.
+    OutdatedConfirmation,
+    /// A member releases its spare, and still relies on its confirmation.
+    ConfirmationAfterRelease,
     /// The order is confirm, resume, claim.
     ResumptionBeforeClaim,
     /// A claimant that gets no answer returns to its epoch.

@@ -48,6 +48,11 @@ pub enum Action {
         spare: Id,
         member: Id,
     },
+    /// A member ends its pin of a spare that its claim does not name.
+    Release {
+        spare: Id,
+        member: Id,
+    },
     Claim(Id),
     StoreClaim(Record),
     ReadRecord(Id),
@@ -146,6 +151,15 @@ impl Protocol {
                 self.confirm_seal(spare, id, member)?;
                 spare.confirmed_members |= 1 << member_id;
             }
+            Action::Release { spare: id, member: member_id } => {
+                let [spare, member] = borrow_pair(replicas, id, member_id)?;
+                require_condition(member.epoch == spare.epoch)?;
+                require_condition(member.claim.is_none_or(|claim| claim.backup != id))?;
+                spare.confirmed_members &= !(1 << member_id);
+                if !self.has_mutation(Mutation::ConfirmationAfterRelease) {
+                    member.confirmed_spare.take_if(|spare| *spare == id);
+                }
+            }
             Action::Claim(id) => {
                 let member = &mut replicas[usize::from(id)];
                 let is_early = self.has_mutation(Mutation::ClaimBeforeSealing);
@@ -241,6 +255,9 @@ impl Protocol {
         primary.has_lease = self.has_leases;
         if !is_sealed {
             backup.awaited_leases |= u8::from(self.has_leases) << id;
+            if self.has_leases && !self.has_mutation(Mutation::OutdatedConfirmation) {
+                backup.confirmed_spare = None;
+            }
         }
         if !is_sealed && has_output_prefix(&primary.log, &backup.log) {
             primary.committed_length = primary.committed_length.max(backup.log.len() as u8);
@@ -251,9 +268,7 @@ impl Protocol {
     fn confirm_seal(&self, spare: &mut Replica, id: Id, member: &mut Replica) -> Option<()> {
         require_condition(spare.role == Role::Spare && member.is_member() && member.peer != id)?;
         require_condition(member.claim.is_none() && member.epoch >= spare.epoch)?;
-        let is_early = self.has_mutation(Mutation::ConfirmationBeforeSealing)
-            || self.has_mutation(Mutation::ClaimBeforeSealing);
-        require_condition(member.sealed_length.is_some() || is_early)?;
+        require_condition(member.epoch < self.max_epoch)?;
         let sealed = &member.log[..member.get_acknowledged_length().into()];
         let holds_sealed_state = match self.mutation {
             Some(Mutation::ClaimBeforeSeeding) => true,
@@ -350,7 +365,10 @@ impl Model for Protocol {
             for (other_id, other) in replicas.clone() {
                 match other.role {
                     Role::Deposed => actions.push(Rejoin { deposed: other_id, primary: id }),
-                    Role::Spare => actions.push(Confirm { spare: other_id, member: id }),
+                    Role::Spare => actions.extend([
+                        Confirm { spare: other_id, member: id },
+                        Release { spare: other_id, member: id },
+                    ]),
                     _ => {}
                 }
                 if matches!(other.role, Role::Backup | Role::Spare) {
@@ -364,6 +382,12 @@ impl Model for Protocol {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         self.apply_action(&mut next, action)?;
+        for (replica, previous) in next.replicas.iter_mut().zip(&state.replicas) {
+            let has_grown = replica.get_acknowledged_length() > previous.get_acknowledged_length();
+            if has_grown && !self.has_mutation(Mutation::OutdatedConfirmation) {
+                replica.confirmed_spare = None;
+            }
+        }
         next.release_output();
         next.erase_unused_logs();
         (next != *state).then_some(next)

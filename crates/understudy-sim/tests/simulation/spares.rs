@@ -60,6 +60,51 @@ fn failover_sends_no_pages() {
 }
 
 #[test]
+fn no_round_trip_to_the_spare_follows_the_verdict() {
+    let create_delay = |remote, milliseconds| {
+        let impairment = Impairment { delay: milliseconds * MILLISECOND, ..Impairment::default() };
+        Fault::Network(remote, Direction::Both, impairment)
+    };
+    for (lost, survivor) in [(Primary, Backup), (Backup, Primary)] {
+        let measure_freeze = |spare_delay| {
+            // The claim outlasts a lease. The crash is between two ticks, so the backup holds no update.
+            let outcomes = run_with_replay(&[
+                plan_fault(START - 1, survivor, create_delay(Remote::Arbiter, 30), 1_000),
+                plan_fault(
+                    START - 1,
+                    survivor,
+                    create_delay(Remote::Host(Spare), spare_delay),
+                    1_000,
+                ),
+                plan_fault(START, lost, Fault::Crash, 0),
+            ]);
+            outcomes.iter().map(|it| it.longest_gap).sum::<u64>() / outcomes.len() as u64
+        };
+        // Each round trip would add 6 ms.
+        let [near, far] = [0, 3].map(measure_freeze);
+        assert!(far < near + 3 * MILLISECOND, "{lost:?} lost: mean freezes of {near} and {far} ns");
+    }
+}
+
+#[test]
+fn spare_of_a_withdrawn_suspicion_can_be_replaced() {
+    // The backup suspects the primary, and its release is lost.
+    let faults = [
+        plan_fault(START, Primary, Fault::Pause, 35),
+        plan_fault(
+            START + 33,
+            Backup,
+            Fault::Network(Remote::Host(Spare), Direction::Outbound, Impairment::PARTITION),
+            10,
+        ),
+        plan_fault(START + 600, Spare, Fault::Drift, 0),
+    ];
+    let outcomes = run_with_replay(&faults);
+    assert_reconfigurations(&outcomes, 0);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+}
+
+#[test]
 fn paused_member_whose_log_is_a_prefix_becomes_the_spare_without_a_copy() {
     for target in [Primary, Backup] {
         let outcomes = run_with_replay(&[plan_fault(START, target, Fault::Pause, SHORT_ABSENCE)]);
