@@ -226,8 +226,7 @@ impl Placement {
         select_best_tier(hosts.map(|(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
             // CPU is only a preference, so its lack never leaves a match without a backup.
-            let is_saturated = host.get_cpu_utilization().is_saturated();
-            (self.list_drawbacks(host, request), !host.is_partner, is_saturated, is_avoided)
+            (self.list_drawbacks(host, request), !host.is_partner, host.lacks_cpu(), is_avoided)
         })
     }
 
@@ -303,8 +302,7 @@ impl Placement {
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(candidates.map(|&(host, _)| host), |host| {
             let is_avoided = host.is_avoided(now) && !ignores_avoidance;
-            let is_saturated = host.get_cpu_utilization().is_saturated();
-            (request.avoid_racks.contains(&host.record.identity.rack), is_saturated, is_avoided)
+            (request.avoid_racks.contains(&host.record.identity.rack), host.lacks_cpu(), is_avoided)
         })
     }
 }

@@ -90,12 +90,12 @@ impl<'a> Move<'a> {
     /// may have heavy ones, or may have just been relieved of the others.
     pub(super) fn keeps_cpu_balance(&self) -> bool {
         self.list_cpu_shifts().all(|CpuShift { source, target, cost }| {
-            let (source, target) =
-                (source.get_cpu_utilization(), target.predict_cpu_utilization(cost));
-            if target.is_saturated() {
-                source.is_saturated() && target.get_level() <= source.get_level()
+            let utilization = target.predict_cpu_utilization(cost);
+            let is_less_busy = utilization.get_level() <= source.get_cpu_utilization().get_level();
+            if target.lacks_cpu() || utilization.is_saturated() {
+                source.lacks_cpu() && is_less_busy
             } else {
-                cost == CpuCost::default() || target.get_level() <= source.get_level()
+                cost == CpuCost::default() || is_less_busy
             }
         })
     }

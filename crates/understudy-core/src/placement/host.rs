@@ -11,7 +11,7 @@ use understudy_protocol::records::{HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
 
 use super::cell_choice::CellKey;
-use super::cpu::{CpuCost, CpuUtilization};
+use super::cpu::{CpuCost, CpuUtilization, is_saturated};
 use super::refusal::find_exceeded_capacity;
 use super::{EXPIRY_CONFIRMATION_DELAY, Purpose};
 use crate::detector::{PeerHealth, PeerReport};
@@ -25,6 +25,10 @@ const MAX_CHOICE_COUNT: usize = 4096;
 
 /// The time until the measurements of a host show the CPU that a move has added.
 const MOVED_COST_LIFETIME: Duration = Duration::from_secs(5);
+
+/// How long a host still counts as saturated for the choice of hosts. It looks idle once its matches have
+/// left, also if the cause remains, as with a shard that waits for a core.
+const SATURATION_LIFETIME: Duration = Duration::from_secs(60);
 
 /// How long a failure counts as recent.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(180);
@@ -65,6 +69,8 @@ pub(super) struct Host {
     choices: VecDeque<Choice>,
     /// What a process that is not measured yet is presumed to cost.
     mean_cost: CpuCost,
+    /// When it last reported saturation, if that is within `SATURATION_LIFETIME`.
+    saturated_at: Option<HostTime>,
     /// The CPU that moves of this agent have added within `MOVED_COST_LIFETIME`. The interval between moves bounds it.
     moved_costs: Vec<(HostTime, CpuCost)>,
 }
@@ -112,6 +118,7 @@ impl Host {
             expected_load: HostLoad::default(),
             choices: VecDeque::new(),
             mean_cost: CpuCost::default(),
+            saturated_at: None,
             moved_costs: Vec::new(),
         }
     }
@@ -145,6 +152,8 @@ impl Host {
 
     pub(super) fn update_cpu_estimates(&mut self, now: HostTime, mean_cost: CpuCost) {
         self.mean_cost = mean_cost;
+        self.saturated_at = (is_saturated(self.reported_load.cpu).then_some(now))
+            .or(self.saturated_at.filter(|&time| now - time < SATURATION_LIFETIME));
         self.moved_costs.retain(|&(moved_at, _)| now - moved_at < MOVED_COST_LIFETIME);
     }
 
@@ -157,7 +166,12 @@ impl Host {
         self.predict_cpu_utilization(CpuCost::default())
     }
 
-    /// Returns the same with `match_cost` for one more replica.
+    /// Returns whether the host is saturated, is about to be, or has recently been.
+    pub(super) fn lacks_cpu(&self) -> bool {
+        self.saturated_at.is_some() || self.get_cpu_utilization().is_saturated()
+    }
+
+    /// Returns the expected utilization with `match_cost` for one more replica.
     pub(super) fn predict_cpu_utilization(&self, match_cost: CpuCost) -> CpuUtilization {
         let load = self.expected_load;
         let unmeasured_count = count_processes(load).saturating_sub(load.cpu.measured_count.into());

@@ -228,6 +228,29 @@ fn stolen_cpu_moves_matches_away_and_refuses_no_start() {
 }
 
 #[test]
+fn a_relieved_host_admits_matches_at_once_and_is_refilled_after_a_minute() {
+    let mut workload = create_workload(6, 6, 1);
+    workload.start_matches(120, 10);
+    workload.fleet.matches.iter_mut().for_each(|placed| set_size(&mut placed.cpu, CROWDED));
+    let count_primaries = |workload: &Workload| workload.fleet.compute_loads()[0].primary_count;
+    workload.fleet.idle_cpu[0].shard_millicores = 2_000;
+    workload.run_rebalancer(20);
+    assert_eq!(count_primaries(&workload), 0);
+    assert_eq!(
+        workload.fleet.placements[0].find_pinned_cpu_shortage(),
+        Some(CpuShortage::Saturation)
+    );
+
+    workload.fleet.idle_cpu[0].shard_millicores = 0;
+    workload.fleet.exchange_heartbeats(Duration::ZERO);
+    assert_eq!(workload.fleet.placements[0].find_pinned_cpu_shortage(), None);
+    workload.run_rebalancer(55);
+    assert_eq!(count_primaries(&workload), 0);
+    workload.run_rebalancer(60);
+    workload.fleet.assert_balanced("after the burst");
+}
+
+#[test]
 fn refills_a_paused_host_in_a_busy_fleet() {
     let mut workload = create_workload(12, 12, 1);
     workload.start_matches(1_200, 100);
