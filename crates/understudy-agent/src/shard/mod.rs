@@ -55,7 +55,7 @@ const MAILBOX_KEY: u64 = u64::MAX - 2;
 
 const MAX_EVENT_COUNT: usize = 256;
 
-/// The bound on batches read from one socket before the replicas advance, so that a flood cannot
+/// The bound on batches read from the peer socket before the replicas advance, so that a flood cannot
 /// delay ticks. The rest stays in the socket buffer, which drops on overflow.
 const MAX_BATCH_COUNT: usize = 16;
 
@@ -223,7 +223,9 @@ impl Shard {
         {
             self.receive_player_packets(now)?;
         }
+        let received_at = read_host_time();
         self.advance_replicas();
+        self.player_poll.record_advance(read_host_time() - received_at);
         if self.next_metrics_at <= now {
             self.next_metrics_at = now + METRICS_INTERVAL;
             self.report_traffic();
@@ -422,7 +424,7 @@ impl Shard {
     fn receive_player_packets(&mut self, now: HostTime) -> io::Result<()> {
         let wall_time = read_wall_time();
         let (mut total_count, mut is_drained) = (0, false);
-        while !is_drained && total_count < MAX_BATCH_COUNT * BATCH_PACKET_COUNT {
+        while !is_drained && self.player_poll.allows_batch(total_count, read_host_time() - now) {
             let datagram_count = self.received.receive_packets(&self.resources.player_socket)?;
             self.deferral_flags.clear();
             for (source, packet) in self.received.get_player_packets() {

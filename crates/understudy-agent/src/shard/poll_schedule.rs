@@ -7,6 +7,14 @@ use std::time::Duration;
 use understudy_core::replica::MAX_INPUT_POLL_INTERVAL;
 use understudy_protocol::time::HostTime;
 
+/// One read may always take this many packets. Beyond that it may last as long as the latest advance of
+/// the replicas, up to `MAX_READ_DURATION`. The rest stays in the socket buffer, which drops on overflow.
+///
+/// A flood thus takes little time from ticks. A fixed count would starve the reads of a busy shard, whose
+/// advances are long. Its players would answer the drops with retransmissions, which outlast a burst.
+const MIN_READ_PACKET_COUNT: usize = 1_024;
+const MAX_READ_DURATION: Duration = Duration::from_millis(250);
+
 #[derive(Debug, Clone, Copy, Default)]
 enum SocketState {
     /// The socket wakes the shard.
@@ -24,6 +32,7 @@ pub(super) struct PollSchedule {
     state: SocketState,
     read_at: HostTime,
     received_at: HostTime,
+    advance_duration: Duration,
 }
 
 impl PollSchedule {
@@ -60,6 +69,17 @@ impl PollSchedule {
         }
     }
 
+    /// Records how long the replicas took to advance after the latest read.
+    pub fn record_advance(&mut self, duration: Duration) {
+        self.advance_duration = duration;
+    }
+
+    /// Returns whether a read that has taken `packet_count` packets in `duration` may take more.
+    pub fn allows_batch(&self, packet_count: usize, duration: Duration) -> bool {
+        packet_count < MIN_READ_PACKET_COUNT
+            || duration < self.advance_duration.min(MAX_READ_DURATION)
+    }
+
     pub fn record_read(&mut self, now: HostTime, packet_count: usize, is_drained: bool) {
         let is_busy = packet_count > 1 || now - self.received_at < self.get_interval();
         if packet_count > 0 {
@@ -80,6 +100,22 @@ mod tests {
 
     fn at_milliseconds(milliseconds: u64) -> HostTime {
         HostTime(milliseconds * 1_000_000)
+    }
+
+    #[test]
+    fn a_long_read_takes_no_more_time_than_the_replicas() {
+        let cases = [
+            (0, 1_023, 90, true),
+            (1, 1_024, 1, false),
+            (9, 9_000, 8, true),
+            (900, 1_024, 250, false),
+        ];
+        for (advance_milliseconds, packet_count, read_milliseconds, expected) in cases {
+            let mut schedule = PollSchedule::default();
+            schedule.record_advance(Duration::from_millis(advance_milliseconds));
+            let duration = Duration::from_millis(read_milliseconds);
+            assert_eq!(schedule.allows_batch(packet_count, duration), expected, "{duration:?}");
+        }
     }
 
     #[test]
