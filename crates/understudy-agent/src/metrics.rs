@@ -226,6 +226,10 @@ impl Default for Metrics {
         for outcome in ["ended", "lost"] {
             drop(metrics.match_ends.get_or_create(&[("outcome", outcome)]));
         }
+        for class in [TrafficClass::Player, TrafficClass::Replication] {
+            metrics.set_dropped_packets(class, 0, 0);
+        }
+        metrics.set_cpu(CpuLoad::default(), [0].into_iter());
         metrics.set_load(&HostLoad::default());
         metrics
     }

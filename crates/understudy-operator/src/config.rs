@@ -11,10 +11,11 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use understudy_core::detector::DEFAULT_FAILURE_TIMEOUT;
 use understudy_protocol::arbiter_config::ArbiterConfig;
+use understudy_protocol::records::MILLICORES_PER_CORE;
 
-use crate::SetupError;
 use crate::api::validate_name;
 use crate::files::{PUBLIC_MODE, SECRET_MODE, read_toml, write_toml};
+use crate::{CpuCapacity, SetupError};
 
 /// The environment variable that names the [`AdminConfig`] file.
 pub const CONFIG_VARIABLE: &str = "UNDERSTUDY_CONFIG";
@@ -88,6 +89,8 @@ pub struct HostLimits {
     /// The memory that replicas and spares may reserve. The default is all physical memory.
     #[serde(serialize_with = "serialize_exact_size")]
     pub memory_capacity: Option<ByteSize>,
+    /// The cores that the matches may use. The default is all that the agent may run on.
+    pub cpu_capacity: Option<CpuCapacity>,
     /// The least silence after which a peer counts as failed. The default is 50 ms.
     #[serde(default, with = "humantime_serde")]
     pub failure_timeout: Option<Duration>,
@@ -115,6 +118,7 @@ impl HostLimits {
             shard_count: self.shard_count.or(defaults.shard_count),
             replica_capacity: self.replica_capacity.or(defaults.replica_capacity),
             memory_capacity: self.memory_capacity.or(defaults.memory_capacity),
+            cpu_capacity: self.cpu_capacity.or(defaults.cpu_capacity),
             failure_timeout: self.failure_timeout.or(defaults.failure_timeout),
             retention: self.retention.or(defaults.retention),
             drain_timeout: self.drain_timeout.or(defaults.drain_timeout),
@@ -134,6 +138,12 @@ impl HostLimits {
     /// Returns `memory_capacity` or its default.
     pub fn get_memory_capacity_bytes(&self) -> u64 {
         self.memory_capacity.map_or_else(get_physical_memory_bytes, |size| size.as_u64())
+    }
+
+    /// Returns `cpu_capacity`, up to its default.
+    pub fn get_cpu_capacity_millicores(&self) -> u32 {
+        let millicores = count_cores() as u32 * MILLICORES_PER_CORE;
+        self.cpu_capacity.map_or(millicores, |capacity| capacity.get_millicores().min(millicores))
     }
 
     /// Returns `failure_timeout` or its default.

@@ -4,6 +4,7 @@
 pub mod api;
 pub mod client;
 pub mod config;
+mod cpu_capacity;
 pub mod credentials;
 pub mod daemon;
 mod error;
@@ -12,4 +13,5 @@ pub mod gateway;
 
 pub use client::{ApiClient, ClientError};
 pub use config::{AdminConfig, AgentConfig, count_cores};
+pub use cpu_capacity::CpuCapacity;
 pub use error::SetupError;

@@ -126,7 +126,7 @@ impl Node {
         let load = LoadTracker::new(
             limits.get_replica_capacity(),
             limits.get_memory_capacity_bytes(),
-            CpuMeter::new(understudy_operator::config::count_cores() as u32 * 1000, shard_count),
+            CpuMeter::new(limits.get_cpu_capacity_millicores(), shard_count),
             membership.clone(),
             metrics.clone(),
         );

@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use understudy_launcher::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
 use understudy_launcher::{LocalCluster, LocalClusterOptions};
+use understudy_operator::CpuCapacity;
 use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
 
 use super::shards::{self, ShardCommand};
@@ -96,6 +97,9 @@ struct LimitArguments {
     /// The memory that matches may reserve, such as 48GiB
     #[arg(long, value_name = "SIZE")]
     memory_capacity: Option<ByteSize>,
+    /// The cores that matches may use, such as 1.5
+    #[arg(long, value_name = "CORES")]
+    cpu_capacity: Option<CpuCapacity>,
     /// The least silence after which a peer counts as failed, such as 100ms
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     failure_timeout: Option<Duration>,
@@ -113,6 +117,7 @@ impl From<LimitArguments> for HostLimits {
             shard_count: arguments.shard_count,
             replica_capacity: arguments.replica_capacity,
             memory_capacity: arguments.memory_capacity,
+            cpu_capacity: arguments.cpu_capacity,
             failure_timeout: arguments.failure_timeout,
             retention: arguments.retention,
             drain_timeout: arguments.drain_timeout,

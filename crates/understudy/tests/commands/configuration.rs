@@ -22,6 +22,7 @@ endpoints = ["http://127.0.0.1:2379"]
 [limits]
 memory_capacity = "2 GiB"
 retention = "1h 30m"
+cpu_capacity = 1
 "#;
 
 #[test]
@@ -37,6 +38,7 @@ fn reads_windows_line_endings_and_byte_order_marks() {
         assert_eq!(config.state_directory, directory.path().join("state"));
         assert_eq!(config.api_address.port(), 7400);
         assert_eq!(config.limits.get_memory_capacity_bytes(), 2 << 30);
+        assert_eq!(config.limits.get_cpu_capacity_millicores(), 1_000);
         assert_eq!(config.limits.get_retention(), Duration::from_secs(5400));
     }
 }
@@ -54,6 +56,7 @@ fn names_the_cause_of_a_bad_agent_config() {
         ("node-1", "node/1", "invalid host name \"node/1\""),
         ("\"1h 30m\"", "90", "expected a duration"),
         ("\"2 GiB\"", "64", "memory_capacity is 64 B"),
+        ("cpu_capacity = 1", "cpu_capacity = nan", "cpu_capacity is NaN"),
         ("retention", "failure_timeout", "failure_timeout is 5400s"),
         ("advertised_ip", "# advertised_ip", "advertised_ip must be"),
         ("rack =", "public_ip = \"0.0.0.0\"\nrack =", "public_ip is 0.0.0.0"),

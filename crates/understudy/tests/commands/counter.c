@@ -6,6 +6,7 @@
 //   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
 // It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
+// Each tick counts to $WORK_COUNT.
 // On SIGUSR2 it reads $OPEN_PATH.
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -60,7 +61,9 @@ int main(int argument_count, char **arguments) {
     struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(7000)};
     struct pollfd descriptor = {.fd = socket(AF_INET, SOCK_DGRAM, 0), .events = POLLIN};
     if (bind(descriptor.fd, (struct sockaddr *)&address, sizeof address) != 0) abort();
+    long work_count = getenv("WORK_COUNT") ? atol(getenv("WORK_COUNT")) : 0;
     for (unsigned long tick = 0; !is_terminating; tick++) {
+        for (volatile long count = 0; count < work_count; count++) continue;
         printf("%lu\n", tick);
         poll(&descriptor, 1, 5);
     }

@@ -1,8 +1,9 @@
-//! Cordoned and drained hosts as the last resort, and hosts that cannot run matches.
+//! Cordoned and drained hosts as the last resort, and hosts that cannot run matches or lack CPU.
 
 use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, prlimit};
+use serde_json::Value;
 use understudy_testing::{expect_failure, wait_until};
 
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, get_text, is_process_alive};
@@ -90,4 +91,32 @@ fn a_start_on_named_hosts_leaves_the_reserve() {
         "match start --name three --udp 7000 --primary-host host-3 --backup-host host-1 -- ./counter handling",
         "beyond the reserve for the loss of a rack",
     );
+}
+
+#[test]
+fn saturated_hosts_refuse_starts_and_still_repair() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --cpu-capacity 0.02");
+    cluster.start_match("heavy", &format!("{PINNED_HOSTS} --env WORK_COUNT=3000000"));
+    let is_saturated = |host: &&Value| host["cpu"]["is_saturated"] == true;
+    wait_until(
+        || cluster.list_items("host list").iter().filter(is_saturated).count() >= 2,
+        TIMEOUT,
+    );
+    // The program fails if it is admitted, so these starts add no load.
+    let wait_for_error = |options: &str, expected_text: &str| {
+        let arguments = format!("match start --name other --udp 7000 {options} -- /bin/false");
+        let has_error = || {
+            let output = cluster.create_command(&arguments).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains(expected_text)
+        };
+        wait_until(has_error, TIMEOUT);
+    };
+    wait_for_error("", "too little CPU");
+    wait_for_error(PINNED_HOSTS, "too little CPU");
+
+    cluster.signal_host("host-1", Signal::STOP);
+    cluster.wait_until_moved("heavy", "host-1");
+    cluster.signal_host("host-1", Signal::CONT);
+    cluster.run_command("match stop heavy");
+    wait_for_error("", "before the match was protected");
 }
