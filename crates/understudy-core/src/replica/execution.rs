@@ -20,10 +20,10 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 use super::artifacts::HeldArtifacts;
+use super::byte_queue::ByteQueue;
 use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
-use super::log_stream::ByteQueue;
-use super::outbound::OutboundMetadata;
+use super::outbound_metadata::OutboundMetadata;
 use super::signals::SignalHistory;
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};

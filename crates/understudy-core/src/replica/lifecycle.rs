@@ -1,4 +1,4 @@
-//! The start and the end of a match, and replicas that wait for the arbiter to decide their fate.
+//! The start, the signals and the end of a match, and replicas that wait for a decision of the arbiter.
 
 use std::time::Duration;
 
@@ -6,11 +6,13 @@ use understudy_protocol::ids::Step;
 use understudy_protocol::peer::PeerBody;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
+use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, Completion, Environment, StartFailure};
 use super::role::RoleState;
 use super::sequencer::MAX_HELD_BYTES;
+use super::signals::{SIGNAL_RETENTION, SignalCommand, SignalState};
 use super::timeouts::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL};
 use super::{Replica, Role};
 
@@ -30,6 +32,20 @@ const MAX_FAILURE_LENGTH: usize = 500;
 const ABORT_REASON: &str = "the match was stopped while it was frozen";
 
 impl Replica {
+    /// Queues `command`, unless it is a retry. Returns `None` if this replica is not the primary.
+    pub fn request_signal(&mut self, now: HostTime, command: SignalCommand) -> Option<SignalState> {
+        if self.get_role() != Role::Primary {
+            return None;
+        }
+        let metadata = &self.execution.metadata;
+        if let Some(step) = metadata.signals.find_step(command.id) {
+            let is_committed = step <= metadata.committed_step;
+            return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
+        }
+        let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
+        Some(self.sequencer.signals.push_signal(command, &metadata.signals, is_retained))
+    }
+
     /// Makes this member record the end of the match, although its program may not have ended.
     pub fn request_abort(&mut self) {
         self.is_abort_requested = true;

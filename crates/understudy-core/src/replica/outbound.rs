@@ -3,11 +3,8 @@
 //!
 //! A request leaves only after its commit, so such a match gets its first backup before it listens.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use understudy_protocol::destination::FailureCause;
 use understudy_protocol::ids::{AgentId, Epoch};
 
 use super::advance_context::AdvanceContext;
@@ -18,33 +15,6 @@ use crate::session::Route;
 /// The time after which a starting match is protected although it has not connected yet, so that
 /// operators can list, follow and stop it.
 const EARLY_PROTECTION_DELAY: Duration = Duration::from_secs(2);
-
-/// The bounds on the list of failures. Further ones, and longer destinations, are not listed.
-const MAX_FAILURE_COUNT: usize = 32;
-const MAX_DESTINATION_BYTES: usize = 300;
-
-/// What the executed steps have reported about outbound traffic.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct OutboundMetadata {
-    pub has_needed_gateway: bool,
-    /// Each is a destination and a cause.
-    pub failures: BTreeSet<String>,
-}
-
-impl OutboundMetadata {
-    pub fn add_failure(&mut self, destination: &str, cause: FailureCause) {
-        if self.failures.len() < MAX_FAILURE_COUNT && destination.len() <= MAX_DESTINATION_BYTES {
-            self.failures.insert(format!("{destination}: {cause}"));
-        }
-    }
-
-    /// Appends the failures to the `console_tail` of a failed start, since one of them is often the cause.
-    pub fn annotate_console(&self, console_tail: String) -> String {
-        let append_failure =
-            |text: String, failure| format!("{}\n[understudy: {failure}]", text.trim_end());
-        self.failures.iter().fold(console_tail, append_failure)
-    }
-}
 
 impl Replica {
     /// Returns whether the program has listened on all its ports.

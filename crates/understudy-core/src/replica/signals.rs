@@ -6,9 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::{SignalId, Step};
 use understudy_protocol::log::{Event, Record, RecordWriter};
-use understudy_protocol::time::{GuestTime, HostTime};
-
-use super::{Replica, Role};
+use understudy_protocol::time::GuestTime;
 
 /// The bound on remembered signals. The oldest is dropped, and a further signal is refused while that
 /// one is younger than [`SIGNAL_RETENTION`]. The signals of a stop are never dropped or refused.
@@ -82,7 +80,7 @@ impl SignalHistory {
         self.0.back().map(|signal| signal.id)
     }
 
-    fn find_step(&self, id: SignalId) -> Option<Step> {
+    pub fn find_step(&self, id: SignalId) -> Option<Step> {
         self.0.iter().rfind(|signal| signal.id == id).map(|signal| signal.step)
     }
 }
@@ -100,7 +98,7 @@ impl SignalQueue {
 
     /// Queues `command`, which is not in `history`, within the bound. `is_retained` says whether a
     /// signal that was delivered at a given time still counts.
-    fn push_signal(
+    pub fn push_signal(
         &mut self,
         command: SignalCommand,
         history: &SignalHistory,
@@ -124,22 +122,6 @@ impl SignalQueue {
             writer.write_event(&Event::SignalId(self.0[0].id));
             writer.write_event(&Event::Signal(self.0[0].number));
         }
-    }
-}
-
-impl Replica {
-    /// Queues `command`, unless it is a retry. Returns `None` if this replica is not the primary.
-    pub fn request_signal(&mut self, now: HostTime, command: SignalCommand) -> Option<SignalState> {
-        if self.get_role() != Role::Primary {
-            return None;
-        }
-        let metadata = &self.execution.metadata;
-        if let Some(step) = metadata.signals.find_step(command.id) {
-            let is_committed = step <= metadata.committed_step;
-            return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
-        }
-        let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
-        Some(self.sequencer.signals.push_signal(command, &metadata.signals, is_retained))
     }
 }
 
