@@ -22,6 +22,7 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 
 pub(crate) const HEARTBEAT_KIND: u8 = 0x10;
 const MATCH_KIND: u8 = 0x11;
+pub(crate) const PREVIEW_KIND: u8 = 0x12;
 
 // The match id is where a player packet has it, so one steering program serves both ports.
 const STREAM_ID_OFFSET: usize = MATCH_ID_OFFSET + 8;
@@ -95,14 +96,26 @@ impl DatagramSealer {
         payload: &[u8],
         datagram: &mut Vec<u8>,
     ) {
+        match match_id {
+            Some(match_id) => self.seal_kind(MATCH_KIND, match_id, payload, datagram),
+            None => self.seal_kind(HEARTBEAT_KIND, MatchId(0), payload, datagram),
+        }
+    }
+
+    /// Like [`Self::seal_datagram`], for the preview socket of the shard of `match_id`.
+    pub fn seal_preview(&mut self, match_id: MatchId, payload: &[u8], datagram: &mut Vec<u8>) {
+        self.seal_kind(PREVIEW_KIND, match_id, payload, datagram);
+    }
+
+    fn seal_kind(&mut self, kind: u8, match_id: MatchId, payload: &[u8], datagram: &mut Vec<u8>) {
         if self.next_sequence == DATAGRAMS_PER_STREAM {
             *self = Self::new(&self.cluster_key, self.agent, self.channel);
         }
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         datagram.clear();
-        datagram.push(if match_id.is_some() { MATCH_KIND } else { HEARTBEAT_KIND });
-        datagram.extend_from_slice(&match_id.map_or(0, |id| id.0).to_be_bytes());
+        datagram.push(kind);
+        datagram.extend_from_slice(&match_id.0.to_be_bytes());
         datagram.extend_from_slice(&self.stream_id);
         datagram.extend_from_slice(&sequence.to_be_bytes());
         datagram.extend_from_slice(payload);
@@ -168,7 +181,9 @@ impl DatagramOpener {
         let (header, body) = datagram.split_first_chunk_mut::<HEADER_BYTES>()?;
         let match_id = match header[0] {
             HEARTBEAT_KIND => None,
-            MATCH_KIND => Some(MatchId(u64::from_be_bytes(read_field(header, MATCH_ID_OFFSET)))),
+            MATCH_KIND | PREVIEW_KIND => {
+                Some(MatchId(u64::from_be_bytes(read_field(header, MATCH_ID_OFFSET))))
+            }
             _ => return None,
         };
         let agent = AgentId(u64::from_be_bytes(read_field(header, STREAM_ID_OFFSET)));

@@ -111,7 +111,7 @@ fn splits_the_coalesced_packets_of_several_sessions() {
 }
 
 #[test]
-fn steers_heartbeats_to_their_own_socket() {
+fn steers_heartbeats_and_previews_to_their_own_sockets() {
     let sockets = bind_peer_sockets("127.0.0.1:0".parse().unwrap(), 2).unwrap();
     assert_eq!(sockets.link_listener.local_addr().unwrap(), sockets.local_address);
     let mut batch = SendBatch::new(&sockets.shard_sockets[0]).unwrap();
@@ -121,7 +121,13 @@ fn steers_heartbeats_to_their_own_socket() {
         sealer.seal_datagram(match_id.map(MatchId), b"payload", &mut datagram);
         batch.send_packet(sockets.local_address, &datagram);
     }
+    for match_id in [0, 2, 5] {
+        sealer.seal_preview(MatchId(match_id), b"payload", &mut datagram);
+        batch.send_packet(sockets.local_address, &datagram);
+    }
     batch.flush_packets();
+    assert_eq!(receive_packets(&sockets.preview_sockets[0], 2).len(), 2);
+    assert_eq!(receive_packets(&sockets.preview_sockets[1], 1).len(), 1);
     assert_eq!(receive_packets(&sockets.shard_sockets[0], 1).len(), 1);
     assert_eq!(receive_packets(&sockets.shard_sockets[1], 2).len(), 2);
     assert_eq!(receive_packets(&sockets.heartbeat_socket, 3).len(), 3);

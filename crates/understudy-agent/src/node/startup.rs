@@ -157,14 +157,22 @@ impl Node {
         let (locate_requests, locate_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         let mut drop_counters = Vec::new();
         let sockets = player_sockets.into_iter().zip(peer_sockets.shard_sockets);
-        for (index, ((player_socket, peer_socket), commands)) in
+        let sockets = sockets.zip(peer_sockets.preview_sockets.into_iter().map(Into::into));
+        for (index, (((player_socket, peer_socket), preview_socket), commands)) in
             sockets.zip(command_queues).enumerate()
         {
             drop_counters.push(ShardDropCounters::new(&player_socket, &peer_socket)?);
             let locate_requests = locate_requests.clone();
             spawn_shard(
                 host.clone(),
-                ShardResources { index, player_socket, peer_socket, commands, locate_requests },
+                ShardResources {
+                    index,
+                    player_socket,
+                    peer_socket,
+                    preview_socket,
+                    commands,
+                    locate_requests,
+                },
             )?;
         }
         tokio::spawn(run_locator(arbiter.create_advisory_client(), locator_socket, locate_queue));

@@ -9,6 +9,7 @@ mod environment;
 mod mailbox;
 mod peer_outbox;
 mod poll_schedule;
+mod preview_socket;
 mod slot;
 mod slot_view;
 mod step_batches;
@@ -37,6 +38,7 @@ use self::environment::{HostStateCache, Outbox};
 pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
 use self::peer_outbox::Destination;
 use self::poll_schedule::PollSchedule;
+use self::preview_socket::PreviewSocket;
 use self::slot::BatchRole;
 use self::slot::Slot;
 pub(crate) use self::slot_view::SlotView;
@@ -76,6 +78,7 @@ pub(crate) struct ShardResources {
     pub index: usize,
     pub player_socket: UdpSocket,
     pub peer_socket: UdpSocket,
+    pub preview_socket: PreviewSocket,
     pub commands: mpsc::Receiver<Command>,
     pub locate_requests: mpsc::Sender<QueuedRequest>,
 }
@@ -213,6 +216,13 @@ impl Shard {
             self.host_states_expire_at = now + HOST_STATE_LIFETIME;
             self.host_states.clear_states();
         }
+        self.resources.preview_socket.receive_previews(
+            now,
+            &mut self.received,
+            &mut self.opener,
+            &mut self.table,
+            &mut self.peer_traffic,
+        )?;
         let has_due_replica = self.table.schedule_due(now);
         // A tick includes every input that has arrived, even between polls.
         if has_player_packets

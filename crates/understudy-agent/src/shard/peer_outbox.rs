@@ -7,7 +7,7 @@ use understudy_network::datagram::{DatagramSealer, MAX_DATAGRAM_PAYLOAD_BYTES};
 use understudy_network::udp::get_shard_index;
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::ids::{AgentId, MatchId};
-use understudy_protocol::peer::{HostTag, PeerMessage};
+use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 
 /// The bound on agents that have been heard. On overflow all are forgotten and learned again.
@@ -49,6 +49,8 @@ struct OpenDatagram {
     shard: Option<RemoteShard>,
     /// That of the first message, whose match steers the datagram and the answers to it.
     destination: Destination,
+    /// Whether it holds only previews, and so goes to the preview socket. Any other holds none.
+    is_preview: bool,
     payload: Vec<u8>,
 }
 
@@ -94,16 +96,18 @@ impl<S: PacketSink> PeerOutbox<S> {
         payload.clear();
         encode_into(&(destination.host_tag, message), &mut payload);
         let shard = self.find_shard(destination.agent, destination.match_id);
+        let is_preview = matches!(message.body, PeerBody::Preview { .. });
         let open_datagram = self.open_datagrams.iter_mut().rfind(|open| {
             shard.is_some()
                 && (open.shard, open.destination.address) == (shard, destination.address)
+                && open.is_preview == is_preview
         });
         match open_datagram {
             Some(open) if open.payload.len() + payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES => {
                 open.payload.extend_from_slice(&payload);
                 self.free_payloads.push(payload);
             }
-            _ => self.open_datagrams.push(OpenDatagram { shard, destination, payload }),
+            _ => self.open_datagrams.push(OpenDatagram { shard, destination, is_preview, payload }),
         }
         if self.open_datagrams.len() == MAX_OPEN_DATAGRAM_COUNT {
             self.seal_datagrams();
@@ -112,12 +116,12 @@ impl<S: PacketSink> PeerOutbox<S> {
 
     /// Passes all queued messages to the sink.
     pub fn seal_datagrams(&mut self) {
-        for OpenDatagram { destination, payload, .. } in self.open_datagrams.drain(..) {
-            self.sealer.seal_datagram(
-                Some(destination.match_id),
-                &payload,
-                &mut self.sealed_datagram,
-            );
+        for OpenDatagram { destination, is_preview, payload, .. } in self.open_datagrams.drain(..) {
+            let (match_id, datagram) = (destination.match_id, &mut self.sealed_datagram);
+            match is_preview {
+                true => self.sealer.seal_preview(match_id, &payload, datagram),
+                false => self.sealer.seal_datagram(Some(match_id), &payload, datagram),
+            }
             let local_ip =
                 self.known_agents.get(&destination.agent).and_then(|agent| agent.local_ip);
             let path = UdpPath { remote_address: destination.address, local_ip };
@@ -134,13 +138,13 @@ mod tests {
     use understudy_network::datagram::DatagramOpener;
     use understudy_protocol::codec::{SequenceDecoder, encode_value};
     use understudy_protocol::ids::{Epoch, ReplicaId, Step};
-    use understudy_protocol::peer::{
-        Append, FollowerRole, LeaseTerm, MAX_LOG_FRAGMENT_BYTES, PeerBody,
-    };
+    use understudy_protocol::peer::{Append, FollowerRole, LeaseTerm, MAX_LOG_FRAGMENT_BYTES};
     use understudy_protocol::time::HostTime;
     use understudy_protocol::token::ClusterKey;
 
     use super::*;
+
+    const FIRST_PREVIEWED_MATCH: u64 = 1_000;
 
     struct RecordingSink(Vec<Vec<u8>>);
 
@@ -152,7 +156,7 @@ mod tests {
     }
 
     /// Sends one message for each pair of agent and match, of which agent 1 is known to have two
-    /// shards. Returns the matches of each datagram.
+    /// shards. Matches from `FIRST_PREVIEWED_MATCH` on send a preview. Returns the matches of each datagram.
     fn pack_messages(messages: &[(u64, u64)], padding_bytes: usize) -> Vec<Vec<u64>> {
         let key = ClusterKey::generate_key();
         let sealer = DatagramSealer::new(&key, AgentId(0), 0);
@@ -166,7 +170,12 @@ mod tests {
                 host_tag: HostTag::ANSWER,
                 match_id: MatchId(match_id),
             };
-            let body = PeerBody::ReplaceMe { target_host: Some(&padding), is_stalled: false };
+            let body = match match_id {
+                FIRST_PREVIEWED_MATCH.. => {
+                    PeerBody::Preview { offset: 0, fragment: padding.as_bytes() }
+                }
+                _ => PeerBody::ReplaceMe { target_host: Some(&padding), is_stalled: false },
+            };
             let (sender, receiver) = (ReplicaId(0), ReplicaId(match_id));
             outbox.queue_message(
                 destination,
@@ -190,6 +199,12 @@ mod tests {
     fn shares_a_datagram_only_within_one_known_shard() {
         let messages = [(1, 2), (1, 3), (2, 4), (2, 6), (1, 8), (1, 5)];
         assert_eq!(pack_messages(&messages, 0), [vec![2, 8], vec![3, 5], vec![4], vec![6]]);
+    }
+
+    #[test]
+    fn previews_share_a_datagram_only_with_each_other() {
+        let messages = [(1, 2), (1, 1_000), (1, 4), (1, 1_002)];
+        assert_eq!(pack_messages(&messages, 0), [vec![2, 4], vec![1_000, 1_002]]);
     }
 
     #[test]

@@ -61,6 +61,11 @@ impl ReplicaTable {
         self.slots.get_mut(index)
     }
 
+    /// Returns the slot of `replica` without scheduling it.
+    pub fn find_slot(&mut self, replica: ReplicaId) -> Option<&mut Slot> {
+        self.slots.get_mut(*self.indexes_by_replica.get(&replica)?)
+    }
+
     /// Returns the slot at `index`, which will advance.
     pub fn schedule_index(&mut self, index: usize) -> Option<&mut Slot> {
         Some(schedule_slot(self.slots.get_mut(index)?, index, &mut self.scheduled_indexes))

@@ -31,6 +31,8 @@ const EPHEMERAL_PORT_ATTEMPT_COUNT: usize = 16;
 pub struct PeerSockets {
     /// Socket `i` receives the datagrams of the matches with `(id as u32) % shard_count == i`.
     pub shard_sockets: Vec<UdpSocket>,
+    /// The same for previews of records, which a shard reads without being woken for them.
+    pub preview_sockets: Vec<UdpSocket>,
     /// The socket that receives all heartbeats, so that they never queue behind logs.
     pub heartbeat_socket: UdpSocket,
     /// The listener for [`crate::link::LinkListener`].
@@ -73,16 +75,25 @@ pub fn bind_peer_sockets(address: SocketAddr, shard_count: usize) -> io::Result<
 }
 
 fn bind_peer_port(address: SocketAddr, shard_count: usize) -> io::Result<PeerSockets> {
-    let shard_program = build_shard_program(shard_count)?;
-    let mut program = vec![
+    // The group holds the shard sockets, the heartbeat socket and the preview sockets, in this order.
+    let [load_id, select_shard, return_index] = build_shard_program(shard_count)?;
+    let skip_unless_kind = |kind: u8, instruction_count| libc::sock_filter {
+        jf: instruction_count,
+        ..build_instruction(libc::BPF_JMP | libc::BPF_JEQ, kind.into())
+    };
+    let program = [
         build_instruction(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0),
-        libc::sock_filter {
-            jf: 1,
-            ..build_instruction(libc::BPF_JMP | libc::BPF_JEQ, datagram::HEARTBEAT_KIND.into())
-        },
+        skip_unless_kind(datagram::HEARTBEAT_KIND, 1),
         build_instruction(libc::BPF_RET | libc::BPF_K, shard_count as u32),
+        skip_unless_kind(datagram::PREVIEW_KIND, 4),
+        load_id,
+        select_shard,
+        build_instruction(libc::BPF_ALU | libc::BPF_ADD | libc::BPF_K, shard_count as u32 + 1),
+        return_index,
+        load_id,
+        select_shard,
+        return_index,
     ];
-    program.extend(shard_program);
 
     let listener = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     listener.set_reuse_address(true)?;
@@ -91,13 +102,20 @@ fn bind_peer_port(address: SocketAddr, shard_count: usize) -> io::Result<PeerSoc
     let link_listener = TcpListener::from(listener);
     let local_address = link_listener.local_addr()?;
 
-    let mut shard_sockets = bind_socket_group(local_address, shard_count + 1, &program)?;
+    let mut shard_sockets = bind_socket_group(local_address, 2 * shard_count + 1, &program)?;
+    let preview_sockets = shard_sockets.split_off(shard_count + 1);
     let heartbeat_socket = shard_sockets.remove(shard_count);
     TrafficClass::Heartbeat.mark_socket(SockRef::from(&heartbeat_socket))?;
     for socket in &shard_sockets {
         TrafficClass::Log.mark_socket(SockRef::from(socket))?;
     }
-    Ok(PeerSockets { shard_sockets, heartbeat_socket, link_listener, local_address })
+    Ok(PeerSockets {
+        shard_sockets,
+        preview_sockets,
+        heartbeat_socket,
+        link_listener,
+        local_address,
+    })
 }
 
 fn build_instruction(code: u32, operand: u32) -> libc::sock_filter {
