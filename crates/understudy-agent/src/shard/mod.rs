@@ -225,12 +225,7 @@ impl Shard {
         )?;
         let has_due_replica = self.table.schedule_due(now);
         // A tick includes every input that has arrived, even between polls.
-        if has_player_packets
-            || self
-                .player_poll
-                .get_deadline()
-                .is_some_and(|poll_at| has_due_replica || poll_at <= now)
-        {
+        if has_player_packets || self.player_poll.is_read_due(now, has_due_replica) {
             self.receive_player_packets(now)?;
         }
         let received_at = read_host_time();
@@ -487,7 +482,7 @@ impl Shard {
         }
 
         let was_polling = self.player_poll.get_deadline().is_some();
-        self.player_poll.record_read(now, total_count, is_drained);
+        self.player_poll.record_read(now..read_host_time(), total_count, is_drained);
         let is_polling = self.player_poll.get_deadline().is_some();
         if is_polling != was_polling {
             let interest = if is_polling { EventFlags::empty() } else { EventFlags::IN };
