@@ -30,15 +30,29 @@ impl DeclaredPaths {
         self.0.insert(ByteBuf::from(path), (metadata, source));
     }
 
-    /// Returns the answer to `request`, unless only the host knows it.
-    pub fn find_result(&self, guest: &mut dyn Guest, request: &FileRequest) -> Option<FileResult> {
+    /// Returns the declaration that covers `path`, and the rest of `path`.
+    fn find_declaration<'a>(
+        &self,
+        path: &'a [u8],
+    ) -> Option<(&(FileMetadata, PathSource), &'a [u8])> {
         // Each request draws the next declaration, up to that of the root.
         self.0.get(Bytes::new(b"/"))?;
-        let path = request.get_path();
         let mut ancestors = std::iter::successors(Some(path), |path| Some(split_path(path)?.0));
-        let (ancestor, (metadata, source)) =
-            ancestors.find_map(|ancestor| self.0.get_key_value(Bytes::new(ancestor)))?;
-        let relative_path = &path[ancestor.len()..];
+        ancestors
+            .find_map(|ancestor| Some((self.0.get(Bytes::new(ancestor))?, &path[ancestor.len()..])))
+    }
+
+    /// Returns the index of the tree that covers `path`, and the path within that tree.
+    pub fn find_tree<'a>(&self, path: &'a [u8]) -> Option<(&ContentReference, &'a [u8])> {
+        match self.find_declaration(path)? {
+            ((_, PathSource::Tree(index)), relative_path) => Some((index, relative_path)),
+            _ => None,
+        }
+    }
+
+    /// Returns the answer to `request`, unless only the host knows it.
+    pub fn find_result(&self, guest: &mut dyn Guest, request: &FileRequest) -> Option<FileResult> {
+        let ((metadata, source), relative_path) = self.find_declaration(request.get_path())?;
         Some(match (source, request) {
             (PathSource::Tree(index), _) => {
                 find_in_tree(TreeIndex(guest.map_content(index)), relative_path, request)

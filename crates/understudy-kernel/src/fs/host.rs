@@ -7,7 +7,10 @@ use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
-use understudy_protocol::files::{FileKind, FileMetadata, FileRequest, FileResult};
+use understudy_protocol::files::index::{EntryBody, TreeIndex};
+use understudy_protocol::files::{
+    ContentReference, FileKind, FileMetadata, FileRequest, FileResult,
+};
 
 use super::data::{Base, FileData};
 use super::declared::DeclaredPaths;
@@ -57,6 +60,27 @@ impl HostCache {
         let resolved_paths: Vec<ByteBuf> =
             self.owned_paths.iter().filter_map(substitute_target).collect();
         self.owned_paths.extend(resolved_paths);
+    }
+
+    fn insert_missing_path(&mut self, path: Vec<u8>) {
+        if self.missing_paths.len() == MAX_MISSING_PATH_COUNT {
+            self.missing_paths.clear();
+        }
+        self.missing_paths.insert(ByteBuf::from(path));
+    }
+
+    /// Returns the node for the host file at `path`.
+    fn create_node(&mut self, path: &[u8], metadata: &FileMetadata) -> Node {
+        let kind = match &metadata.kind {
+            FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
+            FileKind::Directory => NodeKind::new_directory(Some(path.to_vec())),
+            FileKind::Symlink(target) => {
+                self.follow_symlink(path, target);
+                NodeKind::Symlink(ByteBuf::from(target.as_slice()))
+            }
+        };
+        let node = Node::new(kind, metadata.permissions, [metadata.modified_seconds, 0]);
+        Node { is_owned: self.is_owned(path), ..node }
     }
 
     fn is_owned(&self, path: &[u8]) -> bool {
@@ -110,8 +134,22 @@ impl FileSystem {
         if self.host.missing_paths.contains(Bytes::new(&path)) {
             return Ok(None);
         }
-        self.request_from_host(guest, FileRequest::Metadata(path), parent)?;
-        Ok(self.find_cached_entry(parent, name))
+        let Some((index, relative_path)) = self.host.declared_paths.find_tree(&path) else {
+            self.request_from_host(guest, FileRequest::Metadata(path), parent)?;
+            return Ok(self.find_cached_entry(parent, name));
+        };
+        let Some(entry) = TreeIndex(guest.map_content(index)).find_entry(relative_path) else {
+            self.host.insert_missing_path(path);
+            return Ok(None);
+        };
+        let mut node = self.host.create_node(&path, &entry.metadata);
+        // An open usually follows, and would search the index again.
+        if let (NodeKind::Regular(data), EntryBody::Content { hash, .. }) =
+            (&mut node.kind, entry.body)
+        {
+            *data = FileData::from_content(&ContentReference { hash, size: data.size, path });
+        }
+        Ok(Some(self.add_node(parent, name, node)))
     }
 
     /// Makes sure that directory `id` has all its entries.
@@ -157,12 +195,7 @@ impl FileSystem {
             (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
                 self.add_host_node(id, path, metadata)
             }
-            (FileRequest::Metadata(path), _) => {
-                if self.host.missing_paths.len() == MAX_MISSING_PATH_COUNT {
-                    self.host.missing_paths.clear();
-                }
-                self.host.missing_paths.insert(ByteBuf::from(path));
-            }
+            (FileRequest::Metadata(path), _) => self.host.insert_missing_path(path),
             (FileRequest::Listing(path), result) => {
                 let entries = match result {
                     FileResult::Listing(entries) => entries.as_slice(),
@@ -188,18 +221,9 @@ impl FileSystem {
     /// Adds the host file at `path` to `parent`, unless its name is taken.
     fn add_host_node(&mut self, parent: NodeId, path: Vec<u8>, metadata: &FileMetadata) {
         let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        if self.find_cached_entry(parent, name).is_some() {
-            return;
+        if self.find_cached_entry(parent, name).is_none() {
+            let node = self.host.create_node(&path, metadata);
+            self.add_node(parent, name, node);
         }
-        let kind = match &metadata.kind {
-            FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
-            FileKind::Directory => NodeKind::new_directory(Some(path.clone())),
-            FileKind::Symlink(target) => {
-                self.host.follow_symlink(&path, target);
-                NodeKind::Symlink(ByteBuf::from(target.as_slice()))
-            }
-        };
-        let node = Node::new(kind, metadata.permissions, [metadata.modified_seconds, 0]);
-        self.add_node(parent, name, Node { is_owned: self.host.is_owned(&path), ..node });
     }
 }

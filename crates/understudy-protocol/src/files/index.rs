@@ -123,7 +123,8 @@ impl<'a> TreeIndex<'a> {
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
             let (middle_name, _): (&[u8], _) = decode_prefix(self.get_encoding(middle)?).ok()?;
-            match middle_name.cmp(name) {
+            // Most names differ within a few bytes, for which a call of `memcmp` costs more than the loop.
+            match middle_name.iter().cmp(name) {
                 Ordering::Less => range.start = middle + 1,
                 Ordering::Equal => return self.get_entry(middle),
                 Ordering::Greater => range.end = middle,

@@ -43,7 +43,7 @@ pub fn get_table_length(header: [u8; HEADER_BYTES]) -> usize {
 /// Returns the offset of the member with `hash`. `table` has the length of [`get_table_length`].
 pub fn find_member_offset(table: &[u8], hash: &ContentHash) -> Option<u64> {
     let (rows, _) = table.get(HEADER_BYTES..)?.as_chunks::<ROW_BYTES>();
-    let index = rows.binary_search_by(|row| row[..HASH_BYTES].cmp(&hash.0)).ok()?;
+    let index = rows.binary_search_by(|row| row[..HASH_BYTES].iter().cmp(&hash.0)).ok()?;
     rows[index].last_chunk().copied().map(u64::from_le_bytes)
 }
 
