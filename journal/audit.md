@@ -254,7 +254,7 @@ Both were fixed in the product, with no change of a limit.
 
 - The simulator had found the same violation in seed 959890. `98c0424` gave its model of a fetch a deadline of 250 ms that the agent applied only to the disk, and so
   hid it. `2f6ae12` counts only moving data as progress. The scenario then passed 10 of 10 seeds, with freezes of up to 0.77 s. That is within P5, and above the 500 ms
-  of T12, although here a host fails as well.
+  of T12, although here a host fails as well. `hung-spares.md` has the cause.
 - `b7fef85` checks a silent gateway every 200 ms. The four scenarios with a paused or lost gateway, or with held streams, then passed three seeds each. A match that
   fails over every second still keeps a dead gateway, as the docs state.
 

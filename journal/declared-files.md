@@ -56,6 +56,10 @@ The start pays for it. Before, every row took 0.05 s. A first start copies the t
 | 100,000 files of 100 B | 5.8 s | 0.37 to 0.49 s |
 | 8 files of 64 MiB | 3.5 s | 0.05 to 0.07 s |
 
+A first open searched the index twice, and the directory in the virtual kernel four times. With one and two searches, and comparisons without `memcmp`, the runtime took 22% fewer
+profile samples. Without link-time optimisation, three alternating runs of 20,000 files gave 0.35, 0.32 and 0.30 s before, and 0.30, 0.29 and 0.26 s after. With it, as in a release, four runs
+gave 0.25, 0.20, 0.24 and 0.21 s against 0.13, 0.14, 0.13 and 0.16 s natively, so two of them exceeded the 100 ms by 10 to 20 ms. These are provisional: three cores at a load of 30 to 50 held all replicas.
+
 ## What did not help
 
 At 20,000 files the excess over native is about 100 ms. The profile of the process is flat: name comparisons, one more copy of the data, and the nodes of the virtual

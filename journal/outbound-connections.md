@@ -62,6 +62,11 @@ The destinations are in the descriptor, since a listing needs them to tell `star
 longer. They enter the log as an event of their own, because `ProgramSpec` is part of recording format 1. A log without that event gets the old
 errors and reports, so that its digests still match.
 
+## PostgreSQL
+
+A Python server inserted numbered rows into PostgreSQL 15 through psycopg2 2.9, with TLS and SCRAM, during three host deaths, two pauses of 2 s and a drain. In that one manual run,
+the database saw one connection and each of 2,068 rows once and in order, and the match had no drift.
+
 ## Cost
 
 `docs/outbound.md` has the figures; they are provisional, as the machine was overloaded. The 53 to 56 MiB/s towards the program equal the
