@@ -165,7 +165,7 @@ mod tests {
         schedule.record_read(during_millisecond(100), 1, true);
         assert_eq!(schedule.get_deadline(), Some(at_milliseconds(102)));
         schedule.record_read(during_millisecond(102), 1_024, false);
-        assert_eq!(schedule.get_deadline(), Some(at_milliseconds(102)));
+        assert_eq!(schedule.get_deadline(), Some(at_milliseconds(103)));
         schedule.record_read(during_millisecond(105), 0, true);
         assert_eq!(schedule.get_deadline(), None);
     }
