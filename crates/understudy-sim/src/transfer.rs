@@ -393,6 +393,12 @@ impl World {
             Phase::BuildManifest => {
                 transfer.remaining_bytes = plan.memory_bytes - process.copied_bytes
                     + process.copied_bytes.min(plan.changing_bytes);
+                // A new spare that holds all pages gets the changed ones only with its snapshot.
+                if request.kind == TransferKind::Background
+                    && process.copied_bytes == plan.memory_bytes
+                {
+                    transfer.remaining_bytes = 0;
+                }
                 self.copy_prerequisites(&transfer);
                 self.send_phase(transfer, Phase::SendChunk, 0);
             }

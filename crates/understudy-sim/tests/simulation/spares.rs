@@ -101,7 +101,7 @@ fn spare_of_a_withdrawn_suspicion_can_be_replaced() {
     ];
     let outcomes = run_with_replay(&faults);
     assert_reconfigurations(&outcomes, 0);
-    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == CHANGING_BYTES);
 }
 
 #[test]
@@ -126,8 +126,7 @@ fn primary_that_ran_ahead_becomes_the_spare_with_its_changed_pages() {
     let outcomes = run_with_replay(&[plan_fault(START, Primary, ISOLATION, SHORT_ABSENCE)]);
     assert_replaced_member_is_spare(&outcomes);
     assert_no_foreground_pages(&outcomes);
-    // One pass precedes the snapshot.
-    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+    assert_each(&outcomes, |it| it.page_bytes.since_first_fault == CHANGING_BYTES);
 }
 
 #[test]
@@ -138,7 +137,7 @@ fn paused_follower_that_has_drifted_becomes_the_spare_with_its_changed_pages() {
             plan_fault(START + 1, target, Fault::Drift, 0),
         ]);
         assert_no_foreground_pages(&outcomes);
-        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == 2 * CHANGING_BYTES);
+        assert_each(&outcomes, |it| it.page_bytes.since_first_fault == CHANGING_BYTES);
     }
 }
 
