@@ -86,6 +86,18 @@ are below half of the mean at any time.
 In another run on those machines, one host had 32% steal time. Most partners judged it failed every 20 to 60 s, which is too rare for the avoidance of the detector to grow,
 and the rebalancer refilled it each time. Placement now remembers failures for 3 minutes. The count is compared with the other partners, since in a storm every host has several.
 
+Real agents on three cores of a busy machine, so provisional: `understudy bench storm --hosts 10 --matches 300 --profile small --players 1 --input-rate 10 --shards 1 --duration 60 --interval 2.2 --rest 20
+--control-duration 0 --seed 1`. The mean is 30 primaries, and every promise held in each run.
+
+| Build | Most primaries at the peak | After the last pause | 20 s later | Freeze p99 in ms, affected and unaffected |
+|---|---|---|---|---|
+| `93dae50`, release profile | 103 | 6 to 77 | 18 to 43 | 413, 433 |
+| The same again | 109 | 4 to 109 | 5 to 50 | 368, 441 |
+| `2aa6c82`, dev profile, at a load average of up to 180 | 60 | 16 to 33 | 28 to 31 | 876, 565 |
+| `39df14a`, dev profile, with other changes to failovers | 60 | 23 to 32 | 27 to 32 | 314, 235 |
+
+The freezes mostly follow the noise of the machine, so they do not show what the further moves cost.
+
 ## Five matches a host
 
 `bench storm` with 40 matches on 8 hosts ended 20% from balance. That is one primary or two members. In 20 simulated seeds, hosts ended with 2 to 7 primaries, because hosts with a mean below 10 must differ by 4 for a move.
