@@ -81,7 +81,7 @@ The commands and all runs are in `docs/performance.md` of this commit. These are
 The shorter timeout gains almost nothing by itself, because page staging hid its copy inside the longer one. Replay costs 0.008 cores a `full` match, and raised the
 CPU ratio of a draining game from 2.8 to 3.3. Pages stay for matches whose third execution is expensive. I did not compare the modes on a garbage-collected server.
 
-Not understood yet:
+Not understood at that time; [spare-modes.md](spare-modes.md) and [spare-snapshot-pause.md](spare-snapshot-pause.md) explain the first two:
 
 - `heavy` with `--spare pages` sent 550 MiB after a failure, against 180 to 230 MiB in `39055b7`. I suspect that the passes at idle priority leave it further behind.
 - Unaffected `large` matches had gaps of 80 ms, against 45 ms before. I suspect the snapshot for a new spare, which page staging did not need.
