@@ -1,10 +1,11 @@
 //! Combines concurrent transactions into batches, and bounds the load that one client can cause.
 //!
-//! Few batches are in flight at a time, since etcd's cost follows the number of requests. The next batch
-//! forms from the transactions that arrive meanwhile.
+//! One batch is in flight at a time, or two in an urgent queue, since etcd's cost follows the number of
+//! requests. The next batch forms from the transactions that arrive meanwhile.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -44,15 +45,6 @@ struct Call {
     reply: oneshot::Sender<Reply>,
 }
 
-/// How a queue weighs the latency of its calls against the number of its requests.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pacing {
-    /// A call that just misses a batch leaves in a second one.
-    Urgent,
-    /// One batch is in flight, and after a slow one the next collects calls.
-    Economical,
-}
-
 enum BatchEnd {
     /// With this latency.
     Answered(Duration),
@@ -65,15 +57,22 @@ pub(crate) struct Batcher {
     queue: mpsc::Sender<Call>,
     backend: Arc<Backend>,
     is_idle: watch::Receiver<bool>,
+    is_urgent: Arc<AtomicBool>,
 }
 
 impl Batcher {
     /// Starts the task that sends batches. It ends when the `Batcher` is dropped.
-    pub(crate) fn start_batcher(backend: Arc<Backend>, pacing: Pacing) -> Self {
+    pub(crate) fn start_batcher(backend: Arc<Backend>) -> Self {
+        let is_urgent = Arc::new(AtomicBool::new(false));
         let (queue, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, is_idle) = watch::channel(true);
-        tokio::spawn(dispatch_batches(backend.clone(), pacing, receiver, idle_sender));
-        Self { queue, backend, is_idle }
+        tokio::spawn(dispatch_batches(backend.clone(), is_urgent.clone(), receiver, idle_sender));
+        Self { queue, backend, is_idle, is_urgent }
+    }
+
+    /// Lets a call that just misses a batch leave at once in a second one, which costs a request.
+    pub(crate) fn set_urgent(&self, is_urgent: bool) {
+        self.is_urgent.store(is_urgent, Ordering::Relaxed);
     }
 
     /// Returns once no transaction is queued or in flight.
@@ -104,15 +103,15 @@ impl Batcher {
 
 async fn dispatch_batches(
     backend: Arc<Backend>,
-    pacing: Pacing,
+    is_urgent: Arc<AtomicBool>,
     mut queue: mpsc::Receiver<Call>,
     is_idle: watch::Sender<bool>,
 ) {
-    let max_batch_count = if pacing == Pacing::Urgent { 2 } else { 1 };
     let (mut pending, mut batches) = (VecDeque::new(), JoinSet::new());
     let (mut answered_at, mut latency) = (Instant::now(), Duration::ZERO);
     loop {
-        if pending.is_empty() || batches.len() == max_batch_count {
+        let is_urgent = is_urgent.load(Ordering::Relaxed);
+        if pending.is_empty() || batches.len() > usize::from(is_urgent) {
             let is_now_idle = batches.is_empty() && queue.is_empty();
             is_idle.send_if_modified(|it| std::mem::replace(it, is_now_idle) != is_now_idle);
             tokio::select! {
@@ -129,10 +128,7 @@ async fn dispatch_batches(
             }
             continue;
         }
-        if pacing == Pacing::Economical
-            && latency >= SLOW_BATCH_LATENCY
-            && answered_at.elapsed() < LATENCY_LIFETIME
-        {
+        if !is_urgent && latency >= SLOW_BATCH_LATENCY && answered_at.elapsed() < LATENCY_LIFETIME {
             sleep(MAX_COLLECTION_DELAY.min(latency / 2)).await;
         }
         while pending.len() < MAX_OPERATION_COUNT

@@ -198,6 +198,8 @@ impl HostListFollower {
             check_local_record(&self.shared, stored.map(Arc::as_ref));
             self.shared.lock_placement().replace_hosts(read_host_time(), records);
         }
+        let host_count = self.shared.lock_placement().get_host_count();
+        self.arbiter.set_host_count(host_count);
         Ok(())
     }
 

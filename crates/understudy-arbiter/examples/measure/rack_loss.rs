@@ -106,6 +106,7 @@ pub async fn measure_rack_loss(arguments: RackLossArguments) -> Result<(), Box<d
     println!("record size: {} bytes", claimants[0].1.value.encode_record().len());
     for (index, arbiter) in clients.iter().enumerate() {
         let shard_index = get_shard_index(&arguments, index);
+        arbiter.set_host_count(clients.len());
         background_tasks.spawn(renew_liveness(arbiter.create_advisory_client(), index));
         background_tasks.spawn(poll_hosts(arbiter.create_advisory_client(), clients.len()));
         background_tasks.spawn(run_churn(

@@ -150,6 +150,12 @@ impl Arbiter {
         Ok(())
     }
 
+    /// Adapts the batches of claims to a fleet of `host_count` hosts, which the known shards share.
+    pub fn set_host_count(&self, host_count: usize) {
+        let stores = self.shards.stores.borrow();
+        stores.iter().for_each(|store| store.set_client_count(host_count.div_ceil(stores.len())));
+    }
+
     /// Returns the shard for a new record at `position`, which is between 0 and 1. Each shard has an
     /// equal, contiguous range of positions, and the next shard takes that of one that does not answer.
     pub fn choose_shard(&self, position: f64) -> u8 {

@@ -21,7 +21,7 @@ use understudy_protocol::ids::Revision;
 use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::backend::Backend;
-use crate::batcher::{Batcher, Pacing};
+use crate::batcher::Batcher;
 use crate::error::ArbiterError;
 use crate::request::{Batch, Condition, Entry, Outcome, Scan, ScanResult, Transaction, Write};
 
@@ -33,6 +33,10 @@ const FENCE_COUNT: u64 = 4096;
 
 /// Further scans wait for a slot until their timeout.
 const MAX_SCANS_IN_FLIGHT: usize = 2;
+
+/// With up to this many clients, a late claim gains from a request of its own. With more, the number of
+/// requests after the loss of a rack decides the latency of all claims.
+const MAX_URGENT_CLIENT_COUNT: usize = 100;
 
 /// The longest wait of a call that yields to claims.
 const MAX_YIELD_DURATION: Duration = Duration::from_secs(1);
@@ -90,11 +94,7 @@ impl Store {
     ) -> Result<Self, ArbiterError> {
         let backend = Arc::new(Backend::connect_backend(config).await?);
         Ok(Self {
-            batchers: std::array::from_fn(|index| {
-                let is_urgent = index == Queue::Claims as usize;
-                let pacing = if is_urgent { Pacing::Urgent } else { Pacing::Economical };
-                Batcher::start_batcher(backend.clone(), pacing)
-            }),
+            batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
             backend,
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             availability,
@@ -104,6 +104,11 @@ impl Store {
 
     pub(crate) fn count_etcd_requests(&self) -> u64 {
         self.backend.count_etcd_requests()
+    }
+
+    /// Sets the number of clients that send claims to this store.
+    pub(crate) fn set_client_count(&self, client_count: usize) {
+        self.batchers[Queue::Claims as usize].set_urgent(client_count <= MAX_URGENT_CLIENT_COUNT);
     }
 
     /// Returns a revision that the store has reached.

@@ -1,11 +1,13 @@
 //! Restarts, permissions and misbehaving clients of the built-in server.
 
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::UnixStream;
+use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
-use understudy_arbiter::{ArbiterError, serve_builtin};
+use tokio::time::timeout;
+use understudy_arbiter::{ArbiterConfig, ArbiterError, serve_builtin};
 
 use crate::race::Race;
 use crate::support::*;
@@ -39,6 +41,28 @@ async fn reports_outage_and_bounds_queue() {
     }
     server.restart_task().await;
     assert_eq!(read_claim(&arbiter, "m").await, None);
+}
+
+/// Each request in flight has its own connection. The clock advances only when no task can run.
+#[tokio::test(start_paused = true)]
+async fn sends_a_late_claim_in_a_second_request_only_in_a_small_fleet() {
+    for (host_count, expected_count) in [(100, 2), (101, 1)] {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_path = directory.path().join("socket");
+        let silent_server = UnixListener::bind(&socket_path).unwrap();
+        let arbiter = connect_client(&ArbiterConfig::Builtin { socket_path }).await;
+        arbiter.set_host_count(host_count);
+        let (mut claims, mut connections) = (JoinSet::new(), Vec::new());
+        for name in ["a", "b", "c"] {
+            let (arbiter, claim) = (arbiter.clone(), create_claim(1, name));
+            claims.spawn(async move { arbiter.compare_and_swap(name, ABSENT, &claim).await });
+            while let Ok(result) = timeout(Duration::from_millis(50), silent_server.accept()).await
+            {
+                connections.push(result.unwrap());
+            }
+        }
+        assert_eq!(connections.len(), expected_count, "host_count={host_count}");
+    }
 }
 
 #[tokio::test]
