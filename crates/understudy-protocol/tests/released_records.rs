@@ -1,10 +1,11 @@
-//! The arbiter records of release 0.1.0. All releases in a fleet share the arbiter, so each must read
-//! the records of the others. These texts never change; a later format gets texts of its own.
+//! The arbiter records of each release. All releases in a fleet share the arbiter, so each must read
+//! the records of the others. These texts never change. The constants are those of 0.1.0.
 
 use std::fmt::Debug;
 
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::program::{ExitStatus, Transport};
 use understudy_protocol::records::{
     HostLiveness, HostRecord, MatchOutcome, MatchRecord, MatchStatus, ReconfigurationCause,
@@ -64,7 +65,7 @@ fn assert_round_trip<T: StoredRecord>(text: &str) -> T {
     let written = serde_json::from_slice(&record.encode_record()).unwrap();
     assert!(
         is_extension(&written, &serde_json::from_str(text).unwrap()),
-        "release 0.1.0 cannot read {written}; see src/records/positional.rs"
+        "an earlier release cannot read {written}; see src/records/positional.rs"
     );
     record
 }
@@ -88,6 +89,23 @@ fn writes_arrays_and_reads_both_forms() {
 fn reads_and_writes_the_records_of_hosts() {
     assert!(assert_round_trip::<HostRecord>(HOST_RECORD).is_cordoned);
     assert_eq!(assert_round_trip::<HostLiveness>(HOST_LIVENESS).load.spare_count, 3);
+}
+
+/// Each line of the fixture is a key and its value.
+fn assert_round_trip_of_0_2_0<T: StoredRecord>() -> T {
+    let mut lines = include_str!("records_0_2_0.txt").lines();
+    let line = lines.find(|line| line.starts_with(T::KEY_PREFIX)).unwrap();
+    assert_round_trip(line.split_once(' ').unwrap().1)
+}
+
+#[test]
+fn reads_and_writes_the_records_of_release_0_2_0() {
+    assert_eq!(assert_round_trip_of_0_2_0::<MatchRecord>().descriptor.destinations.len(), 1);
+    let history = assert_round_trip_of_0_2_0::<MatchStatus>().history;
+    assert_eq!(history[1].replaced_host.as_deref(), Some("host-1"));
+    assert!(assert_round_trip_of_0_2_0::<HostRecord>().is_draining);
+    assert_eq!(assert_round_trip_of_0_2_0::<HostLiveness>().load.primary_count, 1);
+    assert_eq!(assert_round_trip_of_0_2_0::<GatewayRecord>().address.port(), 18_380);
 }
 
 #[test]

@@ -195,6 +195,16 @@ fn replay_gives_a_recording_of_release_0_1_0_the_clocks_and_files_of_that_releas
 }
 
 #[test]
+fn replay_runs_a_recording_of_release_0_2_0() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("server"), include_bytes!("format_1/server")).unwrap();
+    let recording = include_bytes!("format_1/recording_0_2_0");
+    fs::write(directory.path().join("recording"), recording).unwrap();
+    run_understudy(&directory, "replay recording --content-dir .")
+        .assert_result(true, &["ping", "with 9 updates"]);
+}
+
+#[test]
 fn replay_rejects_truncated_corrupt_and_foreign_files() {
     let directory = compile_server("return 0;");
     run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);

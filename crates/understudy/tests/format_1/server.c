@@ -1,7 +1,8 @@
 // Echoes one TCP connection and prints its inputs. It gets SIGPIPE once the player has left.
 //
-// `recording` was written by release 0.1.0 with `match start --record`. It names `server` by its hash,
-// so both are checked in. `server` was built with:
+// `recording` was written by release 0.1.0 with `match start --record`, and `recording_0_2_0` by release
+// 0.2.0 with `check --record`. They name `server` by its hash, so it is checked in.
+// `server` was built with:
 // gcc -Os -static -nostdlib -fno-stack-protector -fno-asynchronous-unwind-tables -s -Wl,-n,--build-id=none
 #include <netinet/in.h>
 #include <sys/syscall.h>
