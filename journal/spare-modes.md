@@ -23,19 +23,19 @@ that always change are skipped. Pages win in one row: much computation and few w
 
 ### The regression of pages on `heavy`
 
-A failover sent 510 to 556 MiB, against 152 to 159 MiB in `39055b7`. I first suspected the idle priority of the pass, but the passes of both builds took about 5 s. The release timed the first
+A failover sent 510 to 556 MiB, against 149 to 159 MiB in `39055b7`. I first suspected the idle priority of the pass, but the passes of both builds took about 5 s. The release timed the first
 refresh from the start of the first pass, so it began at once. The move of that policy into the core had lost this, and the spare waited 3 to 4 s more. `9b85340` restores it:
 
 | `failover --profile heavy --matches 1 --failures 4 --players 8 --input-rate 250 --seed 1` | `39055b7` | Before | After |
 |---|---|---|---|
-| MiB sent | 152 to 159 | 510 to 556 | 151 to 171 |
+| MiB sent | 149 to 159 | 510 to 556 | 151 to 171 |
 | Freeze in ms | 840 to 904 | 1,647 to 1,718 | 957 to 987 |
 
 These failures come 2 s after staging, which flatters pages in all three columns. Later refreshes are 16 s apart, and `heavy` rewrites all its pages in 10 s.
 
 ## `auto`
 
-It chose replay for `full`, `skewed`, `heavy`, Go, Node and Java, and pages for `heavy --memory 2`, whose spare then used no CPU. That is the best mode in each row.
+It chose replay for `full`, `skewed`, `heavy`, Go, Node and Java, and pages for `heavy --memory 2`, whose spare stopped running after two measurements. That is the best mode in each row.
 
 It could still break P5. Nothing bounded how many such matches one survivor repairs, and a match with a rare burst of writes returned to pages after each burst.
 
@@ -68,7 +68,7 @@ An idle 32-core VM ran the four variants side by side on 8 cores each, three tim
 
 Memory did not differ. The freeze does not either: the catching up overlaps the timeout, and a batch of an expensive match shrinks to 8 ms of work whatever the limit.
 
-**The lag stays at 100 ms.** 25 ms costs 7% more CPU for nothing. 400 ms saves up to 7%, which T9 could use. But it nearly triples the bytes that all matches of a survivor send at once, and
+**The lag stays at 100 ms.** 25 ms costs 6 to 10% more CPU for nothing. 400 ms saves up to 7%, which T9 could use. But it nearly triples the bytes that all matches of a survivor send at once, and
 added up to 3 ms after detection with only 20 matches on loopback, where T2 allows 15 ms for 300. A spare that hangs is also noticed only after its next batch. With slow links or 300 matches it was not measured.
 
 **The primary keeps feeding.** The backup has less other work, and in a takeover it would already be attached to the spare. Neither shows: the sum of the CPU and the freeze are equal. The primary decides

@@ -31,10 +31,17 @@ These are from four cores of an overloaded 32-core VM, and provisional. The chan
 |---|---|
 | `full`, 400 Mbit/s | 1.2 to 2.4 |
 | `large`, 400 Mbit/s | 9 to 11 |
+| `large`, loopback, six matches | 8 to 26 |
 | `heavy`, loopback | 21 to 51 |
 
 `failover --profile large --memory 64 --matches 6 --hosts 5 --failures 2 --link-rate 400` alternated three times. The longest gap of an unaffected match was 63, 75 and 43 ms before, and 54, 46 and 42 ms after.
 `latency --profile large --memory 64 --disturbances staging` showed no difference beyond the noise: a p99 of 10, 17 and 13 ms before, and 15, 13 and 8 ms after.
+
+With six whole `large` matches on loopback, the longest gaps of unaffected matches were 48, 46 and 66 ms before, and 54, 59 and 54 ms after, so these runs show no gain and did not reproduce the 80 ms.
+A fourth run had 70 ms and a trace. There the gap at each of 13 pauses was at most 41 ms. The longer gaps fell elsewhere, several of them in different matches at once during the passes over the link, which points to
+the shared cores. `large` writes 5 MiB of pages in every tick, so no pass makes its pause shorter than that.
+
+With two `heavy` matches on 8 cores of an idle VM, all spares were ready after 12.8, 9.6 and 10.1 s.
 
 ## What remains
 
