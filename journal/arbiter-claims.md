@@ -86,3 +86,30 @@ A client checks a follower after 50 ms. That read is pending when the election e
 
 etcd 3.4.16 works, but its p99 after the loss of the leader was 1.1 to 1.3 s, against 0.31 to 0.46 s. I suspect that it drops the read of the check.
 Debian 12 and conda-forge offered nothing later than 3.4.23, so **3.5 and later are untested.**
+
+## Claims that miss their batch
+
+`measure claims` now submits the claims of a host together, as an agent does, and a share of them 4 to 20 ms later. The runs below alternated, with etcd and all clients on
+**four shared cores**, so they compare CPU cost and say little about separate machines. `00d8c37` has the variants as switches. Each figure is the median of the longest claim of five bursts, in ms.
+
+| 6,000 claims, 380 hosts, 2% late | Data in memory | Data on a disk with a slow fsync |
+|---|---|---|
+| One batch in flight | 336, 609, 600 | 520, 714, 1,296 |
+| Two in flight | 438, 881, 739 | |
+| One flat transaction, with all compares in one list | 445, 502, 559 (two in flight) | 656, 602, 569 (with the next row) |
+| `--backend-batch-limit=500` | 448, 421, 418 (two in flight) | 591, 659, 480 |
+
+For 300 claims of 24 hosts, 10% late, the same figure was 25 ms with one batch and 22 with two, which is within the noise. A trace of a real cluster showed the cost of one batch more clearly:
+a late claim took 55 ms, and the others of its host 21. **Chosen: two batches with up to 100 hosts for each shard, and one above that.** The threshold is a guess between the two sizes.
+
+etcd's CPU followed the number of requests, at about 0.9 ms each over all members, and hardly their content. Only 400 to 500 of the 1,300 or more were claims; the rest were checks, probes and normal play.
+The flat transaction gained no more than the noise, and fails as a whole if one claim loses. The smaller batch limit gained in memory, but on a disk its further commits took most of that back. Neither was kept, so
+**a claim costs etcd what it did.** Each takeover does cost one read less ([after-the-verdict.md](after-the-verdict.md)). Statuses, histories and lookups already yielded, and the traces showed none between a host's verdict and its claims.
+
+## A claim of 1 s after an election
+
+One claim in a benchmark took the resend timeout. A request checked one other member, once. It waited for that timeout if the check failed, as at a member that was restarting, or if the check went to
+the dead leader, which is possible for 2 to 4 s after an earlier election. I did not reproduce that claim, so I cannot say which it was. A failed check now moves to the next member at once, all members
+are checked if the leader is unknown, and a silent follower is passed over after 225 ms (`03525b7`).
+
+Afterwards, five losses of a rack and the etcd leader among 10 hosts had claims of 121 ms at the median and 152 ms at most (75 claims, one run).

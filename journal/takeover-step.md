@@ -36,3 +36,5 @@ It is one step only. A claim can take seconds when the arbiter elects a leader, 
 ## Removed
 
 `7efb935` removed this step. A spare that replays the log may not take it before the claim ([spare-replay.md](spare-replay.md)), so it could no longer commit any earlier.
+
+It returned once a named spare could run it too: see [after-the-verdict.md](after-the-verdict.md).
