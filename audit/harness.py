@@ -214,9 +214,12 @@ class Harness:
         if not wait_until(lambda: not list_unprotected(), 30, 0.2):
             raise RuntimeError(f"not protected and staged after 30 s: {list_unprotected()}")
 
-    def record_stored_console(self, name: str, host: str) -> None:
-        """Records the file that `host` serves for `match logs`, even if it cannot answer now."""
-        (path,) = self.cluster.get_host_directory(host).glob("state/matches/*/console*")
+    def record_stored_console(self, name: str, host: str, match_id: str = "*") -> None:
+        """Records the file that `host` serves for `match logs`, even if it cannot answer now.
+
+        `match_id` is required if the host stores several matches.
+        """
+        (path,) = self.cluster.get_host_directory(host).glob(f"state/matches/{match_id}/console*")
         self.record.outcomes[name].log_prefixes.append(path.read_text())
 
     def expect_matches_ended(self) -> None:
