@@ -1,9 +1,11 @@
 """Fault schedules between a suspicion and the end of a claim, and for failovers through the proxy."""
 
+import os
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import product
+from pathlib import Path
 
 from etcd_relay import EtcdRelay
 from harness import Harness
@@ -77,6 +79,34 @@ def pause_hosts_back_to_back(harness: Harness) -> None:
         cluster.stop_hosts(second)
         harness.wait_for_progress()
         cluster.resume_hosts(second)
+    harness.wait_for_protection()
+
+
+@register_scenario
+def fail_members_while_spares_await_permits(harness: Harness) -> None:
+    """Each agent starts on one core, so only one spare of a returned host replays at a time."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cores)])
+    cluster = harness.start_fleet(3, match_count=0)
+    os.sched_setaffinity(0, cores)
+    for host in cluster.hosts:
+        for thread in Path(f"/proc/{cluster.get_agent_pid(host)}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
+    harness.start_options += ["--spare", "replay"]
+    names = [f"match-{index}" for index in range(18)]
+    list(harness.pool.map(harness.start_match, names, [1] * len(names)))
+    harness.connect_matches(names)
+    for offset in (0, 0.01, 0.03, 0.06, 0.1, 0.2):
+        harness.wait_for_protection()
+        returning_host, failing_host = harness.random.sample(cluster.hosts, 2)
+        cluster.stop_hosts(returning_host)
+        time.sleep(3)
+        cluster.resume_hosts(returning_host)
+        time.sleep(offset)
+        cluster.stop_hosts(failing_host)
+        harness.wait_for_progress()
+        cluster.resume_hosts(failing_host)
     harness.wait_for_protection()
 
 
