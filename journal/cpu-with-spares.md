@@ -33,10 +33,10 @@ cost, and the games and the players' packets alone are 1.4 times. A target of 2.
 | Backups and spares do no work for sessions | As an upper bound, they skipped `apply_step`. Agents: 0.428, 0.452, 0.443 cores against 0.453, 0.473, 0.446, which is **2% of a match**, and at least 0.3 MiB a replica | Not built. A real version must keep the raw outputs, and would rebuild the streams of 9,600 players inside the freeze |
 | One wake-up for many matches | Ticks that collide by chance already share wake-ups. Spreading them, below, cost 2 to 6% of the agents, so grouping `full` matches can gain only a few times that, and delays each by 0.6 ms for every predecessor | Not built |
 | Huge pages for the heap of the agent | Shards over bots: 0.98 to 1.03 with 14 MiB of huge pages, 0.96 to 1.04 without | No gain. `malloc_trim` splits such pages every 2 s, so the test collapsed them from outside every 150 ms |
-| Fewer heartbeats | The thread takes 1.6 to 1.7% of a core for each host with two or three partners. That is 5% of the cost with 4 matches a host, and would be 0.2% of a full host | Unchanged. Its rate decides the freeze |
-| Longer batches for the spare | The process of the spare takes 0.006 cores, of which the game itself is two thirds | Unchanged. A failover waits for the batch |
+| Fewer heartbeats | The thread takes 1.7% of a core for each host with two or three partners. That is 5% of the cost with 4 matches a host, and would be 0.2% of a full host | Unchanged. Its rate decides the freeze |
+| Longer batches for the spare | The process of the spare takes 0.006 cores, of which most is the game itself | Unchanged. A failover waits for the batch |
 | No CPU clock in the steps of a batch | The computation clocks had added two syscalls a step: 17 µs a tick for a draining game and 78 µs for a waking one, without their entry. Only the primary uses the result, and it never has a second record waiting | Built. The gain was within the noise: 0.506 and 0.511 cores of processes against 0.518 and 0.520, although the window had become shorter |
-| Previews on a socket that wakes no shard | Agents of 8 waking matches: 0.501, 0.526, 0.555 cores without previews; 0.522, 0.545, 0.589 with this socket; 0.539, 0.568, 0.619 on the ordinary one | Built. Previews now cost 3% of such a match instead of 5.5% |
+| Previews on a socket that wakes no shard | Agents of 8 waking matches: 0.501, 0.526, 0.555 cores without previews; 0.522, 0.545, 0.589 with this socket; 0.539, 0.568, 0.619 on the ordinary one | Built. Previews now cost 3% of such a match instead of 5% |
 | One shard for every 2 cores instead of 4 | Shards are over 60% of the CPU, so they were saturated on a host that was more than half idle | Built; not timed |
 
 The expectation was that the sessions on backups and spares would be the largest gain. They are a copy of 26 KiB and 64 table entries a tick; the packets, the timers and the encryption were always on the primary alone.
@@ -74,6 +74,13 @@ Whatever hits more than one tick in a hundred sets the p99. There were three suc
 
 Those runs were noisy, and a digest cannot explain 3 ms. *Idle*, with 150 draining matches on 8 shards, the p99 was **1.17, 1.48 and 0.93 ms, against 6.8, 5.8 and 7.2 ms** for `39055b7`.
 The phases cost CPU, since fewer events share a wake-up: the agents took 0.453, 0.473 and 0.446 cores against 0.439, 0.446 and 0.436.
+
+## The freeze
+
+`failover --hosts 4 --matches 12 --failures 4` ran in turn on the builds before and after these changes, which also differ in other work on the takeover. The p50 was 84, 84 and 85 ms before, and 77, 73 and 78 ms after.
+The p99 was 111, 101 and 104 ms before, and 105, 101 and 102 ms after.
+
+Previews that are read late still serve their purpose. With nine waking matches, three pauses of 1 s caused 780 TCP segments and no visible copy, against 2,080 segments and at least 32 MiB without previews.
 
 ## Result
 
