@@ -5,7 +5,7 @@
 One proxy for a full host (150 `full` matches, 300,000 inputs and 288,000 updates a second) took 6.2 cores, against a target of 2.5. It sent
 and received each message in a datagram of its own, and woke for most inputs. The agents paid for the same datagrams.
 
-**The result is 4.9 cores, so the target is missed.** The agents fell from 4.5 to 2.8 cores.
+**The result is 4.7 to 5.1 cores, so the target is missed.** The agents fell from 4.5 to 2.8 cores.
 
 ## Roofline
 
@@ -69,6 +69,10 @@ The latencies are from `bench latency` with the same load and `--ping-rate 0 --d
 | Input to update, p99 | 40.1 | 36.7, 39.8, 37.4 | 33.3 |
 
 Input latency exceeds the unprotected one by about the latency of the update, so few inputs, if any, miss a tick in a batch. No run violated a promise.
+
+At `94bd4f7`, which also spreads the ticks of a shard, three runs on another idle VM gave 5.03, 5.10 and 4.67 cores for the proxy, and 3.45, 3.45 and 3.01 for
+the agents. Tick updates took 3.4, 3.8 and 3.0 ms at p99, and inputs 35.1, 35.2 and 34.7 ms. Runs with `--io wake --ping-rate 60`, in turn with those, gave 4.92, 5.47 and 5.37 cores.
+That load has no batches, so **batches save only about 6% at full load**, within the noise of these runs and far less than I expected. A busy thread probably reads several inputs at once anyway.
 
 The rest is provisional: `dev` builds of `93dae50` and about `ce37ef1` in turn, one thread, three or four hosts, on four cores of a busy machine.
 
