@@ -3,7 +3,7 @@
 //! The test process is the router. It silently drops forwarded packets above 1,280 bytes, maps a
 //! public address to the secondary address of each machine, and admits only replies to the player.
 
-use std::fs;
+use std::fs::{self, File};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command};
@@ -194,12 +194,16 @@ fn play_through_takeover(network: &Network, format_addresses: impl Fn(usize) -> 
     )));
 
     let wildcard_ip = if network.is_ipv6 { "[::]" } else { "0.0.0.0" };
-    let _proxy = network.start_process(PLAYER_MACHINE, &format!("proxy echo={wildcard_ip}:4000"));
+    let output_path = network.directory.path().join("proxy.out");
+    let mut proxy = network.create_operator_command(&format!("proxy echo={wildcard_ip}:4000"));
+    let _proxy = KillOnDrop(proxy.stdout(File::create(&output_path).unwrap()).spawn().unwrap());
+    wait_until(|| fs::read_to_string(&output_path).unwrap().contains("ready"), TIMEOUT);
     let socket = UdpSocket::bind(format!("{wildcard_ip}:0")).unwrap();
     socket.connect((network.get_ip(PLAYER_MACHINE, SECONDARY_SUFFIX), 4000)).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    // Until the proxy listens, "port unreachable" ends the receive call.
-    wait_until(|| socket.send(b"x").and_then(|_| socket.recv(&mut [0])).is_ok(), TIMEOUT);
+    // The first datagram opens the session.
+    socket.send(b"x").unwrap();
+    socket.recv(&mut [0]).unwrap();
 
     echo_datagrams(&socket);
     assert_eq!(network.count_datagrams_from_primary_addresses(|| echo_datagrams(&socket)), 0);
