@@ -60,6 +60,10 @@ impl Environment for SlotEnvironment<'_> {
         self.agent.detector.get_expected_pause(agent)
     }
 
+    fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
+        self.agent.detector.has_paused_since(now, since)
+    }
+
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
         self.agent.replay_permits.update_permit(now, replica, is_needed)
     }

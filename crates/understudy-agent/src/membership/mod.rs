@@ -146,6 +146,11 @@ impl Membership {
         self.work.shared.lock_detector().get_health(agent)
     }
 
+    /// Returns whether the heartbeats of this host have had a gap after `since`.
+    pub fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
+        self.work.shared.lock_detector().has_paused_since(now, since)
+    }
+
     /// Returns the time within which the failed host of `agent` will probably be back.
     pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
         self.work.shared.lock_detector().get_expected_pause(agent)

@@ -106,6 +106,10 @@ impl Environment for ShardEnvironment<'_> {
         self.host.membership.get_expected_pause(agent)
     }
 
+    fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
+        self.host.membership.has_paused_since(now, since)
+    }
+
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool {
         self.host.replay_permits.lock().update_permit(now, replica, is_needed)
     }

@@ -69,6 +69,9 @@ pub struct Detector {
     pause_history: PauseHistory,
     peers: BTreeMap<AgentId, Peer>,
     partners: BTreeSet<AgentId>,
+    /// The latest call of `handle_timeout`, and the latest one that ended a pause.
+    polled_at: HostTime,
+    resumed_at: HostTime,
     next_round_at: HostTime,
     next_deadline: HostTime,
     /// The watchers of an earlier agent at this address. One entry per watcher, up to
@@ -92,6 +95,8 @@ impl Detector {
             pause_history: PauseHistory::default(),
             peers: BTreeMap::new(),
             partners: BTreeSet::new(),
+            polled_at: now,
+            resumed_at: now,
             next_round_at: now,
             next_deadline: now,
             replacement_notices: BTreeMap::new(),
@@ -227,6 +232,10 @@ impl Detector {
         mut send_heartbeat: impl FnMut(SocketAddr, Heartbeat),
     ) {
         let active_now = self.advance_clock(now);
+        if self.has_paused_since(now, now) {
+            self.resumed_at = now;
+        }
+        self.polled_at = now;
         self.peers.retain(|_, peer| !peer.is_obsolete(active_now));
         self.evaluate_peers(active_now);
 
@@ -293,6 +302,11 @@ impl Detector {
             1 => self.pause_history.get_expected_pause(active_now),
             _ => Duration::ZERO,
         }
+    }
+
+    /// Returns whether this host has sent no heartbeats for long enough to be suspected, at any time after `since`.
+    pub fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool {
+        self.resumed_at > since || now - self.polled_at >= self.base_timeout * 3 / 5
     }
 
     /// Returns the arrival time of the latest heartbeat of `agent`.

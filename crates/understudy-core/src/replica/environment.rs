@@ -30,6 +30,8 @@ pub trait Environment: PacketSink {
     fn get_health(&self, agent: AgentId) -> PeerHealth;
     /// Returns the result of `Detector::get_expected_pause`.
     fn get_expected_pause(&self, agent: AgentId) -> Duration;
+    /// Returns the result of `Detector::has_paused_since`.
+    fn has_paused_since(&self, now: HostTime, since: HostTime) -> bool;
     /// Calls `ReplayPermits::update_permit` on the permits of the host.
     fn update_replay_permit(&mut self, now: HostTime, replica: ReplicaId, is_needed: bool) -> bool;
     /// Returns whether the host is being emptied, so that its spares must move.

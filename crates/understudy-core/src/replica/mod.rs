@@ -405,10 +405,15 @@ impl Replica {
         now: HostTime,
         environment: &mut impl Environment,
     ) -> Option<HostTime> {
-        // A call that is later than a lease lasts means that the local host was paused.
-        if self.next_deadline.is_some_and(|deadline| now - deadline > self.base_lease_duration) {
+        // A call that is later than a lease lasts means that the driver was paused or is overloaded.
+        if let Some(deadline) = self.next_deadline.filter(|it| now - *it > self.base_lease_duration)
+        {
             self.observing_since = now;
-            if let RoleState::Primary(state) = &mut self.role {
+            // While the heartbeats go on, the backup has no reason to take over so soon.
+            if let RoleState::Primary(state) = &mut self.role
+                && (now - deadline > timeouts::STALL_TIMEOUT
+                    || environment.has_paused_since(now, deadline))
+            {
                 state.resumed_at = now;
                 state.progress.request_answer();
             }

@@ -177,6 +177,22 @@ fn pause_of_all_hosts_fails_nobody() {
 }
 
 #[test]
+fn only_a_host_whose_heartbeats_had_a_gap_reports_a_pause() {
+    for timeout in TIMEOUTS {
+        let mut network = create_cell(timeout, 4, 4, 1);
+        let since = network.now;
+        network.pause_host(0, timeout);
+        for duration in [timeout - 1, 1_000] {
+            network.run_for(duration);
+            let has_paused =
+                [0, 1].map(|it| network.detectors[it].has_paused_since(network.now, since));
+            assert_eq!(has_paused, [true, false]);
+        }
+        assert!(!network.detectors[0].has_paused_since(network.now, network.now));
+    }
+}
+
+#[test]
 fn noise_raises_the_timeout_until_it_decays() {
     for timeout in TIMEOUTS {
         let mut network = create_cell(timeout, 4, 4, 1);

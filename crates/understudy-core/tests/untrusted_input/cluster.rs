@@ -86,6 +86,10 @@ impl Environment for Effects {
         Duration::ZERO
     }
 
+    fn has_paused_since(&self, _: HostTime, _: HostTime) -> bool {
+        false
+    }
+
     fn update_replay_permit(&mut self, _: HostTime, _: ReplicaId, is_needed: bool) -> bool {
         is_needed
     }
