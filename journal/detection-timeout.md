@@ -62,4 +62,18 @@ After a lasting delay of about the timeout, the delayed host also fails a health
 With the replaying spare, `sweep failure-timeout --matches 20` on 8 cores gave a p99 of 93, 104, 110, 119 and 150 ms for 40, 50, 60, 80 and 100 ms, in one run each.
 `steady` had no reconfiguration in 10 minutes at 70% CPU, at 50 ms or at 40 ms. I had chosen 50 ms before those runs, and kept it. One clean run is little evidence
 for 40 ms, which is the lowest accepted value. A saturated 32-core VM then had up to 7 false verdicts a run at 50 ms, and 40 noisy VMs had thousands
-([fleet-with-replay.md](fleet-with-replay.md)), so the choice needs another look. The timeouts were not compared on separate machines, and a second observer was not built.
+([fleet-with-replay.md](fleet-with-replay.md)), so the choice needs another look. [returning-hosts.md](returning-hosts.md) has the second observer.
+
+## Separate machines
+
+16 VMs of 4 cores ran 240 matches of 32 MiB with four players each, and five host deaths 10 s apart, once for each timeout, on a `dev` build of `2f8954a`.
+
+| In ms | 40 | 50 | 60 | 80 | 100 |
+|---|---|---|---|---|---|
+| Freeze p50, p99 | 86, 221 | 96, 155 | 95, 149 | 116, 159 | 126, 153 |
+| Unaffected matches, p99 | 171 | 76 | 93 | 82 | 64 |
+| Control, p99 | 60 | 44 | 53 | 51 | 68 |
+| Reconfigurations without a fault | 3 | 0 | 0 | 0 | 0 |
+
+50 ms stays. The p99 is the same from 50 to 100 ms, because noise raises the timeout of some pairs to 100 ms. So I tried less adaptation: 1.5 times the noise instead of twice, decaying four times as fast. In two
+alternating runs each, its p99 was 198 and 201 ms against 162 and 137 ms, with 59 and 56 false reconfigurations against none. That two-line change is not committed.

@@ -105,10 +105,6 @@ fn run_fleet(options: &FleetOptions) -> bool {
     let convert_to_seconds = |time: Time| time as f64 / SECOND as f64;
     for loss in &report.losses {
         println!("affected: freeze {}", format_freezes(&loss.affected_freezes));
-        println!(
-            "affected, with no replica on a paused host: freeze {}",
-            format_freezes(&loss.unpaused_freezes)
-        );
         println!("sampled unaffected: freeze {}", format_freezes(&loss.unaffected_freezes));
         match loss.restaging_time.map(convert_to_seconds) {
             Some(seconds) => println!("every match had a spare after {seconds:.1} s"),

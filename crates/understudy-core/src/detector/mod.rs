@@ -21,7 +21,7 @@ use understudy_protocol::time::HostTime;
 
 use self::intervals::Intervals;
 use self::local_health::{ActiveClock, LocalHealth};
-use self::pause_history::PauseHistory;
+use self::pause_history::{PauseHistory, can_afford_waiting};
 use self::peer::Peer;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
@@ -287,13 +287,19 @@ impl Detector {
     }
 
     /// Returns the time within which `agent`, which has failed, will probably be back, by the pauses of
-    /// the last minutes. It is zero if there was none, or if its rack has failed with it.
+    /// the last minutes. It is zero if there was none, if its rack has failed with it, or if
+    /// waiting would put too many matches at risk.
     pub fn get_expected_pause(&self, agent: AgentId) -> Duration {
         let active_now = self.clock.get_time();
         let get_failure = |peer| Some((Peer::get_rack(peer), peer.get_failed_silence(active_now)?));
         let Some((rack, silence)) = self.peers.get(&agent).and_then(get_failure) else {
             return Duration::ZERO;
         };
+        let member_count = self.local_load.primary_count + self.local_load.backup_count;
+        let partner_count = self.peers.values().filter(|peer| peer.is_evaluated()).count();
+        if !can_afford_waiting(member_count as usize, partner_count) {
+            return Duration::ZERO;
+        }
         let failures = self.peers.values().filter_map(get_failure);
         match failures
             .filter(|it| it.0 == rack && it.1.abs_diff(silence) < self.base_timeout)

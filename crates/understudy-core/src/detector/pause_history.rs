@@ -10,6 +10,16 @@ const MAX_PAUSE_DURATION: Duration = Duration::from_secs(4);
 /// The time for which a pause makes further ones likely.
 const PAUSE_RETENTION: Duration = Duration::from_secs(120);
 
+/// The whole snapshots that a second failure may cost a host because it has waited for a paused one.
+const MAX_SNAPSHOT_COUNT: usize = 4;
+
+/// Returns whether a host with `member_count` primaries and backups may leave the matches of a paused
+/// partner without a spare. Three in `partner_count` matches then have none, and a second failure hits one
+/// in `partner_count` of those. In a small and full cell, that is a burst of snapshots.
+pub(super) fn can_afford_waiting(member_count: usize, partner_count: usize) -> bool {
+    3 * member_count <= MAX_SNAPSHOT_COUNT * partner_count * partner_count
+}
+
 /// The longest recent pause of any peer, and its end.
 #[derive(Debug, Default)]
 pub(super) struct PauseHistory {
@@ -42,6 +52,15 @@ fn add_margin(duration: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn waits_unless_the_cell_is_small_and_full() {
+        let cases =
+            [(300, 9, false), (300, 23, true), (100, 15, true), (10, 7, true), (10, 2, false)];
+        for (member_count, partner_count, expected) in cases {
+            assert_eq!(can_afford_waiting(member_count, partner_count), expected);
+        }
+    }
 
     #[test]
     fn expects_the_longest_recent_pause_that_is_worth_waiting_for() {

@@ -180,15 +180,15 @@ fn pause_of_all_hosts_fails_nobody() {
 fn only_a_host_whose_heartbeats_had_a_gap_reports_a_pause() {
     for timeout in TIMEOUTS {
         let mut network = create_cell(timeout, 4, 4, 1);
-        let since = network.now;
+        let since = network.get_time();
         network.pause_host(0, timeout);
         for duration in [timeout - 1, 1_000] {
             network.run_for(duration);
             let has_paused =
-                [0, 1].map(|it| network.detectors[it].has_paused_since(network.now, since));
+                [0, 1].map(|it| network.detectors[it].has_paused_since(network.get_time(), since));
             assert_eq!(has_paused, [true, false]);
         }
-        assert!(!network.detectors[0].has_paused_since(network.now, network.now));
+        assert!(!network.detectors[0].has_paused_since(network.get_time(), network.get_time()));
     }
 }
 

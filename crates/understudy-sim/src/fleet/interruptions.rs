@@ -104,11 +104,6 @@ impl Interruptions {
         world.run_until(limit)
     }
 
-    /// Returns whether a pause of `host` overlaps `interval`. Stalls do not count.
-    pub fn has_paused(&self, host: usize, interval: &Range<Time>) -> bool {
-        self.logs[host].pauses.iter().any(|it| it.start < interval.end && interval.start < it.end)
-    }
-
     pub fn crash_host(&mut self, world: &mut World, host: usize) {
         self.logs[host].crashed_at = Some(world.now);
         world.crash_host(host);

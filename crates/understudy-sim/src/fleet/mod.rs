@@ -95,17 +95,11 @@ pub struct FleetOptions {
     pub seed: u64,
 }
 
-/// The time before and after a loss in which a pause can prolong its freezes.
-pub const PAUSE_MARGIN: Time = 250 * MILLISECOND;
-
 /// The result of one rack loss.
 #[derive(Debug, Clone)]
 pub struct LossReport {
     /// The longest gap between updates of each match that lost a member, in increasing order.
     pub affected_freezes: Vec<Time>,
-    /// The same for those of them whose other member and spare were on no host that paused within
-    /// [`PAUSE_MARGIN`] of the loss. The others wait for that host or for a copy.
-    pub unpaused_freezes: Vec<Time>,
     /// The same for a sample of the other matches, which includes those on paused hosts.
     pub unaffected_freezes: Vec<Time>,
     /// The time from the failure until each match had had a ready spare on a live host. It is absent
@@ -215,10 +209,6 @@ impl Fleet<'_> {
         let (affected, unaffected): (Vec<_>, Vec<_>) =
             measured.iter().partition(|index| is_affected(&self.world, **index));
         let failed_at = self.world.now;
-        let replica_hosts: Vec<_> = affected
-            .iter()
-            .map(|index| (*index, list_replica_hosts(&self.world, *index)))
-            .collect();
         measured.iter().for_each(|index| {
             let player = get_player(&self.world, *index);
             self.world.players[player].history.longest_gap = 0;
@@ -233,18 +223,12 @@ impl Fleet<'_> {
         self.wait_for_matches(measured.clone(), |world, index| {
             get_player_history(world, index).updated_at > failed_at + POLL_INTERVAL / 2
         })?;
-        let interval = failed_at - PAUSE_MARGIN..failed_at + PAUSE_MARGIN;
-        let is_paused = |host: &usize| self.interruptions.has_paused(*host, &interval);
-        let unpaused = (replica_hosts.iter())
-            .filter_map(|(index, hosts)| (!hosts.iter().any(is_paused)).then_some(*index))
-            .collect();
-        let [affected_freezes, unpaused_freezes, unaffected_freezes] =
-            [affected, unpaused, unaffected].map(|matches| {
-                let histories = matches.iter().map(|index| get_player_history(&self.world, *index));
-                let mut freezes: Vec<_> = histories.map(|history| history.longest_gap).collect();
-                freezes.sort_unstable();
-                freezes
-            });
+        let [affected_freezes, unaffected_freezes] = [affected, unaffected].map(|matches| {
+            let histories = matches.iter().map(|index| get_player_history(&self.world, *index));
+            let mut freezes: Vec<_> = histories.map(|history| history.longest_gap).collect();
+            freezes.sort_unstable();
+            freezes
+        });
         tracing::info!("rack {rack}: freeze {}", format_freezes(&affected_freezes));
         measured.iter().for_each(|index| self.world.close_player(get_player(&self.world, *index)));
         self.wait_for_matches(measured, |world, index| request_ticks(world, index, false))?;
@@ -256,7 +240,7 @@ impl Fleet<'_> {
             world.now >= next_loss_at || has_spare(world, index)
         })?;
         let restaging_time = (self.world.now < next_loss_at).then(|| self.world.now - failed_at);
-        Ok(LossReport { affected_freezes, unpaused_freezes, unaffected_freezes, restaging_time })
+        Ok(LossReport { affected_freezes, unaffected_freezes, restaging_time })
     }
 
     /// Runs until `condition` has held for each of `matches`.
@@ -334,14 +318,6 @@ fn count_traffic(world: &World) -> [u64; 2] {
 
 fn get_members(world: &World, match_index: usize) -> [usize; 2] {
     world.find_members(world.arbiter.get_record(match_index).expect("every match has started"))
-}
-
-/// Returns the hosts of the members of the match, and of the spare that its primary would use.
-fn list_replica_hosts(world: &World, match_index: usize) -> Vec<usize> {
-    let members = get_members(world, match_index);
-    let spare = world.slots[members[0]].replica.as_ref().and_then(|replica| replica.get_spare());
-    let spare_host = spare.map(|spare| get_address_index(spare.host.peer_address));
-    members.iter().map(|slot| world.slots[*slot].host).chain(spare_host).collect()
 }
 
 fn get_player(world: &World, match_index: usize) -> usize {

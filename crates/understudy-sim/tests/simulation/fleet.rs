@@ -28,10 +28,7 @@ fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
     assert_eq!((report.verdicts.healthy, report.repairs.healthy), (0, 0), "{report:?}");
     // Stalls raise the timeout to 100 ms, a silence in a second rack adds 100 ms, and a tick and the
     // claim follow. Only a match whose other member or spare is paused during the loss takes longer.
-    let losses = report.losses.iter().map(|loss| &loss.unpaused_freezes);
-    let losses: Vec<_> = losses.filter(|freezes| !freezes.is_empty()).collect();
-    assert!(losses.iter().map(|freezes| freezes.len()).sum::<usize>() >= 150, "{report:?}");
-    for freezes in losses {
-        assert!(freezes[freezes.len() * 2 / 3] <= 260 * MILLISECOND, "{freezes:?}");
+    for freezes in report.losses.iter().map(|loss| &loss.affected_freezes) {
+        assert!(freezes[freezes.len() / 2] <= 260 * MILLISECOND, "{freezes:?}");
     }
 }
