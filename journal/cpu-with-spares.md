@@ -50,6 +50,8 @@ Nothing outside a program shows whether it will answer an input. So a bound of 4
 | Inputs wait for the tick | 0.257, 0.229, 0.249 | 0.463, 0.425, 0.463 | 1.70, 1.59, 1.65 |
 | A step every 3.2 ms, with previews | 0.404, 0.372, 0.402 | 0.629, 0.593, 0.658 | 2.40, 2.36, 2.45 |
 
+With one ping in 100 s for each of 24 `small` matches, replies were 8.0 ms late at the median and 32.8 ms at most before, and are 2.9 and 6.1 ms late now, on the busy VM.
+
 **The bound costs such a game 47% more CPU.** A game that answers at least once a minute paid it before. A second cost was that a paused primary nearly always had records that its backup lacked, which previews now prevent.
 Rejected on paper: learning which inputs are never answered from their length and constant bits. It would pass the benchmark, and fail for any encrypted protocol.
 
@@ -86,5 +88,8 @@ Previews that are read late still serve their purpose. With nine waking matches,
 
 T7 is met on a lightly loaded host, and nearly met for the ticks of a full one. **T9 is missed**: *idle*, with 150 matches, a draining game costs 2.8 to 3.0 times the unprotected binary and a waking one 1.65 to 1.72 times.
 The ratios depend on the density and on the machine, because a wake-up of an idle virtual core is dear for the unprotected game too. The same waking game had 1.6 to 3.0 on the busy VM.
+
+Other servers cost more than at `39055b7`, by the third execution and the shorter window: Python and Node went from 1.5 to 2.1 times to 2.7 to 3.1, and Redis from 4.0 to 4.8 to 5.4 to 8.7. Nothing was done for Redis, whose every request is a step.
+Waking games on a full host and `skewed` were measured only on the busy VM, where both builds miss T7 by several milliseconds.
 
 What is left to try: a backup's step still waits while its shard sends the tick of a primary, which sending in parts would shorten; and the process copies each update three times before the agent reads it.
