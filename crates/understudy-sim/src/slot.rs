@@ -8,7 +8,7 @@ use understudy_core::replica::{
     Completion, Replica, ReplicaEvent, WATCHED_HOST_COUNT, answer_for_missing_replica,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
-use understudy_protocol::ids::{AgentId, OutputDigest};
+use understudy_protocol::ids::{AgentId, OutputDigest, Step};
 use understudy_protocol::output::StepOutput;
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
@@ -43,6 +43,13 @@ pub(crate) struct Process {
     /// The part of that time in which its host sees it blocked. In the rest it spins.
     pub blocked_until: Time,
     pub is_dead: bool,
+}
+
+impl Process {
+    /// Returns the step of the latest record that has been submitted.
+    pub fn get_submitted_step(&self) -> Step {
+        Step(self.program.step.0 + self.records.len() as u64)
+    }
 }
 
 pub(crate) struct Slot {

@@ -90,6 +90,8 @@ pub(crate) struct MatchHistory {
     pub reconfiguration_count: u64,
     /// Whether any replica has been asked to abort the match.
     pub is_abort_requested: bool,
+    /// Whether a player was sent the exit status before that.
+    has_announced_exit: bool,
 }
 
 #[derive(Debug, Default)]

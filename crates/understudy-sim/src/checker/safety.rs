@@ -114,6 +114,9 @@ impl World {
             PacketType::Close => {
                 let close = Close::decode_body(body).expect("close packets are well-formed");
                 self.check_close_reason(player, &close.reason)?;
+                let history = &mut self.matches[self.slots[slot].match_index].history;
+                history.has_announced_exit |= !history.is_abort_requested
+                    && matches!(close.reason, CloseReason::MatchEnded(_));
                 (close.consumed_offset, 0, &[][..])
             }
             _ => return Ok(()),
@@ -266,6 +269,17 @@ impl World {
         Ok(())
     }
 
+    /// Returns whether the backup was asked to abort, and has exited in a step that the primary has been
+    /// given and has not finished. It cannot know that, so it must record the exit.
+    fn is_exit_of_aborted_backup(&self, members: [usize; 2]) -> bool {
+        let [primary, backup] = members.map(|slot| &self.slots[slot]);
+        let exit_step = backup.process.program.step;
+        backup.history.is_abort_requested
+            && backup.process.program.exit_status.is_some()
+            && primary.process.program.step < exit_step
+            && exit_step <= primary.process.get_submitted_step()
+    }
+
     /// Checks a `record` that the arbiter is about to store.
     pub fn check_claim(
         &mut self,
@@ -301,9 +315,17 @@ impl World {
                 ),
                 Some(MatchOutcome::Ended(status))
                     if self.matches[match_index].history.is_abort_requested
-                        && matches!(status, ExitStatus::Aborted(_)) => {}
+                        && matches!(status, ExitStatus::Aborted(_)) =>
+                {
+                    check!(
+                        !self.matches[match_index].history.has_announced_exit,
+                        P1,
+                        "the match is recorded as aborted, but a player was sent its exit status"
+                    )
+                }
                 Some(MatchOutcome::Ended(status)) => check!(
-                    self.slots[member].process.program.exit_status.as_ref() == Some(status),
+                    self.slots[member].process.program.exit_status.as_ref() == Some(status)
+                        || (member == members[0] && self.is_exit_of_aborted_backup(members)),
                     P1,
                     "the match is recorded as ended, but slot {member} has not reached the exit"
                 ),
@@ -396,7 +418,8 @@ impl World {
         let state = &self.players[player];
         let record = self.arbiter.get_record(state.match_index).expect("players need a record");
         let members = self.find_members(record).map(|slot| &self.slots[slot]);
-        let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some());
+        let has_exited = members.iter().all(|slot| slot.process.program.exit_status.is_some())
+            || (record.end.is_some() && self.is_exit_of_aborted_backup(self.find_members(record)));
         let is_lost = members.iter().all(|slot| slot.history.is_destroyed);
         let silence = state.total_silence.saturating_add(self.disturbances.player_impairment_time);
         let is_justified = match reason {

@@ -4,11 +4,11 @@ use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
 use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
-use understudy_sim::scenario::{Fault, Stage};
+use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{START, aim_fault, plan_fault};
-use crate::variants::{assert_each, run_faults};
+use crate::variants::{assert_each, run_faults, run_variants};
 
 #[track_caller]
 fn assert_aborted_by(outcomes: &[Outcome], max_milliseconds: u64) {
@@ -61,4 +61,35 @@ fn abort_takes_effect_at_each_stage_of_a_failover() {
         ];
         assert_aborted_by(&run_faults(4, &faults), START + 120);
     }
+}
+
+/// Runs `faults` on two hosts, and sends SIGTERM at `START`.
+fn run_with_sigterm(faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_variants(2, faults, |it| it.faults.push(plan_fault(START, Primary, Fault::Terminate, 0)))
+}
+
+fn has_recorded_signal(outcome: &Outcome) -> bool {
+    outcome.records.last().is_some_and(|record| {
+        matches!(record.outcome, Some(MatchOutcome::Ended(ExitStatus::Signaled(_))))
+    })
+}
+
+#[test]
+fn aborted_backup_records_an_exit_that_the_primary_has_not_reached() {
+    let faults = [
+        plan_fault(START, Primary, Fault::StopProcess, 3_000),
+        plan_fault(START + 200, Backup, Fault::Abort, 0),
+    ];
+    // A primary that is stopped within a step logs no signal, and that match is aborted.
+    assert!(run_with_sigterm(&faults).iter().any(has_recorded_signal));
+}
+
+#[test]
+fn aborted_backup_records_the_exit_that_the_players_were_sent() {
+    let arbiter_loss = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        plan_fault(START, Primary, arbiter_loss, 3_000),
+        plan_fault(START + 500, Backup, Fault::Abort, 0),
+    ];
+    assert_each(&run_with_sigterm(&faults), has_recorded_signal);
 }
