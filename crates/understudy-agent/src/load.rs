@@ -33,6 +33,15 @@ pub(crate) struct Reservation {
     memory_bytes: u64,
 }
 
+/// A transfer that this host is receiving. Dropping it ends that.
+pub(crate) struct IncomingTransferGuard<'a>(&'a LoadTracker);
+
+impl Drop for IncomingTransferGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update_load(|load| load.incoming_transfer_count -= 1);
+    }
+}
+
 fn get_count(load: &mut HostLoad, usage: Usage) -> &mut u32 {
     match usage {
         Usage::Primary => &mut load.primary_count,
@@ -75,6 +84,12 @@ impl LoadTracker {
             has_room
         });
         has_room.then(|| Reservation { tracker: self.clone(), usage, memory_bytes })
+    }
+
+    /// Counts a transfer to this host for as long as the result exists.
+    pub fn count_incoming_transfer(&self) -> IncomingTransferGuard<'_> {
+        self.update_load(|load| load.incoming_transfer_count += 1);
+        IncomingTransferGuard(self)
     }
 
     /// Publishes and returns the CPU load after `sample`.

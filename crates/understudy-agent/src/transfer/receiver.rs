@@ -43,6 +43,7 @@ async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         match request {
             Request::Transfer { transfer, descriptor, memory_limit_bytes, runtime } => {
+                let _guard = host.load.count_incoming_transfer();
                 let receiver = Receiver { host: host.clone(), link, transfer, descriptor };
                 let Some(idle_link) = receiver.serve_transfer(&runtime, memory_limit_bytes).await
                 else {

@@ -11,6 +11,18 @@ const BURST_SAMPLE_COUNT: usize = 2;
 /// and without it they would all prefer a host that is ahead by one replica.
 const UTILIZATION_JITTER: f64 = 0.2;
 
+/// A host sends three copies at once, so one that receives more than that is slower than its senders.
+const TRANSFERS_PER_LINK_LEVEL: u32 = 4;
+
+/// Returns how busy the link of `host` is, if the choice starts a transfer to it. An empty host is the
+/// favourite of every agent, and copies to it would otherwise hold up the queues of all of them.
+fn get_link_level(host: &Host, purpose: Purpose) -> u32 {
+    match purpose {
+        Purpose::Primary => 0,
+        _ => host.get_reported_load().incoming_transfer_count / TRANSFERS_PER_LINK_LEVEL,
+    }
+}
+
 /// Draws from `hosts` with replacement, in proportion to `get_weight`, which must be positive.
 fn draw_hosts<'a>(
     mut random: fastrand::Rng,
@@ -29,8 +41,8 @@ fn draw_hosts<'a>(
     })
 }
 
-/// Draws from `hosts` in proportion to their capacity, and returns the one with the lowest level of CPU,
-/// or else the least utilized. It suits choices that are rare enough for heartbeats to report one before the next.
+/// Draws from `hosts` in proportion to their capacity, and returns the one with the least busy link,
+/// or else the lowest level of CPU, or else the least utilized. It suits choices that are rare enough for heartbeats to report one before the next.
 pub(super) fn sample_for_balance<'a>(
     random: &mut fastrand::Rng,
     hosts: &[&'a Host],
@@ -38,13 +50,19 @@ pub(super) fn sample_for_balance<'a>(
 ) -> Option<&'a Host> {
     draw_hosts(random.fork(), hosts, |host| host.get_capacity() as u64)
         .take(BALANCE_SAMPLE_COUNT)
-        .map(|host| (host.get_cpu_utilization().get_level(), host.get_utilization(purpose), host))
+        .map(|host| {
+            (
+                (get_link_level(host, purpose), host.get_cpu_utilization().get_level()),
+                host.get_utilization(purpose),
+                host,
+            )
+        })
         .min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))
         .map(|(.., host)| host)
 }
 
-/// Draws from `hosts` in proportion to their free room, and returns the one with fewer recent
-/// choices, or else the lower level of CPU, or else the less utilized.
+/// Draws from `hosts` in proportion to their free room, and returns the one with the less busy link,
+/// or else fewer recent choices, or else the lower level of CPU, or else the less utilized.
 /// It spreads the transfers that many agents start at once.
 pub(super) fn sample_for_burst<'a>(
     random: &mut fastrand::Rng,
@@ -54,7 +72,11 @@ pub(super) fn sample_for_burst<'a>(
     let samples =
         draw_hosts(random.fork(), hosts, Host::get_weight).take(BURST_SAMPLE_COUNT).map(|host| {
             let jitter = 1.0 + UTILIZATION_JITTER * random.f64();
-            let rank = (host.get_choice_count(), host.get_cpu_utilization().get_level());
+            let rank = (
+                get_link_level(host, purpose),
+                host.get_choice_count(),
+                host.get_cpu_utilization().get_level(),
+            );
             (rank, host.get_utilization(purpose) * jitter, host)
         });
     let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));

@@ -40,6 +40,8 @@ pub struct Fleet {
     pub unstable_hosts: Vec<usize>,
     /// The CPU of each host without matches. By default the hosts report none.
     pub idle_cpu: Vec<CpuLoad>,
+    /// The transfers that host 1 reports to be receiving.
+    pub incoming_transfer_count: u32,
     pub now: HostTime,
 }
 
@@ -57,6 +59,7 @@ impl Fleet {
             placements: records.iter().map(create_placement).collect(),
             matches: Vec::new(),
             health: vec![PeerHealth::Alive; records.len()],
+            incoming_transfer_count: 0,
             unstable_hosts: Vec::new(),
             idle_cpu: vec![CpuLoad::default(); records.len()],
             now: HostTime(0),
@@ -77,6 +80,10 @@ impl Fleet {
     pub fn compute_loads(&self) -> Vec<HostLoad> {
         let mut loads: Vec<_> =
             self.idle_cpu.iter().map(|&cpu| HostLoad { cpu, ..HostLoad::default() }).collect();
+        loads
+            .get_mut(1)
+            .into_iter()
+            .for_each(|load| load.incoming_transfer_count = self.incoming_transfer_count);
         for placed in &self.matches {
             loads[placed.primary].primary_count += 1;
             loads[placed.backup].backup_count += 1;

@@ -143,6 +143,19 @@ fn presumes_unwatched_hosts_of_a_failed_rack_dead() {
 }
 
 #[test]
+fn host_that_receives_many_transfers_gets_few_further_ones() {
+    for purpose in [Purpose::FirstBackup, Purpose::Backup, Purpose::Spare] {
+        let mut fleet = Fleet::new(create_records(11, 11), 1);
+        let [idle_count, busy_count] = [3, 8].map(|transfer_count| {
+            fleet.incoming_transfer_count = transfer_count;
+            fleet.exchange_heartbeats(Duration::from_secs(5));
+            (0..200).filter(|_| fleet.choose_host(0, purpose, &[]) == Some(1)).count()
+        });
+        assert!(idle_count >= 15 && busy_count <= 5, "{purpose:?}: {idle_count}, {busy_count}");
+    }
+}
+
+#[test]
 fn spare_prefers_a_third_rack_and_accepts_any_third_host() {
     let mut fleet = Fleet::new(create_records(4, 3), 1);
     assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [2]);

@@ -145,6 +145,9 @@ pub struct HostLoad {
     /// The CPU that they use.
     #[serde(default)]
     pub cpu: CpuLoad,
+    /// The number of transfers of pages that the host is receiving.
+    #[serde(default)]
+    pub incoming_transfer_count: u32,
 }
 
 /// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.
