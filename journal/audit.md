@@ -262,3 +262,63 @@ Two more changes of tests are as strict as before. `976251b` no longer counts th
 `adb469e` removed a test of the range of `failure_timeout`, which three tests of the commands cover.
 
 The guarantees limit P5 to about 100 matches with `--spare pages` on one link. The requirements allow no such limit. The audit's scale does not reach it.
+
+## Fifth audit: early pins, previews and shared datagrams
+
+A model that wrote none of the product read the changes since `9f8daa1`, and added the eight scenarios of `claim_scenarios.py`. The verdicts are model-written.
+All runs used the dev profile on a shared VM with 32 cores, so the times are provisional. No run violated P1 to P5.
+
+| Commit | Seed | Load average | Passed | Failures |
+|---|---|---|---|---|
+| `ca72187`, before the eighth scenario | 2 | Up to about 80 | 89 of 89 | None |
+| `d9ffa1b` | 1 | 9 to 22 | **89 of 90** | `spare.return` in `return_deposed_members` |
+
+The second run took 438 s with `--jobs 5`. The 89 scenarios that passed had 4,141 changes of epoch, 1,836,680 inputs and 1,481,005 updates.
+With etcd's default timeouts, its four losses of a rack took 1.17 to 2.32 s, and the longest freeze from the quorum was 0.40 s. A split vote can still exceed the 3 s.
+
+### The failure
+
+A primary was cut off for 2 s, and became the spare 2.6 s after the network had healed. T6 allows 2 s. Its offer arrived just before the detector counted its host as alive.
+`wait_for_paused_spare` therefore began to wait for 1.25 times the absence that had just ended, and stored that time as the earliest of the next attempt. The return of the host did not reset it.
+In a scenario reduced to that fault, `d9ffa1b` missed the limit in 8 of 48 returns, `9f8daa1` in none, and a build that does not store the time in none.
+
+### Sensitivity and corrections of the new scenarios
+
+One build had two planted defects. A spare that commits the tick of a claim gave `P1.console` in `kill_claimants_with_nominated_spares`. A failover that waits for a replay permit
+gave `P5.resume` in `fail_members_while_spares_await_permits`.
+
+The first version of `kill_nominees` failed with `P1.unprotected`, and was wrong. The nominee had verified the input before it stopped, and the winner sent the answer 18 ms after that stop, within
+its lease. The scenario now forbids any answer before the claim is stored, and afterwards the answer to any input that was sent after the stop. Its author made that correction.
+
+### Review of changed tests
+
+| Test | As strict as before? |
+|---|---|
+| The fleet with pauses, in `d47c5ca` | No. It bounded only the matches with no replica on a paused host, and the old assertion had found a real regression. `568eb75` restored it unchanged |
+| The noise tests of the detector | They are unchanged |
+| The model | Yes. A spare may now confirm before the seal, so one mutation became three, and all properties remain |
+| The pages of a returning spare | Stricter: one pass instead of two |
+| Buffered snapshots, the network tests and the rebalancing workload | Yes. The old cases and durations remain, and the added waits are for readiness |
+| Ring pages, input batches, tick groups, the poll schedule and the spare mode | They follow intended changes of behaviour, and inject no fault |
+| `detects_a_stopped_clock_with_the_real_counter` | Slightly weaker. It no longer asserts that the real counter shows no pause before the stop. The synthetic cases still check that |
+| `only_the_exports_of_a_hung_process_fail` | Stricter about the hung process, but it no longer shows that the other export finishes first |
+
+The table counts the losses with more than 50 affected matches whose median freeze exceeded the 260 ms of the fleet test, with its arguments and seeds 0 to 15.
+
+| Build | 10 hosts | 24 hosts |
+|---|---|---|
+| `9f8daa1` | 1 of 24 | 0 of 32 |
+| `ca72187`, which always waits for a paused spare | 11 of 30 | Not run |
+| The same without the wait | 4 of 30 | Not run |
+| `d9ffa1b`, which waits only where few matches are at risk | 4 of 29 | 0 of 31 |
+
+The test therefore passes with its own seed, and not with every seed. On `9f8daa1` the pauses emptied hosts, so some of its losses were smaller. With 24 hosts, the p90 of the second loss
+was 388 to 527 ms in 6 of 16 seeds on `d9ffa1b`, and at most 161 ms on `9f8daa1`. Single freezes reached 6.2 s and 4.3 s. No checker reported them, and they were not traced.
+
+### The exit of an aborted backup
+
+The simulator required that both members have reached a recorded exit. That fails if the primary stops inside the exiting step, the backup runs it, and the backup is then aborted.
+The check was wrong. The backup cannot tell that primary from one that has sent the exit status to the players, so recording `aborted` could contradict them.
+
+`d9ffa1b` allows the case only if the primary has been given that step. It also adds the converse: an abort never replaces an exit status that a player was sent before it.
+The old check fails one new test in `aborts.rs`, and a backup that always records `aborted` fails the new check in the other. The auditor wrote this replacement.
