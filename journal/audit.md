@@ -270,8 +270,9 @@ All runs used the dev profile on a shared VM with 32 cores, so the times are pro
 
 | Commit | Seed | Load average | Passed | Failures |
 |---|---|---|---|---|
-| `ca72187`, before the eighth scenario | 2 | Up to about 80 | 89 of 89 | None |
+| `ca72187`, before the eighth scenario | 2 | 13 to 83 | 89 of 89 | None |
 | `d9ffa1b` | 1 | 9 to 22 | **89 of 90** | `spare.return` in `return_deposed_members` |
+| `00cee90`, with the fix below applied to the working tree | 1 | 10 to 19 | 90 of 90 | None |
 
 The second run took 438 s with `--jobs 5`. The 89 scenarios that passed had 4,141 changes of epoch, 1,836,680 inputs and 1,481,005 updates.
 With etcd's default timeouts, its four losses of a rack took 1.17 to 2.32 s, and the longest freeze from the quorum was 0.40 s. A split vote can still exceed the 3 s.
@@ -281,6 +282,7 @@ With etcd's default timeouts, its four losses of a rack took 1.17 to 2.32 s, and
 A primary was cut off for 2 s, and became the spare 2.6 s after the network had healed. T6 allows 2 s. Its offer arrived just before the detector counted its host as alive.
 `wait_for_paused_spare` therefore began to wait for 1.25 times the absence that had just ended, and stored that time as the earliest of the next attempt. The return of the host did not reset it.
 In a scenario reduced to that fault, `d9ffa1b` missed the limit in 8 of 48 returns, `9f8daa1` in none, and a build that does not store the time in none.
+That is the fix: the function only returns whether the time is still to come. `00cee90` itself does not have it.
 
 ### Sensitivity and corrections of the new scenarios
 
