@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 /// Work that takes longer continues at normal priority, so that a saturated host still gets its spares.
 const MAX_IDLE_PRIORITY_TIME: Duration = Duration::from_secs(3);
 
-/// One for each transfer that a host sends at once. Those that it receives share them.
+/// The transfers that a host sends and receives share these threads.
 const THREAD_COUNT: usize = 3;
 
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {

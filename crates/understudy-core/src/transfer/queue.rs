@@ -8,8 +8,9 @@ use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
 
 /// The number of whole copies that a host sends at once, and also that of incremental ones, which thus
-/// never wait for a whole copy. More would only share the same link, and delay the largest matches.
-const MAX_RUNNING_COUNT: usize = 3;
+/// never wait for a whole copy. A copy also waits for cores and round trips, so fewer leave the link idle.
+/// More would only share it, and delay the largest matches.
+const MAX_RUNNING_COUNT: usize = 6;
 
 /// Queued transfers pause for this long after each chunk of a repair.
 const YIELD_TIME: Duration = Duration::from_millis(20);
@@ -100,6 +101,14 @@ mod tests {
     #[test]
     fn starts_incremental_transfers_then_large_ones_then_early_ones() {
         let mut queue = TransferQueue::default();
+        for index in 3..MAX_RUNNING_COUNT {
+            queue.push_transfer(
+                ReplicaId(100 + index as u64),
+                TransferPriority::new(false, 1),
+                index,
+            );
+            assert_eq!(queue.poll_start(), Some(index));
+        }
         let transfers = [(false, 5), (false, 7), (false, 64), (true, 1), (false, 6)];
         for (index, (is_incremental, size_bytes)) in transfers.into_iter().enumerate() {
             let priority = TransferPriority::new(is_incremental, size_bytes);
@@ -110,10 +119,10 @@ mod tests {
         assert_eq!(queue.poll_start(), None);
         queue.remove_transfer(ReplicaId(2));
         assert_eq!(queue.poll_start(), Some(4));
-        for index in 5..8 {
+        for index in 5..11 {
             queue.push_transfer(ReplicaId(index as u64), TransferPriority::new(true, 1), index);
         }
-        assert_eq!(std::iter::from_fn(|| queue.poll_start()).collect::<Vec<_>>(), [5, 6]);
+        assert_eq!(std::iter::from_fn(|| queue.poll_start()).collect::<Vec<_>>(), [5, 6, 7, 8, 9]);
     }
 
     #[test]
