@@ -223,8 +223,7 @@ impl Replica {
             Some(failed_at + context.environment.get_expected_pause(spare.host.agent))
         };
         let return_time = self.spares.spares.iter().filter_map(get_return_time).max();
-        self.provisioning.next_attempt_at = return_time.unwrap_or(context.now);
-        !context.is_due(self.provisioning.next_attempt_at)
+        return_time.is_some_and(|time| !context.is_due(time))
     }
 
     /// Drops all but the spare on the host of `agent`, and refreshes its pages when that is due.
