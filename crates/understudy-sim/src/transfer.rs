@@ -170,14 +170,16 @@ impl World {
     pub fn end_transfer(&mut self, slot: usize) {
         if let Some(task) = self.slots[slot].transfer.take() {
             let host = self.slots[slot].host;
-            self.get_agent_mut(host).transfers.queue.remove_transfer(task.request.id);
+            let now = self.get_agent(host).clock.get_host_time(self.now);
+            self.get_agent_mut(host).transfers.queue.remove_transfer(now, task.request.id);
             self.send_work(host, task.target, Work::CloseLink(task.request));
             self.start_queued_transfers(host);
         }
     }
 
     fn start_queued_transfers(&mut self, host: usize) {
-        while let Some(transfer) = self.get_agent_mut(host).transfers.queue.poll_start() {
+        let now = self.get_agent(host).clock.get_host_time(self.now);
+        while let Some(transfer) = self.get_agent_mut(host).transfers.queue.poll_start(now) {
             if let Some(task) = &mut self.slots[transfer.slot].transfer {
                 task.reported_at = Some(self.now);
                 let event = ReplicaEvent::Transfer(task.request.id, TransferProgress::Advanced);

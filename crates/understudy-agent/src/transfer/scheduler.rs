@@ -45,7 +45,7 @@ impl TransferScheduler {
     fn update_queue(&self, update: impl FnOnce(&mut TransferQueue<oneshot::Sender<()>>)) {
         let mut queue = self.queue.lock();
         update(&mut queue);
-        while queue.poll_start().is_some() {}
+        while queue.poll_start(read_host_time()).is_some() {}
     }
 
     /// Runs `transfer` once the queue lets it start.
@@ -129,7 +129,7 @@ pub(super) fn yield_core() {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.0.update_queue(|queue| queue.remove_transfer(self.1));
+        self.0.update_queue(|queue| queue.remove_transfer(read_host_time(), self.1));
     }
 }
 
@@ -145,7 +145,7 @@ mod tests {
     async fn a_long_pass_loses_its_turn_and_still_completes() {
         let (scheduler, started_at) = (Arc::new(TransferScheduler::default()), Instant::now());
         let priority = TransferPriority::new(false, 1);
-        let long_passes = [1, 2, 3, 4, 5, 6].map(|id| {
+        let long_passes = [1, 2, 3].map(|id| {
             let scheduler = scheduler.clone();
             tokio::spawn(async move {
                 scheduler.run_queued(ReplicaId(id), priority, sleep(9 * MAX_PERMIT_TIME)).await
@@ -153,7 +153,7 @@ mod tests {
         });
         sleep(MAX_PERMIT_TIME / 2).await;
         let waiting_time =
-            scheduler.run_queued(ReplicaId(7), priority, async { started_at.elapsed() });
+            scheduler.run_queued(ReplicaId(4), priority, async { started_at.elapsed() });
         assert_eq!(waiting_time.await, MAX_PERMIT_TIME);
         for pass in long_passes {
             pass.await.unwrap();

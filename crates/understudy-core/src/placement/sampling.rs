@@ -11,7 +11,7 @@ const BURST_SAMPLE_COUNT: usize = 2;
 /// and without it they would all prefer a host that is ahead by one replica.
 const UTILIZATION_JITTER: f64 = 0.2;
 
-/// A host sends six copies at once, so one that receives more than that is slower than its senders.
+/// A host sends up to six copies at once, so one that receives more than that is slower than its senders.
 const TRANSFERS_PER_LINK_LEVEL: u32 = 7;
 
 /// Returns how busy the link of `host` is, if the choice starts a transfer to it. An empty host is the

@@ -8,9 +8,12 @@ use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
 
 /// The number of whole copies that a host sends at once, and also that of incremental ones, which thus
-/// never wait for a whole copy. A copy also waits for cores and round trips, so fewer leave the link idle.
-/// More would only share it, and delay the largest matches.
-const MAX_RUNNING_COUNT: usize = 6;
+/// never wait for a whole copy. More would only share the same link, and delay the largest matches.
+const MAX_RUNNING_COUNT: usize = 3;
+
+/// Twice as many may run while most whole copies take this long. Such copies also wait for cores and
+/// round trips, and leave the link partly idle.
+const SLOW_COPY_DURATION: Duration = Duration::from_secs(1);
 
 /// Queued transfers pause for this long after each chunk of a repair.
 const YIELD_TIME: Duration = Duration::from_millis(20);
@@ -39,7 +42,10 @@ impl TransferPriority {
 /// has one transfer at most, which bounds the queue.
 #[derive(Debug)]
 pub struct TransferQueue<T> {
-    running: Vec<(ReplicaId, TransferPriority)>,
+    /// Each with the time of its start.
+    running: Vec<(ReplicaId, TransferPriority, HostTime)>,
+    /// The lead of slow whole copies over fast ones. It must exceed what a pause of each end can add.
+    slow_copy_count: usize,
     waiting: BTreeMap<(TransferPriority, Reverse<u64>), (ReplicaId, T)>,
     arrival_count: u64,
     /// When a repair last sent or received a chunk.
@@ -51,6 +57,7 @@ impl<T> Default for TransferQueue<T> {
         Self {
             running: Vec::new(),
             waiting: BTreeMap::new(),
+            slow_copy_count: 0,
             arrival_count: 0,
             repair_advanced_at: None,
         }
@@ -65,20 +72,28 @@ impl<T> TransferQueue<T> {
     }
 
     /// Removes a transfer that waits or runs.
-    pub fn remove_transfer(&mut self, id: ReplicaId) {
-        self.running.retain(|(running_id, _)| *running_id != id);
+    pub fn remove_transfer(&mut self, now: HostTime, id: ReplicaId) {
+        for (_, priority, started_at) in self.running.extract_if(.., |it| it.0 == id) {
+            if now - started_at >= SLOW_COPY_DURATION {
+                self.slow_copy_count = (self.slow_copy_count + 1).min(4 * MAX_RUNNING_COUNT);
+            } else if !priority.is_incremental() {
+                self.slow_copy_count = self.slow_copy_count.saturating_sub(1);
+            }
+        }
         self.waiting.retain(|_, (waiting_id, _)| *waiting_id != id);
     }
 
     /// Returns the value of a transfer that starts now. The driver calls it after each change.
-    pub fn poll_start(&mut self) -> Option<T> {
+    pub fn poll_start(&mut self, now: HostTime) -> Option<T> {
         let incremental_count = self.running.iter().filter(|it| it.1.is_incremental()).count();
         let entry = self.waiting.last_entry()?;
         let priority = entry.key().0;
         let competing_count =
             if priority.is_incremental() { incremental_count } else { self.running.len() };
-        let (id, value) = (competing_count < MAX_RUNNING_COUNT).then(|| entry.remove())?;
-        self.running.push((id, priority));
+        let are_copies_slow = self.slow_copy_count > 2 * MAX_RUNNING_COUNT;
+        let max_count = if are_copies_slow { 2 * MAX_RUNNING_COUNT } else { MAX_RUNNING_COUNT };
+        let (id, value) = (competing_count < max_count).then(|| entry.remove())?;
+        self.running.push((id, priority, now));
         Some(value)
     }
 
@@ -101,28 +116,41 @@ mod tests {
     #[test]
     fn starts_incremental_transfers_then_large_ones_then_early_ones() {
         let mut queue = TransferQueue::default();
-        for index in 3..MAX_RUNNING_COUNT {
-            queue.push_transfer(
-                ReplicaId(100 + index as u64),
-                TransferPriority::new(false, 1),
-                index,
-            );
-            assert_eq!(queue.poll_start(), Some(index));
-        }
         let transfers = [(false, 5), (false, 7), (false, 64), (true, 1), (false, 6)];
         for (index, (is_incremental, size_bytes)) in transfers.into_iter().enumerate() {
             let priority = TransferPriority::new(is_incremental, size_bytes);
             queue.push_transfer(ReplicaId(index as u64), priority, index);
         }
-        assert_eq!(std::iter::from_fn(|| queue.poll_start()).collect::<Vec<_>>(), [3, 2, 0]);
-        queue.remove_transfer(ReplicaId(1));
-        assert_eq!(queue.poll_start(), None);
-        queue.remove_transfer(ReplicaId(2));
-        assert_eq!(queue.poll_start(), Some(4));
-        for index in 5..11 {
+        assert_eq!(
+            std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect::<Vec<_>>(),
+            [3, 2, 0]
+        );
+        queue.remove_transfer(HostTime(0), ReplicaId(1));
+        assert_eq!(queue.poll_start(HostTime(0)), None);
+        queue.remove_transfer(HostTime(0), ReplicaId(2));
+        assert_eq!(queue.poll_start(HostTime(0)), Some(4));
+        for index in 5..8 {
             queue.push_transfer(ReplicaId(index as u64), TransferPriority::new(true, 1), index);
         }
-        assert_eq!(std::iter::from_fn(|| queue.poll_start()).collect::<Vec<_>>(), [5, 6, 7, 8, 9]);
+        assert_eq!(
+            std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect::<Vec<_>>(),
+            [5, 6]
+        );
+    }
+
+    #[test]
+    fn starts_twice_as_many_transfers_while_copies_stay_slow() {
+        let (mut queue, mut now) = (TransferQueue::default(), HostTime(0));
+        for id in (0..50).map(ReplicaId) {
+            queue.push_transfer(id, TransferPriority::new(false, 1), id);
+        }
+        let counts = [1_000, 1_000, 1_000, 1_000, 100, 100].map(|milliseconds| {
+            let ids: Vec<_> = std::iter::from_fn(|| queue.poll_start(now)).collect();
+            now = now + Duration::from_millis(milliseconds);
+            ids.iter().for_each(|id| queue.remove_transfer(now, *id));
+            ids.len()
+        });
+        assert_eq!(counts, [3, 3, 3, 6, 6, 3]);
     }
 
     #[test]
