@@ -234,6 +234,13 @@ impl FollowerProgress {
         }
     }
 
+    /// Returns the time at which the follower has ignored requests for too long. One that runs a long step
+    /// or fetches content still answers, but a spare that serves only the other member does not.
+    pub fn get_silence_deadline(&self, observing_since: HostTime) -> Option<HostTime> {
+        let since = self.answered_at.max(self.progressed_at).max(observing_since);
+        self.is_answer_outstanding().then(|| since + STALL_TIMEOUT)
+    }
+
     pub fn handle_acknowledgement(
         &mut self,
         now: HostTime,

@@ -81,9 +81,12 @@ impl Replica {
                 let progress = spare.get_progress_mut().filter(|_| !is_stale)?;
                 progress.handle_acknowledgement(now, acknowledgement, &self.log);
             }
-            (PeerBody::Gone | PeerBody::Dismissed, Some(_)) if !is_claiming => {
-                self.spares.handle_gone(sender)
+            // No later claim names it, so it need not stay.
+            (PeerBody::Gone, _) if !is_claiming => {
+                self.spares.handle_gone(sender);
+                return Some(release);
             }
+            (PeerBody::Dismissed, Some(_)) if !is_claiming => self.spares.handle_gone(sender),
             (PeerBody::Offer(mut offer), spare) if message.epoch <= self.epoch && !is_claiming => {
                 offer.is_attached &= !is_stale;
                 if spare.is_some() {

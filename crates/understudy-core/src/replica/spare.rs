@@ -291,7 +291,11 @@ impl SpareSet {
                     Some(context.now)
                 }
                 Holding::Following { progress, .. } => {
-                    progress.get_stall_deadline(execution, observing_since)
+                    let stall_deadline = progress.get_stall_deadline(execution, observing_since);
+                    stall_deadline
+                        .into_iter()
+                        .chain(progress.get_silence_deadline(observing_since))
+                        .min()
                 }
                 Holding::Pages { .. } => None,
             };

@@ -9,6 +9,7 @@ use understudy_protocol::records::{HostIdentity, Member, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
+use super::channel::Sender;
 use super::environment::{Completion, Environment};
 use super::messages::{create_reply, expects_answer};
 use super::preview::Preview;
@@ -42,7 +43,11 @@ impl SpareState {
     }
 
     /// Repeats the acknowledgement to each leader with a pin, whose release may have been lost.
-    fn remind_leaders<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
+    fn remind_leaders<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        processless_sender: Option<Sender>,
+    ) {
         let Some(since) = self.candidacy.get_start_time() else { return };
         if !context.is_due(self.next_reminder_at.max(since + KEEPALIVE_INTERVAL)) {
             return;
@@ -50,8 +55,12 @@ impl SpareState {
         self.next_reminder_at = context.now + KEEPALIVE_INTERVAL;
         context.wake_at(self.next_reminder_at);
         for Leader { member, upstream } in &mut self.leaders {
-            if let Some(upstream) = upstream {
-                upstream.is_answer_due |= self.candidacy.is_pinned_by(member.replica);
+            match (upstream, processless_sender) {
+                _ if !self.candidacy.is_pinned_by(member.replica) => {}
+                // A replica without a process sends no acknowledgements.
+                (_, Some(sender)) => sender.send_body(context.environment, member, PeerBody::Gone),
+                (Some(upstream), None) => upstream.is_answer_due = true,
+                (None, None) => {}
             }
         }
     }
@@ -233,6 +242,7 @@ impl Replica {
     /// Lets a spare whose leaders are silent find out whether it has been named, and offer itself. A
     /// candidate never discards itself on a timeout, since a claim that names it may still take effect.
     pub(super) fn watch_leaders<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let sender = self.get_sender();
         let RoleState::Spare(state) = &mut self.role else { return };
         let has_process = self.process_failure.is_none();
         let silence = context.now - state.heard_at;
@@ -248,7 +258,7 @@ impl Replica {
             self.completion = Some(Completion::Retired);
             return;
         }
-        state.remind_leaders(context);
+        state.remind_leaders(context, (!has_process).then_some(sender));
         let leader = state.find_latest_leader();
         let is_leader_lost = state.is_candidate()
             && leader.is_some_and(|it| {

@@ -28,3 +28,12 @@ fn seed_replays_exactly() {
         assert_eq!(run_scenario(generate_scenario(seed)), run_scenario(generate_scenario(seed)));
     }
 }
+
+/// In the first three, a spare serves only a dead claimant, and ignores the survivor. In the others, a
+/// pinned spare loses its process.
+#[test]
+fn rare_scenarios_of_a_pinned_spare_pass_all_checks() {
+    for seed in [178_486, 267_397, 942_436, 108_080, 666_615] {
+        assert_eq!(run_scenario(generate_scenario(seed)).err(), None, "seed {seed}");
+    }
+}
