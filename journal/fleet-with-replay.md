@@ -31,3 +31,25 @@ To test the second cause I built `2f6ae12` with `SPARE_REPLACEMENT_DELAY` at 3 s
 
 So background copies are not the main cause, and the delay stays. The whole snapshots remain. Next I would try, in this order: a longer failure timeout on these VMs, to
 separate false verdicts from the rest; waiting briefly for a returning member instead of sending a whole snapshot; and letting a paused primary rejoin without pages.
+
+## The second attempt, beside the release
+
+[returning-hosts.md](returning-hosts.md) has the changes. These four runs used the same 40 VMs, one after the other. Failures were 36 s apart, and pauses of 2 s every 2 s began before the fourth.
+
+| p99 in ms | Host | Rack | Rack and etcd leader | Rack under pauses | Violations of P5 | Without a fault | Spares made a second |
+|---|---|---|---|---|---|---|---|
+| `39055b7` | 407 | 549 | 624 | 2,989 | 7 | 20 | About 45 |
+| `568eb75`, with a fifth failure | 188 | 226 | 2,715 | 1,682 | 12 | 3,623 | |
+| `7462345`: few copies to a busy receiver | 359 | 280 | 3,136 | 2,254 | 14 | 2,509 | 30 |
+| `ed7e624`: six copies at once | 268 | 776 | 323 | 1,629 | 1 | 3,288 | 50 |
+
+The medians were 106 to 204 ms, against 252 to 412 ms for the release. The long freezes were matches that still lacked a spare 36 s after the previous rack loss; the release had all of them after 22 to 26 s.
+
+My first guess was that hosts which had returned empty received too many copies. They did, but avoiding them showed no gain by itself. The debug log then showed that a copy took 2.6 s, and never much less than the 2 s
+to which it is paced, so three at once carried only 38 MiB/s. Six took 3.1 s each. They may also disturb play more: one rack loss had a p99 of 776 ms, and its unaffected matches 668 ms.
+
+Six at all times failed the simulated fleet test at its seed, although over 12 seeds it was no worse than three (1 of 23 losses over the limit, against 3 of 22). A variant that went to six as soon as any copy had run for a second
+failed it too, probably because a pause makes every running copy look slow. `18fc73a` goes to six only while most copies take over a second, and passes. I would not have looked for that rule without the failing test, whose result
+depends on its seed, so its pass says little about the rule.
+
+400 and 1,000 hosts were not run, because this step still breaks P5. A trial with 16 hosts of 4 cores and 150 `small` primaries each had gaps of 120 to 220 ms at the median without any failure, so 400 such hosts could not carry 60,000 matches in time.

@@ -147,3 +147,14 @@ In seed 959890 a backup fetched a file over a stalled connection, and P5 failed.
 model, which had waited for the 20 s of a link (`98c0424`). **That was wrong, and hid a real fault.** The agent counted every wait for the network as progress,
 so its deadline covered only the disk. The audit found the same fault on a real cluster, as a freeze of 3.41 s in 4 of 15 runs of
 `fail_members_with_spares_that_lack_files`, and rejected my change. The agent now counts only data that moves, which makes the model true.
+
+## A million seeds after the pin at suspicion
+
+Runs of 20,000 to 50,000 seeds had passed after each change. A million on `ed7e624` had 24 failures.
+
+| Seeds | Cause | Action |
+|---|---|---|
+| 178486, 267397, 942436: P5 | The spare served only a dead claimant and ignored the survivor, whose deadline came from a stale "fetching content" or from its own long step | A spare that answers nothing for 350 ms has stalled (`92281b8`) |
+| 19 seeds: `NoLeak` | A pinned spare lost its process, and so could not remind its leader to release it | It sends `Gone`, which draws a release (`92281b8`) |
+| 132919: P5 | The primary hangs for 3 s within a step, and its new backup hangs too. The backup is allowed as long for that step | Not fixed |
+| 988788: `NoDisconnection` | A gateway that paused for 3.8 s among five reconfigurations lost its session | Not traced |
