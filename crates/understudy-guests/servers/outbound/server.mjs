@@ -24,6 +24,8 @@ let stream;
 /** @param {string} request */
 async function callHttps(request) {
   const call = https.request("https://backend.test:8443/", { method: "POST", agent });
+  // A reset between the headers and the body also fails the request, which would end the process.
+  call.on("error", (error) => console.log(request, error.message));
   const [response] = await once(call.end(request), "response");
   return (await text(response)) === request;
 }
