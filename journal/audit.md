@@ -282,7 +282,7 @@ With etcd's default timeouts, its four losses of a rack took 1.17 to 2.32 s, and
 A primary was cut off for 2 s, and became the spare 2.6 s after the network had healed. T6 allows 2 s. Its offer arrived just before the detector counted its host as alive.
 `wait_for_paused_spare` therefore began to wait for 1.25 times the absence that had just ended, and stored that time as the earliest of the next attempt. The return of the host did not reset it.
 In a scenario reduced to that fault, `d9ffa1b` missed the limit in 8 of 48 returns, `9f8daa1` in none, and a build that does not store the time in none.
-That is the fix: the function only returns whether the time is still to come. `00cee90` itself does not have it.
+That is the fix: the function only returns whether the time is still to come. It landed as `f048a0a`.
 
 ### Sensitivity and corrections of the new scenarios
 

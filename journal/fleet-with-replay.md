@@ -50,6 +50,6 @@ to which it is paced, so three at once carried only 38 MiB/s. Six took 3.1 s eac
 
 Six at all times failed the simulated fleet test at its seed, although over 12 seeds it was no worse than three (1 of 23 losses over the limit, against 3 of 22). A variant that went to six as soon as any copy had run for a second
 failed it too, probably because a pause makes every running copy look slow. `18fc73a` goes to six only while most copies take over a second, and passes. I would not have looked for that rule without the failing test, whose result
-depends on its seed, so its pass says little about the rule.
+depends on its seed, so its pass says little about the rule. `92281b8` has that rule, and its run on new VMs is the one in `docs/performance.md`.
 
 400 and 1,000 hosts were not run, because this step still breaks P5. A trial with 16 hosts of 4 cores and 150 `small` primaries each had gaps of 120 to 220 ms at the median without any failure, so 400 such hosts could not carry 60,000 matches in time.

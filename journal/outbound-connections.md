@@ -80,3 +80,8 @@ second apart. Ending that deferral for every match with destinations would cost 
 
 - After a failed write, the gateway drained the socket with tokio's `try_read`, which makes no syscall until the runtime has seen readiness. A
   backend's last words before a reset, such as an HTTP 413, were lost. A test found it, and the drain now reads directly.
+
+## A rare exit of the Node test server
+
+The test with three servers failed once in about ten runs: the Node server exited with 1 just as its gateway was lost. Its console output was not kept. Natively, the same code exits with 1 when a connection is reset
+between the headers and the body of a response, which the backend writes separately. The server now handles that error. No assertion changed.
