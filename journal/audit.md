@@ -324,3 +324,12 @@ The check was wrong. The backup cannot tell that primary from one that has sent 
 
 `d9ffa1b` allows the case only if the primary has been given that step. It also adds the converse: an abort never replaces an exit status that a player was sent before it.
 The old check fails one new test in `aborts.rs`, and a backup that always records `aborted` fails the new check in the other. The auditor wrote this replacement.
+
+## Both members on one host
+
+The whole audit of a release build of `92281b8` passed 88 of 90. `mix_random_faults_with_deaths` and `mix_random_faults_with_reordering` each stored a record with both members on one host, and one of those matches was then lost.
+
+A primary that suspects its backup may prepare a successor on the host of that backup, and it published that spare. If the backup took over instead, it named the spare on its own host. It now ignores such a spare.
+
+The simulator had no check for this, so every earlier count of clean seeds says nothing about it. With the check, 325 of 40,000 seeds failed, and 48 after that fix. The two that I replayed migrated a primary to its own host, which is now
+no target. I did not find out which commit introduced either path. Only the two scenarios were run again, not the whole audit or the million seeds.

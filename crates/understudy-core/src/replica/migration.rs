@@ -96,7 +96,9 @@ impl Replica {
         survivor: &HostIdentity,
         host: &HostIdentity,
     ) -> bool {
-        host.agent != survivor.agent
+        // If the backup failed meanwhile, a spare on this host would put both members here.
+        host.name != self.identity.host.name
+            && host.agent != survivor.agent
             && context.environment.get_health(host.agent) != PeerHealth::Failed
             && !context.environment.is_draining(host.agent)
             && !self.spares.is_excluded(context.now, host.agent)

@@ -296,6 +296,11 @@ impl World {
             OrderedEpochs,
             "{record:?} follows {previous:?}"
         );
+        check!(
+            record.primary.host.name != record.backup.host.name,
+            P1,
+            "{record:?} has both members on one host"
+        );
         for member in members {
             self.check_member_console(member)?;
             for player in &self.matches[match_index].players {
