@@ -39,11 +39,13 @@ pub enum MachineVersion {
     /// Clocks advance with computation, threads have CPU clocks, and `/proc`, `/sys` and `TCP_INFO`
     /// describe the CPU and the network.
     Second,
+    /// Sockets, files, mappings and timers follow Linux in cases where `Second` gives another result.
+    Third,
 }
 
 impl MachineVersion {
     /// The version of new matches.
-    pub const CURRENT: Self = Self::Second;
+    pub const CURRENT: Self = Self::Third;
 }
 
 /// One nondeterministic fact that enters a match. Recordings store the index of the variant, so new

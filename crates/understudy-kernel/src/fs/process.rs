@@ -49,7 +49,7 @@ pub(super) fn format_statistics(
         thread.map_or(statistics.cpu_nanoseconds, |id| context.guest.get_thread_cpu_time(id));
     let start_nanoseconds = match context.kernel.machine_version {
         MachineVersion::First => 0,
-        MachineVersion::Second => context.kernel.start_time.0,
+        _ => context.kernel.start_time.0,
     };
     Ok(format!(
         "{id} ({name}) R {PARENT_PROCESS_ID} {PROCESS_ID} {PROCESS_ID} 0 -1 0 0 0 0 0 {} 0 0 0 20 0 {} 0 {} {} {} {} 0 0 {}{}\n",
