@@ -34,7 +34,7 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
     raise_descriptor_limit().context("cannot raise the descriptor limit")?;
-    // The shards have their own threads. These serve the API, the arbiter and state transfers.
+    // The shards and the API have their own threads. These serve the arbiter and state transfers.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((2 * config.limits.get_shard_count()).clamp(4, 16))
         .thread_name("agent-worker")
@@ -62,7 +62,8 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
             .await?;
     let mut signals = TerminationSignals::install_handlers()?;
     let api = ApiState::new(config, &credentials, node.clone(), arbiter.clone(), metrics)?;
-    tokio::spawn(crate::api::serve_api(listener, credentials.api_tls, api.clone()));
+    crate::api::start_api_server(listener, credentials.api_tls, api.clone())
+        .context("cannot start the API server")?;
     tokio::spawn(crate::api::run_repairs(api.clone()));
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(host = config.name, rack = config.rack, %api_address, version, "agent is ready");

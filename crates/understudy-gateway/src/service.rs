@@ -8,10 +8,14 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::Arbiter;
+use understudy_network::accept::EvictingListener;
 use understudy_network::link::{Link, LinkError, LinkListener, TlsIdentity};
 use understudy_operator::credentials::LinkCredentials;
 use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
@@ -24,6 +28,9 @@ use crate::resources::Resources;
 use crate::session::{Phase, join_match};
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The bound on connections to `metrics_address`. The oldest is closed on overflow.
+const MAX_METRICS_CONNECTION_COUNT: usize = 64;
 
 /// The registration survives two missed renewals.
 const REGISTRATION_TIME_TO_LIVE: Duration = Duration::from_secs(10);
@@ -124,8 +131,17 @@ async fn serve_metrics(listener: tokio::net::TcpListener, resources: Arc<Resourc
     let get_metrics =
         async move || ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], resources.encode_metrics());
     let router = Router::new().route("/metrics", get(get_metrics)).route("/readyz", get("ok\n"));
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!(%error, "serving the metrics failed");
+    let mut listener = EvictingListener::new(listener, MAX_METRICS_CONNECTION_COUNT);
+    loop {
+        let (stream, _, slot) = listener.accept_connection().await;
+        let connection = http1::Builder::new()
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = connection => {}
+                () = slot.wait_for_eviction() => {}
+            }
+        });
     }
 }
 

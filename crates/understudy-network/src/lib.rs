@@ -1,6 +1,7 @@
 //! The transports of an agent: batched UDP, authenticated datagrams for logs and heartbeats, and
 //! TLS links for bulk transfers.
 
+pub mod accept;
 pub mod datagram;
 pub mod link;
 pub mod socket_drops;

@@ -112,8 +112,9 @@ impl HostCredentials {
     }
 }
 
+/// Returns the cryptography of the operator API.
 #[allow(deprecated, reason = "the provider lacks only post-quantum key exchange")]
-pub(crate) fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub fn create_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

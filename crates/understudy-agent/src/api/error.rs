@@ -7,7 +7,7 @@ use understudy_operator::ClientError;
 use understudy_operator::api::{ApiError, ErrorCode};
 
 /// An [`ApiError`] that a handler can return.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) struct RequestError(pub(super) ApiError);
 
 pub(super) type ApiResult<T> = Result<T, RequestError>;

@@ -15,8 +15,10 @@ mod overview;
 mod page_encoder;
 mod probe_failures;
 mod records;
+mod request_limits;
 mod routes;
 mod server;
+mod shared_sample;
 mod signals;
 mod start;
 mod state_changes;
@@ -37,8 +39,9 @@ use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
 pub use self::downloads::run_repairs;
+use self::monitoring::MonitoringSamples;
 use self::probe_failures::ProbeFailures;
-pub use self::server::serve_api;
+pub use self::server::start_api_server;
 use self::upgrade_gate::UpgradeGate;
 use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
@@ -63,6 +66,7 @@ pub struct ApiState {
     retention: Duration,
     is_shutting_down: AtomicBool,
     upgrade_gate: UpgradeGate,
+    monitoring_samples: MonitoringSamples,
     /// Keeps one export of written files from replacing a directory that is being archived.
     export_locks: MatchLocks,
     /// The latest overview and when it was computed. The lock makes viewers share one scan.
@@ -93,6 +97,7 @@ impl ApiState {
             retention: config.limits.get_retention(),
             is_shutting_down: AtomicBool::new(false),
             upgrade_gate: UpgradeGate::new(),
+            monitoring_samples: MonitoringSamples::default(),
             export_locks: MatchLocks::default(),
             cached_overview: tokio::sync::Mutex::new(None),
         }))

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -11,13 +12,22 @@ use understudy_operator::api::ErrorCode;
 use understudy_protocol::records::HostLiveness;
 use understudy_protocol::time::WallTime;
 
-use super::SharedState;
 use super::error::{ApiResult, RequestError};
 use super::extract::UrlQuery;
+use super::shared_sample::SharedSample;
+use super::{ApiState, SharedState};
 use crate::metrics::HostSample;
 use crate::node::ReplicaRole;
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// These routes need no token, so their requests share the work of the shards and the arbiter.
+#[derive(Default)]
+pub(super) struct MonitoringSamples {
+    readiness: SharedSample<ApiResult<&'static str>>,
+    convergence: SharedSample<ApiResult<&'static str>>,
+    metrics: SharedSample<Bytes>,
+}
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -63,6 +73,13 @@ pub(super) async fn check_readiness(
     State(state): SharedState,
     UrlQuery(query): UrlQuery<ReadinessQuery>,
 ) -> ApiResult<&'static str> {
+    let must_converge = query.converged == Some(true);
+    let samples = &state.monitoring_samples;
+    let sample = if must_converge { &samples.convergence } else { &samples.readiness };
+    sample.take_sample(|| compute_readiness(&state, must_converge)).await
+}
+
+async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&'static str> {
     let refuse = |message| Err(RequestError::new(ErrorCode::HostUnavailable, message));
     if state.is_shutting_down() {
         return refuse("the agent is shutting down");
@@ -72,7 +89,7 @@ pub(super) async fn check_readiness(
     }
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
-    if query.converged != Some(true) {
+    if !must_converge {
         if state.upgrade_gate.is_open() {
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
             return Ok("ok\n");
@@ -98,6 +115,11 @@ pub(super) async fn check_readiness(
     responses((status = OK, description = "The metrics", content_type = "application/openmetrics-text")),
 )]
 pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    let text = state.monitoring_samples.metrics.take_sample(|| encode_metrics(&state)).await;
+    ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text)
+}
+
+async fn encode_metrics(state: &ApiState) -> Bytes {
     let (replicas, liveness) = tokio::join!(
         state.node.list_replicas(),
         state.arbiter.get_record::<HostLiveness>(&state.host_name),
@@ -127,5 +149,5 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
         replica_capacity: record.replica_capacity,
         memory_capacity_bytes: record.memory_capacity_bytes,
     };
-    ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], state.metrics.encode_text(&sample))
+    state.metrics.encode_text(&sample).into()
 }

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
+use axum::Router;
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::{
     AUTHORIZATION, CONTENT_SECURITY_POLICY, CONTENT_TYPE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::http::{HeaderValue, Uri};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post};
-use axum::{Json, Router};
 use understudy_operator::api::{ApiError, ErrorCode};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 
 use super::error::RequestError;
+use super::request_limits::{RequestLimits, limit_request};
 use super::{
     ApiState, SharedState, commands, downloads, hosts, listing, monitoring, overview, signals,
     start, stop, tokens,
@@ -83,6 +85,7 @@ impl Modify for CommonParts {
 }
 
 pub(super) fn create_router(state: Arc<ApiState>) -> Router {
+    let document = serde_json::to_vec(&ApiDocument::openapi()).expect("all maps have string keys");
     Router::new()
         .route("/v1/matches", get(listing::list_matches).post(start::start_match))
         .route("/v1/matches/{name}", get(listing::get_match).delete(commands::remove_match))
@@ -102,12 +105,13 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
         .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
         .route("/v1/overview", get(overview::get_overview))
+        .route_layer(middleware::from_fn_with_state(RequestLimits::default(), limit_request))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_operator_token))
         // The routes below reveal no name of a match or host, and change nothing.
         .route("/healthz", get(monitoring::check_health))
         .route("/readyz", get(monitoring::check_readiness))
         .route("/metrics", get(monitoring::get_metrics))
-        .route("/openapi.json", get(async || Json(ApiDocument::openapi())))
+        .route("/openapi.json", serve_asset("application/json", document))
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("status_page/index.html")))
         .route("/status.js", serve_asset("text/javascript", include_str!("status_page/status.js")))
         .route(
@@ -117,15 +121,36 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/dom.js", serve_asset("text/javascript", include_str!("status_page/dom.js")))
         .route("/status.css", serve_asset("text/css", include_str!("status_page/status.css")))
         .fallback(async |uri: Uri| {
-            RequestError::new(ErrorCode::NotFound, format!("no route has the path {}", uri.path()))
+            RequestError::new(
+                ErrorCode::NotFound,
+                format!("no route has the path {:.256}", uri.path()),
+            )
+        })
+        .method_not_allowed_fallback(async |method: Method| {
+            let message = format!("this path has no method {:.32}", method.as_str());
+            (StatusCode::METHOD_NOT_ALLOWED, RequestError::reject_request(message))
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response_with_state(state.clone(), finish_response))
         .with_state(state)
 }
 
-fn serve_asset(content_type: &'static str, content: &'static str) -> MethodRouter<Arc<ApiState>> {
-    get(async move || ([(CONTENT_TYPE, content_type)], content))
+/// All responses share `content`.
+fn serve_asset(
+    content_type: &'static str,
+    content: impl Into<Bytes>,
+) -> MethodRouter<Arc<ApiState>> {
+    get(([(CONTENT_TYPE, content_type)], content.into()))
+}
+
+impl ApiState {
+    pub(super) fn has_operator_token(&self, headers: &HeaderMap) -> bool {
+        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("Bearer")
+                && blake3::hash(token.trim().as_bytes()) == self.operator_token_hash
+        })
+    }
 }
 
 async fn require_operator_token(
@@ -133,13 +158,7 @@ async fn require_operator_token(
     request: Request,
     next: Next,
 ) -> Response {
-    let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let is_authorized =
-        credentials.and_then(|text| text.split_once(' ')).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("Bearer")
-                && blake3::hash(token.trim().as_bytes()) == state.operator_token_hash
-        });
-    if is_authorized {
+    if state.has_operator_token(request.headers()) {
         return next.run(request).await;
     }
     let error =

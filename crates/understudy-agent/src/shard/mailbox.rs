@@ -2,10 +2,11 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{EventfdFlags, eventfd};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use understudy_core::replica::{Replica, ReplicaEvent, StartFailure};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::records::{MatchRecord, MatchStatus};
@@ -43,6 +44,9 @@ pub(crate) enum Command {
 
 pub(crate) struct Mailbox {
     commands: mpsc::Sender<Command>,
+    /// Held by a queued visit of all replicas. The shard runs all commands before it advances a
+    /// replica, so further such visits wait outside the queue.
+    inspection_lock: Arc<Mutex<()>>,
     has_health_changed: AtomicBool,
     wake_descriptor: OwnedFd,
 }
@@ -52,7 +56,12 @@ impl Mailbox {
         let (commands, receiver) = mpsc::channel(MAX_QUEUED_COMMAND_COUNT);
         let wake_descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok((
-            Self { commands, has_health_changed: AtomicBool::new(false), wake_descriptor },
+            Self {
+                commands,
+                inspection_lock: Arc::default(),
+                has_health_changed: AtomicBool::new(false),
+                wake_descriptor,
+            },
             receiver,
         ))
     }
@@ -83,13 +92,17 @@ impl Mailbox {
         match_id: Option<MatchId>,
         visit: impl FnOnce(&mut dyn Iterator<Item = SlotView<'_>>) -> T + Send + 'static,
     ) -> T {
+        let guard = match match_id {
+            Some(_) => None,
+            None => Some(self.inspection_lock.clone().lock_owned().await),
+        };
         let (reply, result) = oneshot::channel();
         self.send_command(Command::Visit(
             match_id,
-            Box::new(|slots| drop(reply.send(visit(slots)))),
+            Box::new(|slots| drop(reply.send((visit(slots), guard)))),
         ))
         .await;
-        result.await.expect("a shard runs as long as the process")
+        result.await.expect("a shard runs as long as the process").0
     }
 
     /// Makes every replica of the shard advance. It never blocks.
@@ -130,4 +143,29 @@ pub(crate) async fn collect_from_replicas<T: Send + 'static>(
         );
     }
     summaries
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn queues_one_visit_of_all_replicas_at_a_time() {
+        let (mailbox, mut commands) = Mailbox::new().unwrap();
+        let visit_count = 10;
+        let visits = (0..visit_count).map(|_| mailbox.visit_replicas(None, |slots| slots.count()));
+        let mut visits = pin!(join_all(visits));
+        for _ in 0..visit_count {
+            assert_eq!(visits.as_mut().now_or_never(), None);
+            assert_eq!(commands.len(), 1);
+            let Ok(Command::Visit(None, visit)) = commands.try_recv() else { unreachable!() };
+            visit(&mut std::iter::empty());
+        }
+        assert_eq!(visits.await, vec![0; visit_count]);
+    }
 }

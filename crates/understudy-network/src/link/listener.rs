@@ -1,31 +1,26 @@
 //! The accepting side of links.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::JoinSet;
 use understudy_protocol::ids::AgentId;
 
 use super::{Link, TlsIdentity, handshake};
+use crate::accept::{EvictableSlot, EvictingListener};
 
 /// The number of concurrent handshakes: one per replica of a full host, with a margin. On overflow
 /// the oldest is aborted, so silent connections cannot exclude a peer.
 const MAX_HANDSHAKE_COUNT: usize = 512;
 
-/// The delay after a failed `accept`, which would otherwise spin while descriptors are exhausted.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
-
 /// Accepts links. Each handshake runs in its own task.
 #[derive(Debug)]
 pub struct LinkListener {
-    listener: TcpListener,
+    listener: EvictingListener,
     tls: TlsIdentity,
     local_agent: AgentId,
     handshakes: JoinSet<Option<Link>>,
-    handshakes_by_age: VecDeque<AbortHandle>,
 }
 
 impl LinkListener {
@@ -37,11 +32,10 @@ impl LinkListener {
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         Ok(Self {
-            listener: TcpListener::from_std(listener)?,
+            listener: EvictingListener::new(TcpListener::from_std(listener)?, MAX_HANDSHAKE_COUNT),
             tls: tls.clone(),
             local_agent,
             handshakes: JoinSet::new(),
-            handshakes_by_age: VecDeque::new(),
         })
     }
 
@@ -56,30 +50,23 @@ impl LinkListener {
                         return link;
                     }
                 }
-                result = self.listener.accept() => match result {
-                    Ok((socket, source)) => self.start_handshake(socket, source),
-                    Err(error) => {
-                        tracing::warn!(%error, "accepting a link failed");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    }
-                },
+                (socket, source, slot) = self.listener.accept_connection() => {
+                    self.start_handshake(socket, source, slot);
+                }
             }
         }
     }
 
-    fn start_handshake(&mut self, socket: TcpStream, source: SocketAddr) {
-        self.handshakes_by_age.retain(|handshake| !handshake.is_finished());
-        if self.handshakes_by_age.len() == MAX_HANDSHAKE_COUNT
-            && let Some(oldest) = self.handshakes_by_age.pop_front()
-        {
-            oldest.abort();
-        }
+    fn start_handshake(&mut self, socket: TcpStream, source: SocketAddr, slot: EvictableSlot) {
         let (tls, local_agent) = (self.tls.clone(), self.local_agent);
-        self.handshakes_by_age.push_back(self.handshakes.spawn(async move {
-            handshake::accept_link(&tls, local_agent, socket)
-                .await
+        self.handshakes.spawn(async move {
+            let result = tokio::select! {
+                result = handshake::accept_link(&tls, local_agent, socket) => result,
+                () = slot.wait_for_eviction() => return None,
+            };
+            result
                 .inspect_err(|error| tracing::debug!(%source, %error, "link handshake failed"))
                 .ok()
-        }));
+        });
     }
 }

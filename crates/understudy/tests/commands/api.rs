@@ -23,7 +23,7 @@ fn send_request(cluster: &TestCluster, request: &str, token: &str, body: &str) -
     send_request_with_headers(cluster, request, token, body, &[])
 }
 
-fn create_curl_command(cluster: &TestCluster, request: &str, token: &str) -> Command {
+pub fn create_curl_command(cluster: &TestCluster, request: &str, token: &str) -> Command {
     let (method, path) = request.split_once(' ').unwrap();
     let address = load_admin_config(cluster).endpoints[0];
     let mut command = Command::new("curl");
@@ -92,6 +92,8 @@ fn every_documented_operation_exists_and_requires_its_token() {
         }
     }
     assert_eq!(operation_count, 23);
+    let (status, error) = fetch_json(&cluster, "PUT /v1/matches", "");
+    assert_eq!((status, &error["code"]), (405, &json!("invalid_request")));
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");

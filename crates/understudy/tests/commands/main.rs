@@ -1,6 +1,7 @@
 //! The operator commands and the API, run as a user runs them, against real clusters.
 
 mod api;
+mod api_limits;
 mod browser;
 mod classes;
 mod cluster;
