@@ -273,5 +273,11 @@ pub(crate) fn convert_metadata(
         _ => return Err(Errno::NOENT.into()),
     };
     let permissions = (metadata.mode() & 0o777) as u16;
-    Ok(FileMetadata { kind, permissions, size: metadata.len(), modified_seconds: metadata.mtime() })
+    Ok(FileMetadata {
+        kind,
+        permissions,
+        size: metadata.len(),
+        modified_seconds: metadata.mtime(),
+        modified_nanoseconds: metadata.mtime_nsec() as u32,
+    })
 }

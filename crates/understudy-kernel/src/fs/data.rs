@@ -92,6 +92,17 @@ impl FileData {
             .then_some(content)
     }
 
+    /// Returns the first offset from `offset` on that the base or an extent covers.
+    pub fn find_data_offset(&self, offset: u64) -> Option<u64> {
+        if matches!(self.base, Base::Content { visible_length, .. } if offset < visible_length) {
+            return Some(offset);
+        }
+        self.extents
+            .range(locate_extent(offset).start..)
+            .next()
+            .map(|(start, _)| offset.max(*start))
+    }
+
     /// Fills `buffer` from the base at `offset`, and returns the count that is not zero padding.
     fn read_base(&self, guest: &mut dyn Guest, offset: u64, buffer: &mut [u8]) -> usize {
         let mut count = 0;

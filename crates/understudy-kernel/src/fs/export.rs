@@ -28,6 +28,8 @@ pub struct WrittenEntry {
     pub path: Vec<u8>,
     /// The permission bits of the mode.
     pub permissions: u16,
+    /// The seconds and nanoseconds of the modification time, as in `timespec`.
+    pub modified: [i64; 2],
     /// The type of the file.
     pub kind: WrittenKind,
 }
@@ -58,9 +60,19 @@ impl Kernel {
                 _ => continue,
             };
             if node.is_written || self.file_system.is_mapped(id) {
-                entries.push(WrittenEntry { path, permissions: node.permissions, kind });
+                let (permissions, modified) = (node.permissions, node.modified);
+                entries.push(WrittenEntry { path, permissions, modified, kind });
             }
         }
         entries
+    }
+
+    /// Returns the first offset of `file` from `offset` on whose byte may be other than zero. Like
+    /// `SEEK_DATA`, it need not skip every hole, and its cost does not depend on the length of one.
+    pub fn find_data_offset(&self, file: FileHandle, offset: u64) -> Option<u64> {
+        let data = self.file_system.get_data(file.0);
+        let offsets =
+            [data.find_data_offset(offset), self.file_system.find_mapped_offset(file.0, offset)];
+        offsets.into_iter().flatten().min().filter(|offset| *offset < data.size)
     }
 }

@@ -79,7 +79,8 @@ impl HostCache {
                 NodeKind::Symlink(ByteBuf::from(target.as_slice()))
             }
         };
-        let node = Node::new(kind, metadata.permissions, [metadata.modified_seconds, 0]);
+        let modified = [metadata.modified_seconds, metadata.modified_nanoseconds.into()];
+        let node = Node::new(kind, metadata.permissions, modified);
         Node { is_owned: self.is_owned(path), ..node }
     }
 

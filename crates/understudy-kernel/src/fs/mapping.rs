@@ -171,6 +171,12 @@ impl FileSystem {
         self.shared_mappings.iter().any(|mapping| mapping.node == node)
     }
 
+    /// Returns the first offset of `node` from `offset` on that a shared mapping covers.
+    pub(super) fn find_mapped_offset(&self, node: NodeId, offset: u64) -> Option<u64> {
+        let parts = self.find_mapped_parts(node, offset, usize::MAX);
+        parts.map(|(_, part)| offset + part.start as u64).min()
+    }
+
     fn record_mapping(&mut self, mapping: SharedMapping) {
         self.nodes[mapping.node].reference_count += 1;
         self.shared_mappings.push(mapping);

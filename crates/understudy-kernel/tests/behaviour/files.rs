@@ -40,6 +40,32 @@ fn writes_over_declared_paths_only_and_lists_what_was_written() {
 }
 
 #[test]
+fn keeps_the_nanoseconds_of_a_host_file_and_lists_them() {
+    let mut machine = create_machine();
+    machine.add_host_file("/game/save", FileKind::Regular, b"host");
+    assert_eq!(run_syscall!(machine, SYS_rename, c"/game/save".as_ptr(), c"/game/old".as_ptr()), 0);
+    let entries = machine.kernel.list_written_files();
+    let entry = entries.iter().find(|entry| entry.path == b"/game/old").unwrap();
+    assert_eq!((entry.permissions, entry.modified), (0o644, [1, 2]));
+}
+
+#[test]
+fn finds_the_data_of_a_sparse_file() {
+    const DATA_OFFSET: u64 = 1 << 38;
+    let mut machine = create_machine();
+    let descriptor = machine.open_path("/tmp/sparse", O_RDWR | O_CREAT);
+    assert_eq!(run_syscall!(machine, SYS_ftruncate, descriptor, 2 * DATA_OFFSET), 0);
+    run_syscall!(machine, SYS_lseek, descriptor, DATA_OFFSET, SEEK_SET);
+    assert_eq!(machine.write_bytes(descriptor, b"data"), 4);
+    let entry = machine.kernel.list_written_files().pop().unwrap();
+    let WrittenKind::Regular { handle, .. } = entry.kind else { panic!("{entry:?}") };
+    let find_offset = |offset| machine.kernel.find_data_offset(handle, offset);
+    assert_eq!(find_offset(0), Some(DATA_OFFSET));
+    assert_eq!(find_offset(DATA_OFFSET + 3), Some(DATA_OFFSET + 3));
+    assert_eq!(find_offset(DATA_OFFSET + (1 << 30)), None);
+}
+
+#[test]
 fn asks_the_host_once_and_ignores_later_changes() {
     let mut machine = create_machine();
     machine.add_host_file("/game/map", FileKind::Regular, b"old");

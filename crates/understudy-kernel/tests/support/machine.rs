@@ -70,6 +70,7 @@ impl Machine {
             permissions,
             size: content.len() as u64,
             modified_seconds: 1,
+            modified_nanoseconds: 2,
         })
     }
 

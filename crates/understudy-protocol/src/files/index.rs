@@ -169,8 +169,13 @@ mod tests {
     use crate::files::FileKind;
 
     fn create_entry(name: &'static str, body: EntryBody) -> IndexEntry<'static> {
-        let metadata =
-            FileMetadata { kind: FileKind::Regular, permissions: 0, size: 7, modified_seconds: 0 };
+        let metadata = FileMetadata {
+            kind: FileKind::Regular,
+            permissions: 0,
+            size: 7,
+            modified_seconds: 0,
+            modified_nanoseconds: 0,
+        };
         IndexEntry { name: name.as_bytes(), metadata, body }
     }
 

@@ -103,6 +103,7 @@ pub enum FileKind {
 
 /// The host-independent part of `stat`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedMetadata", into = "EncodedMetadata")]
 pub struct FileMetadata {
     /// The type of the file.
     pub kind: FileKind,
@@ -112,6 +113,39 @@ pub struct FileMetadata {
     pub size: u64,
     /// The modification time in seconds since the Unix epoch.
     pub modified_seconds: i64,
+    /// The fraction of the modification time. It is 0 in recordings of the first two machine versions.
+    pub modified_nanoseconds: u32,
+}
+
+/// The encoding of [`FileMetadata`]. Recordings fix its fields, but integers have a variable length, so
+/// the upper bits of one can hold a further value.
+#[derive(Serialize, Deserialize)]
+struct EncodedMetadata {
+    kind: FileKind,
+    /// `permissions` in the low 16 bits, and `modified_nanoseconds` above them.
+    permissions_and_nanoseconds: u64,
+    size: u64,
+    modified_seconds: i64,
+}
+
+impl From<FileMetadata> for EncodedMetadata {
+    fn from(metadata: FileMetadata) -> Self {
+        let FileMetadata { kind, permissions, size, modified_seconds, modified_nanoseconds } =
+            metadata;
+        let permissions_and_nanoseconds =
+            u64::from(modified_nanoseconds) << u16::BITS | u64::from(permissions);
+        Self { kind, permissions_and_nanoseconds, size, modified_seconds }
+    }
+}
+
+impl From<EncodedMetadata> for FileMetadata {
+    fn from(metadata: EncodedMetadata) -> Self {
+        let EncodedMetadata { kind, permissions_and_nanoseconds, size, modified_seconds } =
+            metadata;
+        let permissions = permissions_and_nanoseconds as u16;
+        let modified_nanoseconds = (permissions_and_nanoseconds >> u16::BITS) as u32;
+        Self { kind, permissions, size, modified_seconds, modified_nanoseconds }
+    }
 }
 
 /// One entry of a host directory.
@@ -141,5 +175,26 @@ impl ContentReference {
     /// It stands for the content of all files in that tree too.
     pub fn is_tree(&self) -> bool {
         self.path.ends_with(b"/")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode_value, encode_value};
+
+    #[test]
+    fn metadata_keeps_its_nanoseconds_and_decodes_from_released_recordings() {
+        let released_encoding = encode_value(&(FileKind::Regular, 0o644_u16, 7_u64, -5_i64));
+        let mut expected = FileMetadata {
+            kind: FileKind::Regular,
+            permissions: 0o644,
+            size: 7,
+            modified_seconds: -5,
+            modified_nanoseconds: 0,
+        };
+        assert_eq!(decode_value(&released_encoding), Ok(expected.clone()));
+        expected.modified_nanoseconds = 999_999_999;
+        assert_eq!(decode_value(&encode_value(&expected)), Ok(expected));
     }
 }
