@@ -18,6 +18,8 @@ pub const CA_CERTIFICATE_FILE: &str = "ca.pem";
 pub const CLUSTER_KEY_FILE: &str = "cluster.key";
 /// The file of the operator token in a credentials directory.
 pub const OPERATOR_TOKEN_FILE: &str = "operator.token";
+/// The files in a credentials directory that no match may read.
+pub const SECRET_FILES: [&str; 3] = [CLUSTER_KEY_FILE, OPERATOR_TOKEN_FILE, "host.key"];
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// A certificate and its private key, in PEM form.

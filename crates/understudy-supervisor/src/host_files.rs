@@ -70,6 +70,14 @@ impl HostFiles {
         is_recorded: bool,
         progress: &Progress,
     ) -> io::Result<Vec<FileResult>> {
+        if let Some(path) = self.visibility.find_private_interpreter() {
+            let message = format!(
+                "{} belongs to the interpreter of the program and is not world-readable; declare it \
+                 with --read",
+                path.display()
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
         let (mut results, mut recorded_bytes) = (Vec::new(), 0);
         for (path, scope) in self.visibility.list_captured_paths() {
             let describe_error = |error: io::Error| {

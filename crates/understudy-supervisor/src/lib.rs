@@ -11,6 +11,7 @@ mod content_service;
 mod error;
 mod export;
 mod host_files;
+mod interpreter;
 mod launcher;
 mod memory_monitor;
 mod page_buffer;

@@ -13,7 +13,7 @@ use understudy_protocol::ids::ContentHash;
 
 use crate::content_cache::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
 use crate::host_files::{convert_metadata, get_path_errno, open_handle, read_directory};
-use crate::visibility::{Access, Visibility};
+use crate::visibility::Visibility;
 use crate::{ContentCache, Progress};
 
 /// The bound on the entries of one tree. A larger tree is refused.
@@ -130,12 +130,12 @@ fn list_children(
     progress: &Progress,
 ) -> io::Result<Vec<(PathBuf, FileMetadata, Metadata)>> {
     let mut children = Vec::new();
+    let directory_access = visibility.get_access(directory);
     let mut add_child = |entry: fs::DirEntry, host_metadata: Metadata| {
         let path = directory.join(entry.file_name());
         let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
-        if !visibility.is_hidden_root(&path)
-            && let Ok(metadata) = convert_metadata(&host_metadata, Access::Full, read_target)
-        {
+        let access = visibility.get_child_access(&path, directory_access);
+        if let Ok(metadata) = convert_metadata(&host_metadata, access, read_target) {
             children.push((path, metadata, host_metadata));
         }
         if preceding_entry_count + children.len() > MAX_TREE_ENTRY_COUNT {

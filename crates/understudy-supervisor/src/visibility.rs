@@ -1,13 +1,14 @@
 //! The policy that decides which host paths a match may see.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
-use std::fs::{self, File};
-use std::io::Read;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use understudy_protocol::program::ProgramSpec;
+
+use crate::interpreter::find_interpreter;
 
 /// The libraries and runtimes of the system. Only what every user may read is visible in them.
 const SYSTEM_PATHS: &[&str] = &[
@@ -53,7 +54,6 @@ const JAVA_INSTALLATION_ENTRIES: &[&str] = &["release", "conf"];
 /// The limits of Linux on symbolic links in one path and on nested `#!` interpreters.
 const MAX_SYMLINK_COUNT: usize = 40;
 const MAX_INTERPRETER_DEPTH: usize = 5;
-const MAX_SHEBANG_BYTES: u64 = 256;
 
 /// How much of a path a match may see.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,11 +72,15 @@ pub(crate) enum Access {
 #[derive(Debug, Default)]
 pub(crate) struct Visibility {
     hidden_trees: BTreeSet<PathBuf>,
+    /// The paths that the operator has named, and the installation of the program.
     declared_trees: BTreeSet<PathBuf>,
+    /// The interpreters and their installations. The untrusted program names them, so only what every
+    /// user may read is visible in them.
+    interpreter_trees: BTreeSet<PathBuf>,
     system_trees: BTreeSet<PathBuf>,
     /// The system trees, and the paths on the way to them.
     system_paths: BTreeSet<PathBuf>,
-    /// The declared trees and the working directory, and the paths on the way to them.
+    /// The declared trees, the interpreter trees and the working directory, and the paths on the way to them.
     traversed_paths: BTreeSet<PathBuf>,
 }
 
@@ -115,7 +119,7 @@ impl Visibility {
         visibility.system_paths =
             std::mem::replace(&mut visibility.traversed_paths, ["/".into()].into());
         for path in &program.read_paths {
-            visibility.declare_path(Path::new(path));
+            visibility.declare_path(Path::new(path), Access::Full);
         }
         if let Some(directory) = &program.working_directory {
             visibility.traverse_path(Path::new(directory));
@@ -133,7 +137,7 @@ impl Visibility {
             Access::Hidden
         } else if is_within(&self.declared_trees) {
             Access::Full
-        } else if is_within(&self.system_trees) {
+        } else if is_within(&self.system_trees) || is_within(&self.interpreter_trees) {
             Access::IfWorldReadable
         } else if self.traversed_paths.contains(path) || self.system_paths.contains(path) {
             Access::Traversal
@@ -142,9 +146,21 @@ impl Visibility {
         }
     }
 
-    /// Returns whether `path` is hidden, given that its parent is not.
-    pub fn is_hidden_root(&self, path: &Path) -> bool {
-        self.hidden_trees.contains(path)
+    /// Like [`Self::get_access`] for a `path` whose parent has `parent_access`.
+    pub fn get_child_access(&self, path: &Path, parent_access: Access) -> Access {
+        match parent_access {
+            Access::Full if !self.hidden_trees.contains(path) => Access::Full,
+            _ => self.get_access(path),
+        }
+    }
+
+    /// Returns an interpreter, or a part of its installation, that is invisible only because some
+    /// users may not read it.
+    pub fn find_private_interpreter(&self) -> Option<&Path> {
+        self.interpreter_trees.iter().map(PathBuf::as_path).find(|path| {
+            self.get_access(path) == Access::IfWorldReadable
+                && path.metadata().is_ok_and(|metadata| metadata.mode() & libc::S_IROTH == 0)
+        })
     }
 
     /// Returns the paths that a match captures when it starts. A path precedes its ancestors.
@@ -154,7 +170,8 @@ impl Visibility {
             let is_system_directory = (self.system_paths.contains(path) && path.is_dir())
                 || path == "/dev"
                 || path.starts_with("/sys");
-            self.declared_trees.contains(path) && !is_system_directory
+            (self.declared_trees.contains(path) || self.interpreter_trees.contains(path))
+                && !is_system_directory
         };
         let paths = self.traversed_paths.iter().rev().map(PathBuf::as_path);
         let paths = paths.filter(|path| !path.ancestors().skip(1).any(is_whole));
@@ -170,9 +187,13 @@ impl Visibility {
             .collect()
     }
 
-    fn declare_path(&mut self, path: &Path) -> Vec<PathBuf> {
+    fn declare_path(&mut self, path: &Path, access: Access) -> Vec<PathBuf> {
         let aliases = self.traverse_path(path);
-        self.declared_trees.extend(aliases.last().cloned());
+        let trees = match access {
+            Access::Full => &mut self.declared_trees,
+            _ => &mut self.interpreter_trees,
+        };
+        trees.extend(aliases.last().cloned());
         aliases
     }
 
@@ -181,20 +202,31 @@ impl Visibility {
         if depth > MAX_INTERPRETER_DEPTH || !path.is_file() {
             return;
         }
-        for alias in self.declare_path(path) {
+        let access = if depth == 0 { Access::Full } else { Access::IfWorldReadable };
+        for alias in self.declare_path(path, access) {
             let directory = alias.parent().filter(|directory| directory.ends_with("bin"));
             if let Some(prefix) = directory.and_then(Path::parent)
                 && !directory.is_some_and(|directory| self.system_trees.contains(directory))
             {
-                let is_java = prefix.join(JAVA_INSTALLATION_ENTRIES[0]).is_file();
-                let java_entries = JAVA_INSTALLATION_ENTRIES.iter().filter(|_| is_java);
-                for name in INSTALLATION_ENTRIES.iter().chain(java_entries) {
-                    self.declare_path(&prefix.join(name));
-                }
+                self.declare_installation(prefix, access);
             }
         }
         if let Some(interpreter) = find_interpreter(path, search_path) {
             self.declare_executable(&interpreter, search_path, depth + 1);
+        }
+    }
+
+    /// Declares the installation in the canonical `prefix`. A symbolic link that leaves `prefix` leads
+    /// only to what is visible anyway.
+    fn declare_installation(&mut self, prefix: &Path, access: Access) {
+        let is_java = prefix.join(JAVA_INSTALLATION_ENTRIES[0]).is_file();
+        let java_entries = JAVA_INSTALLATION_ENTRIES.iter().filter(|_| is_java);
+        for path in INSTALLATION_ENTRIES.iter().chain(java_entries).map(|name| prefix.join(name)) {
+            match path.canonicalize() {
+                Ok(target) if target.starts_with(prefix) => drop(self.declare_path(&path, access)),
+                Ok(_) => drop(self.traversed_paths.insert(path)),
+                Err(_) => {}
+            }
         }
     }
 
@@ -232,19 +264,4 @@ impl Visibility {
         aliases.push(resolved);
         aliases
     }
-}
-
-/// Returns the interpreter of a `#!` script. For `env`, it is the program found in `search_path`.
-fn find_interpreter(script: &Path, search_path: &str) -> Option<PathBuf> {
-    let mut start = Vec::new();
-    File::open(script).ok()?.take(MAX_SHEBANG_BYTES).read_to_end(&mut start).ok()?;
-    let line = start.strip_prefix(b"#!")?.split(|&byte| byte == b'\n').next()?;
-    let mut words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-    let interpreter = Path::new(OsStr::from_bytes(words.next()?));
-    if !interpreter.ends_with("env") {
-        return Some(interpreter.to_owned());
-    }
-    let name = OsStr::from_bytes(words.find(|word| word[0] != b'-' && !word.contains(&b'='))?);
-    let mut candidates = std::env::split_paths(search_path).map(|directory| directory.join(name));
-    candidates.find(|candidate| candidate.is_absolute() && candidate.is_file())
 }

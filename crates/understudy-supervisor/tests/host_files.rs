@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use understudy_protocol::files::{ContentReference, FileKind, FileRequest, FileResult};
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::program::ProgramSpec;
-use understudy_supervisor::{ContentCache, HostFiles};
+use understudy_supervisor::{ContentCache, HostFiles, Progress};
 
 /// A directory tree in which each file contains its own relative path.
 struct Host {
@@ -37,6 +37,11 @@ impl Host {
 
     fn get_path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
+    }
+
+    fn write_file(&self, name: &str, content: &str, mode: u32) {
+        fs::write(self.get_path(name), content).unwrap();
+        fs::set_permissions(self.get_path(name), fs::Permissions::from_mode(mode)).unwrap();
     }
 
     fn encode_path(&self, name: &str) -> Vec<u8> {
@@ -110,6 +115,7 @@ fn shows_the_installations_of_an_interpreter_behind_symbolic_links() {
         ["python/bin/python3.13", "python/lib/os.py", "venv/lib/package.py", "venv/pyvenv.cfg"];
     let invisible = ["python/bin/other", "python/share/history", "venv/notes"];
     let host = Host::new(&[&visible[..], &invisible].concat());
+    host.write_file("python/bin/python3.13", "\x7fELF", 0o755);
     fs::create_dir(host.get_path("venv/bin")).unwrap();
     symlink("../../python/bin/python3.13", host.get_path("venv/bin/python3")).unwrap();
     let interpreter = host.get_path("venv/bin/python3").display().to_string();
@@ -122,6 +128,56 @@ fn shows_the_installations_of_an_interpreter_behind_symbolic_links() {
         assert!(visible.iter().all(|name| host.import_content(&files, name).is_some()), "{line}");
         assert!(invisible.iter().all(|name| host.import_content(&files, name).is_none()), "{line}");
     }
+}
+
+#[test]
+fn a_script_cannot_name_a_file_as_its_interpreter_to_read_it() {
+    let host = Host::new(&["secret"]);
+    let secret = host.get_path("secret").display().to_string();
+    for (line, content, mode) in [
+        (format!("#!{secret}"), "token", 0o644),
+        (format!("#!{secret}"), "token", 0o755),
+        (format!("#!{secret}"), "#!/bin/sh", 0o644),
+        (format!("#!{secret}"), "#!/bin/sh", 0o700),
+        (format!("#!/usr/bin/env -S -u {secret} /bin/sh"), "#!/bin/sh", 0o755),
+        (format!("#!/game/env {secret}"), "#!/bin/sh", 0o755),
+    ] {
+        host.write_file("secret", content, mode);
+        host.write_file("server", &line, 0o755);
+        let files = host.open_files(&host.create_spec("server", &[]));
+        assert_eq!(host.import_content(&files, "secret"), None, "{line} {content} {mode:o}");
+    }
+}
+
+#[test]
+fn shows_the_private_files_of_an_interpreter_only_if_they_are_declared() {
+    let host = Host::new(&["venv/bin/python", "venv/lib/public.py"]);
+    host.write_file("venv/bin/python", "\x7fELF", 0o755);
+    host.write_file("venv/lib/private.py", "", 0o600);
+    host.write_file("server", &format!("#!{}", host.get_path("venv/bin/python").display()), 0o755);
+    let capture_files = |read_paths| {
+        let files = host.open_files(&host.create_spec("server", read_paths));
+        files.capture_declared_paths(true, &Progress::default()).map(|results| {
+            let has_name = |part: &[u8]| part.windows(10).any(|it| it == b"private.py");
+            results.iter().any(|it| matches!(it, FileResult::IndexPart(part) if has_name(part)))
+        })
+    };
+    assert!(!capture_files(&[]).unwrap());
+    host.write_file("venv/bin/python", "\x7fELF", 0o700);
+    assert!(capture_files(&[]).unwrap_err().to_string().contains("declare it with --read"));
+    assert!(capture_files(&["venv"]).unwrap());
+}
+
+#[test]
+fn a_link_beside_the_program_does_not_show_a_target_outside_its_installation() {
+    let host = Host::new(&["game/bin/server", "game/libexec/plugin", "home/key"]);
+    symlink("../home", host.get_path("game/lib")).unwrap();
+    symlink("../home/key", host.get_path("game/pyvenv.cfg")).unwrap();
+    symlink("libexec", host.get_path("game/lib64")).unwrap();
+    let files = host.open_files(&host.create_spec("game/bin/server", &[]));
+    assert_eq!(host.list_names(&files, ""), ["game"]);
+    assert_eq!(host.list_names(&files, "game"), ["bin", "lib", "lib64", "libexec", "pyvenv.cfg"]);
+    assert_eq!(host.import_content(&files, "home/key"), None);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use understudy_core::replica::ReplayPermits;
 use understudy_network::link::{LinkListener, LinkPool, TlsIdentity};
 use understudy_network::udp::{bind_peer_sockets, bind_steered_sockets};
 use understudy_operator::AgentConfig;
-use understudy_operator::credentials::HostCredentials;
+use understudy_operator::credentials::{HostCredentials, SECRET_FILES};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
@@ -39,6 +39,10 @@ use crate::transfer::{TransferScheduler, accept_links};
 /// Returns the paths that hold secrets or the data of other matches.
 fn list_hidden_paths(config: &AgentConfig) -> Vec<PathBuf> {
     let mut paths = vec![config.state_directory.clone(), config.credentials_directory.clone()];
+    // A symbolic link in either directory would otherwise leave its target visible.
+    paths.extend(SECRET_FILES.iter().map(|name| config.credentials_directory.join(name)));
+    let state_entries = std::fs::read_dir(&config.state_directory).into_iter().flatten().flatten();
+    paths.extend(state_entries.map(|entry| entry.path()));
     paths.extend_from_slice(&config.hidden_paths);
     if let ArbiterConfig::Etcd { tls: Some(tls), .. } = &config.arbiter {
         paths.push(tls.key_path.clone());
