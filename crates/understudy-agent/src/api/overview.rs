@@ -1,7 +1,7 @@
 //! The summary of a cluster that the status page shows.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -16,7 +16,7 @@ use understudy_protocol::time::WallTime;
 
 use super::error::ApiResult;
 use super::match_scan::{MatchBatch, MatchScan};
-use super::summary::{derive_state, describe_failover};
+use super::summary::{describe_failover, summarize_state};
 use super::{ApiState, SharedState};
 use crate::match_history::{HistoryArchive, is_failure};
 
@@ -62,6 +62,8 @@ struct Totals {
     recent_matches: BTreeMap<MatchState, Vec<RecentMatch>>,
     reports: Vec<MatchReport>,
     failed_hosts: HashMap<String, FailedHost>,
+    /// The matches that `failed_hosts` counts, each with the name of the host.
+    counted_failures: HashSet<(MatchId, String)>,
 }
 
 impl Totals {
@@ -70,13 +72,15 @@ impl Totals {
         let failure_times = state.list_failure_times(&batch.hosts);
         for stored in batch.matches {
             let record = stored.record.value;
-            let match_state = derive_state(&record, &batch.hosts);
+            let match_state = summarize_state(&record, stored.status.as_ref(), &batch.hosts);
             *self.match_counts.entry(match_state).or_default() += 1;
-            if let Some(change) = failure_times.describe_change(&record, &batch.hosts) {
+            if let Some(mut change) = failure_times.describe_change(&record, &batch.hosts) {
+                if match_state == MatchState::Lost && record.end.is_some() {
+                    change.reason.insert_str(0, "recorded as lost at this time: ");
+                }
                 self.recent_matches.entry(match_state).or_default().push(change);
             }
             let history = stored.status.map(|status| status.history).unwrap_or_default();
-            self.add_failed_hosts(&history);
             self.add_reports(record.descriptor.id, &record.descriptor.name, history);
         }
         for matches in self.recent_matches.values_mut() {
@@ -87,10 +91,9 @@ impl Totals {
         self.keep_latest_reports();
     }
 
-    fn add_failed_hosts(&mut self, history: &[ReconfigurationReport]) {
+    fn add_failed_hosts(&mut self, id: MatchId, history: &[ReconfigurationReport]) {
         use ReconfigurationCause::{BackupLost, PrimaryLost};
 
-        let mut counted_hosts = BTreeSet::new();
         for report in history.iter().filter(|it| matches!(it.cause, PrimaryLost | BackupLost)) {
             let Some(name) = &report.replaced_host else { continue };
             let host = self.failed_hosts.entry(name.clone()).or_insert_with(|| FailedHost {
@@ -101,12 +104,13 @@ impl Totals {
             });
             let freeze_seconds = Duration::from_micros(report.freeze_microseconds).as_secs_f64();
             host.latest_failover_at = host.latest_failover_at.max(report.completed_at.into());
-            host.match_count += u64::from(counted_hosts.insert(name));
+            host.match_count += u64::from(self.counted_failures.insert((id, name.clone())));
             host.max_freeze_seconds = host.max_freeze_seconds.max(freeze_seconds);
         }
     }
 
     fn add_reports(&mut self, id: MatchId, name: &str, reports: Vec<ReconfigurationReport>) {
+        self.add_failed_hosts(id, &reports);
         let reports = reports.into_iter().filter(|it| it.cause != ReconfigurationCause::Start);
         self.reports.extend(reports.map(|report| MatchReport { id, name: name.into(), report }));
     }

@@ -33,7 +33,7 @@ pub(super) fn has_listened(record: &MatchRecord, status: Option<&MatchStatus>) -
 }
 
 /// Like [`derive_state`], but tells a match that is still starting from other protected ones.
-fn summarize_state(
+pub(super) fn summarize_state(
     record: &MatchRecord,
     status: Option<&MatchStatus>,
     hosts: &HostTable,

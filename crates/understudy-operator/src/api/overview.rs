@@ -32,7 +32,8 @@ pub struct RecentMatch {
     pub reason: String,
 }
 
-/// A host whose members were replaced after a failure, according to the latest reports of each match.
+/// A host whose members were replaced after a failure, according to the latest reports of each match,
+/// and to all reports of the matches in `recent_failovers`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailedHost {
     /// The name of the host.

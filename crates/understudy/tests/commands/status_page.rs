@@ -182,3 +182,30 @@ async fn shows_a_rack_failure_among_400_hosts_on_a_phone() {
     );
     assert!(right_edge.as_f64().unwrap() <= 360.0, "a cell ends at {right_edge}");
 }
+
+#[test]
+fn keeps_a_failed_host_after_a_later_failure_of_the_same_match() {
+    let cluster = TestCluster::start_cluster("--hosts 5");
+    cluster.start_match("final", "--primary-host host-2 --backup-host host-3");
+    for host in ["host-2", "host-3"] {
+        cluster.signal_host(host, Signal::STOP);
+        cluster.wait_until_moved("final", host);
+    }
+    (0..3).for_each(|_| drop(cluster.run_command("match migrate final")));
+    let mut browser = open_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
+    wait_until(|| browser.read_text("#migrations tbody tr").lines().count() >= 2, TIMEOUT);
+    let rows = browser.read_text("#failed-hosts tbody tr");
+    assert!(rows.contains("host-2") && rows.contains("host-3"), "{rows}");
+}
+
+#[test]
+fn counts_a_match_that_has_not_listened_as_starting() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    let arguments = "match start --name early --udp 7000 --connect localhost:1 -- sleep 600";
+    let mut start = cluster.create_command(arguments).spawn().unwrap();
+    let mut browser = open_page(&cluster, &format!("#token={}", load_admin_config(&cluster).token));
+    browser.wait_for_text("#counts .starting", "1");
+    assert_eq!(browser.read_text("#counts .protected"), "");
+    start.kill().unwrap();
+    start.wait().unwrap();
+}

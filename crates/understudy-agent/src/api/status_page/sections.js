@@ -2,7 +2,7 @@
 
 import { createElement, setKey } from "./dom.js";
 
-const MATCH_STATES = ["protected", "recovering", "ended", "lost"];
+const MATCH_STATES = ["starting", "protected", "recovering", "ended", "lost"];
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "medium" });
@@ -50,7 +50,7 @@ function createCountSection(counts) {
 function createMatchSection({ match_counts: counts, recent_matches: matchesByState }, state, title) {
   const matches = matchesByState[state] ?? [];
   const suffix = counts[state] > matches.length ? ` (the latest ${matches.length} of ${formatCount(counts[state])})` : "";
-  const formatChangeTime = (it) => (it.changed_at ? formatTime(it.changed_at) : "just now");
+  const formatChangeTime = (it) => (it.changed_at ? formatTime(it.changed_at) : "unknown");
   const columns = { Match: (it) => it.name, Time: formatChangeTime, Reason: (it) => it.reason };
   return createListSection(`${state}-matches`, title + suffix, columns, matches, (it) => it.name);
 }
@@ -72,7 +72,7 @@ function createFailoverSection(id, title, hostTitle, failovers) {
     [hostTitle]: (it) => it.replaced_host,
     Freeze: (it) => formatSeconds(it.freeze_seconds),
     Cause: (it) => it.cause,
-    "Resumed after": (it) => formatSeconds(it.resumed_seconds),
+    "Failover duration": (it) => formatSeconds(it.resumed_seconds),
     Epoch: (it) => it.epoch,
     "New primary": (it) => it.primary,
     "New backup": (it) => it.backup,
