@@ -1,7 +1,8 @@
 //! Generation of the credentials and configuration files of a fleet of separate machines.
 
+mod settings;
+
 use std::collections::BTreeSet;
-use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -17,6 +18,7 @@ use understudy_operator::gateway::{
 use understudy_operator::{AdminConfig, AgentConfig, SetupError};
 use understudy_protocol::arbiter_config::{ArbiterConfig, TlsFiles};
 
+use self::settings::ExistingFleet;
 use crate::authority::{Authority, ClusterCredentials};
 
 /// The port on which etcd members reach each other.
@@ -95,11 +97,11 @@ pub struct FleetOptions {
     pub etcd_endpoints: Vec<String>,
     /// The same for each further etcd cluster of the arbiter.
     pub etcd_shards: Vec<Vec<String>>,
-    /// The prefix of the keys of this cluster in etcd.
-    pub key_prefix: String,
-    /// The state directory on each host.
-    pub state_directory: PathBuf,
-    /// The limits of each host.
+    /// The prefix of the keys of this cluster in etcd. The default is that of the existing hosts.
+    pub key_prefix: Option<String>,
+    /// The state directory on each host. The default is that of the existing hosts.
+    pub state_directory: Option<PathBuf>,
+    /// The limits of each host. An absent one is that of the existing hosts.
     pub limits: HostLimits,
 }
 
@@ -108,11 +110,16 @@ pub struct FleetOptions {
 ///
 /// An existing `authority/` is reused, so a later call adds hosts or gateways to the same cluster.
 pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result<(), SetupError> {
-    let configs = create_agent_configs(options).map_err(SetupError::InvalidOption)?;
-    let gateway_configs = create_gateway_configs(options).map_err(SetupError::InvalidOption)?;
+    let existing = ExistingFleet::load_files(output_directory)?;
+    let key_prefix = existing.choose_key_prefix(options).map_err(SetupError::InvalidOption)?;
+    let arbiter = create_arbiter_config(options, key_prefix);
+    let configs =
+        create_agent_configs(options, &existing, &arbiter).map_err(SetupError::InvalidOption)?;
+    let gateway_configs =
+        create_gateway_configs(options, &arbiter).map_err(SetupError::InvalidOption)?;
     validate_etcd_clusters(options).map_err(SetupError::InvalidOption)?;
     let hosts_directory = output_directory.join("hosts");
-    if options.hosts.is_empty() && !hosts_directory.exists() {
+    if options.hosts.is_empty() && existing.hosts.is_empty() {
         let directory = output_directory.display();
         return Err(SetupError::InvalidOption(format!(
             "{directory} has no host, and none is given"
@@ -151,7 +158,7 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         }
     }
     let admin_config = AdminConfig {
-        endpoints: list_api_addresses(&hosts_directory)?,
+        endpoints: list_api_addresses(output_directory)?,
         token: credentials.operator_token,
         ca_certificate: credentials.authority.certificate,
     };
@@ -187,10 +194,10 @@ fn is_etcd_secure(options: &FleetOptions) -> bool {
     options.etcd_endpoints.iter().any(|endpoint| endpoint.starts_with("https:"))
 }
 
-fn create_arbiter_config(options: &FleetOptions) -> ArbiterConfig {
+fn create_arbiter_config(options: &FleetOptions, key_prefix: String) -> ArbiterConfig {
     ArbiterConfig::Etcd {
         endpoints: options.etcd_endpoints.clone(),
-        key_prefix: options.key_prefix.clone(),
+        key_prefix,
         tls: is_etcd_secure(options).then(|| TlsFiles {
             ca_path: "credentials/etcd-ca.pem".into(),
             certificate_path: "credentials/etcd-client.pem".into(),
@@ -209,7 +216,10 @@ fn choose_bound_ip(ip: IpAddr) -> IpAddr {
     }
 }
 
-fn create_gateway_configs(options: &FleetOptions) -> Result<Vec<GatewayConfig>, String> {
+fn create_gateway_configs(
+    options: &FleetOptions,
+    arbiter: &ArbiterConfig,
+) -> Result<Vec<GatewayConfig>, String> {
     let mut names = BTreeSet::new();
     let create_config = |FleetGateway { name, ip }: &FleetGateway| {
         if !names.insert(name.clone()) {
@@ -221,7 +231,7 @@ fn create_gateway_configs(options: &FleetOptions) -> Result<Vec<GatewayConfig>, 
             address: SocketAddr::new(choose_bound_ip(*ip), DEFAULT_GATEWAY_PORT),
             metrics_address: SocketAddr::new(choose_bound_ip(*ip), DEFAULT_GATEWAY_METRICS_PORT),
             credentials_directory: "credentials".into(),
-            arbiter: create_arbiter_config(options),
+            arbiter: arbiter.clone(),
             limits: GatewayLimits::default(),
         };
         config.validate_values().map(|()| config)
@@ -229,13 +239,24 @@ fn create_gateway_configs(options: &FleetOptions) -> Result<Vec<GatewayConfig>, 
     options.gateways.iter().map(create_config).collect()
 }
 
-fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, String> {
+fn create_agent_configs(
+    options: &FleetOptions,
+    existing: &ExistingFleet,
+    arbiter: &ArbiterConfig,
+) -> Result<Vec<AgentConfig>, String> {
+    let is_kept = |config: &&AgentConfig| options.hosts.iter().all(|it| it.name != config.name);
+    let kept_host = existing.hosts.iter().find(is_kept).map(|config| FleetHost {
+        name: config.name.clone(),
+        rack: config.rack.clone(),
+        ip: config.get_advertised_address(config.peer_address).ip(),
+        public_ip: config.public_ip,
+    });
     let mut names = BTreeSet::new();
     let create_config = |host: &FleetHost| {
         if !names.insert(host.name.clone()) {
             return Err(format!("host name {} is given twice", host.name));
         }
-        let first_host = &options.hosts[0];
+        let first_host = kept_host.as_ref().unwrap_or(&options.hosts[0]);
         let address_pairs =
             [(host.ip, first_host.ip), (host.get_player_ip(), first_host.get_player_ip())];
         if let Some((ip, first_ip)) =
@@ -247,6 +268,7 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
             ));
         }
         let bound_ip = choose_bound_ip(host.ip);
+        let settings = existing.choose_host_settings(&host.name, options);
         let config = AgentConfig {
             name: host.name.clone(),
             rack: host.rack.clone(),
@@ -258,11 +280,11 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
                 choose_bound_ip(host.get_player_ip()),
                 DEFAULT_PLAYER_PORT,
             ),
-            state_directory: options.state_directory.clone(),
+            state_directory: settings.state_directory,
             credentials_directory: "credentials".into(),
-            hidden_paths: Vec::new(),
-            arbiter: create_arbiter_config(options),
-            limits: options.limits.clone(),
+            hidden_paths: settings.hidden_paths,
+            arbiter: arbiter.clone(),
+            limits: settings.limits,
         };
         config.validate_values().map(|()| config)
     };
@@ -270,18 +292,10 @@ fn create_agent_configs(options: &FleetOptions) -> Result<Vec<AgentConfig>, Stri
 }
 
 /// Returns the API addresses of all hosts, including those of earlier calls.
-fn list_api_addresses(hosts_directory: &Path) -> Result<Vec<SocketAddr>, SetupError> {
-    let entries: Vec<_> = fs::read_dir(hosts_directory)
-        .and_then(Iterator::collect)
-        .map_err(SetupError::describe_io("list", hosts_directory))?;
-    let mut addresses = BTreeSet::new();
-    for path in entries.iter().map(|entry| entry.path().join("agent.toml")) {
-        if path.exists() {
-            let config = AgentConfig::load_file(path)?;
-            addresses.insert(config.get_advertised_address(config.api_address));
-        }
-    }
-    Ok(addresses.into_iter().collect())
+fn list_api_addresses(output_directory: &Path) -> Result<Vec<SocketAddr>, SetupError> {
+    let hosts = ExistingFleet::load_files(output_directory)?.hosts;
+    let addresses = hosts.iter().map(|config| config.get_advertised_address(config.api_address));
+    Ok(BTreeSet::from_iter(addresses).into_iter().collect())
 }
 
 /// Writes a certificate and an environment file for each member of an etcd cluster.

@@ -14,7 +14,8 @@ mod manifest;
 mod process;
 mod startup;
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -112,7 +113,7 @@ impl LocalCluster {
     /// Creates the cluster if necessary, starts the arbiter, agents and gateways that are dead, and
     /// returns once all that are not stopped are ready. Returns the names of the started hosts.
     ///
-    /// On failure, the processes that this call started are ended, and a new cluster is deleted.
+    /// On failure, a new cluster is ended and deleted. An existing one keeps all its processes.
     pub async fn start_processes(
         &self,
         options: &LocalClusterOptions,
@@ -203,13 +204,18 @@ impl LocalCluster {
 
     /// Excludes concurrent starts of this cluster until the returned file is closed.
     async fn lock_directory(&self) -> Result<File, SetupError> {
-        let path = self.state_directory.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let directory = File::open(path)?;
-            directory.lock().map(|()| directory)
-        });
-        let result = task.await.unwrap_or_else(|error| Err(error.into()));
-        result.map_err(SetupError::describe_io("lock", &self.state_directory))
+        let describe_error = SetupError::describe_io("lock", &self.state_directory);
+        let acquire_lock = async {
+            let directory = File::open(&self.state_directory)?;
+            // A blocking call could not be cancelled.
+            loop {
+                match directory.try_lock() {
+                    Err(TryLockError::WouldBlock) => tokio::time::sleep(POLL_INTERVAL).await,
+                    result => return result.map(|()| directory).map_err(io::Error::from),
+                }
+            }
+        };
+        acquire_lock.await.map_err(describe_error)
     }
 
     fn kill_processes(&self, manifest: &Manifest, names: &[String]) -> Result<(), SetupError> {

@@ -76,7 +76,10 @@ impl<'a> Startup<'a> {
             ca_certificate: credentials.authority.certificate.clone(),
         };
         let admin_config_path = self.cluster.get_admin_config_path();
-        admin_config.save_file(&admin_config_path)?;
+        // A failure deletes a new cluster, so nobody gets the means to start a match in it until the end.
+        if !self.is_new_cluster {
+            admin_config.save_file(&admin_config_path)?;
+        }
         let transport = Transport::new(&admin_config.ca_certificate, &admin_config.token)
             .map_err(|error| SetupError::reject_file(&admin_config_path, error))?;
 
@@ -87,6 +90,9 @@ impl<'a> Startup<'a> {
         }
         for gateway in &self.manifest.gateways.clone() {
             self.start_gateway_until_ready(gateway, &credentials).await?;
+        }
+        if self.is_new_cluster {
+            admin_config.save_file(&admin_config_path)?;
         }
         Ok(())
     }
@@ -282,11 +288,12 @@ impl<'a> Startup<'a> {
         write_file(&directory.join("pid"), &format!("{pid}\n"), PUBLIC_MODE)
     }
 
+    /// An existing cluster keeps the started processes, since its matches may already depend on them.
     fn roll_back(&self) -> Result<(), SetupError> {
-        self.cluster.kill_processes(&self.manifest, &self.started_names)?;
         if !self.is_new_cluster {
             return Ok(());
         }
+        self.cluster.kill_processes(&self.manifest, &self.started_names)?;
         for path in OWNED_ENTRIES.iter().map(|name| self.get_path(name)).filter(|it| it.exists()) {
             let result =
                 if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };

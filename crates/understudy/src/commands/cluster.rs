@@ -5,13 +5,14 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use understudy_launcher::fleet::{FleetGateway, FleetHost, FleetOptions, generate_fleet};
 use understudy_launcher::{LocalCluster, LocalClusterOptions};
 use understudy_operator::CpuCapacity;
 use understudy_operator::config::{CONFIG_VARIABLE, HostLimits};
+use understudy_operator::daemon::TerminationSignals;
 
 use super::shards::{self, ShardCommand};
 use crate::output::print_line;
@@ -75,12 +76,12 @@ pub struct InitArguments {
     /// The comma-separated URLs of the members of a further etcd cluster; repeat the option for each
     #[arg(long = "etcd-shard", value_name = "URLS")]
     etcd_shards: Vec<String>,
-    /// The prefix of the keys of this cluster in etcd
-    #[arg(long, value_name = "PREFIX", default_value = understudy_arbiter::DEFAULT_KEY_PREFIX)]
-    key_prefix: String,
-    /// The state directory on each host; a relative one is beside its agent.toml
-    #[arg(long = "state-dir", value_name = "DIR", default_value = "/var/lib/understudy")]
-    state_directory: PathBuf,
+    /// The prefix of the keys of this cluster in etcd [default: that of the existing hosts, or understudy/]
+    #[arg(long, value_name = "PREFIX")]
+    key_prefix: Option<String>,
+    /// The state directory on each host; a relative one is beside its agent.toml [default: that of the existing hosts, or /var/lib/understudy]
+    #[arg(long = "state-dir", value_name = "DIR")]
+    state_directory: Option<PathBuf>,
     #[command(flatten)]
     limits: LimitArguments,
 }
@@ -144,7 +145,14 @@ pub async fn run_command(command: ClusterCommand) -> Result<()> {
                 limits: arguments.limits.into(),
                 ..LocalClusterOptions::default()
             };
-            let started_count = cluster.start_processes(&options).await?.len();
+            // The start is cancelled only at an await, where the manifest lists every started process.
+            let mut signals = TerminationSignals::install_handlers()?;
+            let started_count = tokio::select! {
+                names = cluster.start_processes(&options) => names?.len(),
+                () = signals.receive_signal() => {
+                    bail!("interrupted; `cluster up` completes the start, and `cluster down` undoes it")
+                }
+            };
             eprintln!("started {started_count} of {} agents", options.host_count);
             let path = cluster.get_admin_config_path();
             let path = path.to_string_lossy();

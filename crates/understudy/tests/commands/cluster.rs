@@ -6,14 +6,16 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Pid, Signal, getpgid};
+use rustix::process::{Pid, Signal, getpgid, kill_process};
 use tempfile::TempDir;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::AgentConfig;
+use understudy_operator::gateway::GatewayConfig;
 use understudy_testing::{expect_failure, expect_success, wait_until};
 
 use crate::support::{TIMEOUT, TestCluster, build_counter, create_command, is_process_alive};
 
-struct KillOnDrop(Child);
+pub struct KillOnDrop(pub Child);
 
 impl Drop for KillOnDrop {
     fn drop(&mut self) {
@@ -193,4 +195,71 @@ fn init_creates_a_working_fleet_with_etcd_over_tls() {
     curl.arg(format!("http://{subnet}.3:7404/metrics"));
     let usage = "understudy_gateway_usage{resource=\"matches\"} 1\n";
     wait_until(|| expect_success(&mut curl).contains(usage), TIMEOUT);
+}
+
+#[test]
+fn init_gives_added_hosts_the_settings_of_the_fleet_and_refuses_another_arbiter() {
+    let directory = TempDir::new().unwrap();
+    let create_init_command = |options: &str| {
+        create_command(directory.path(), &format!("cluster init --output-dir fleet {options}"))
+    };
+    let etcd = "--etcd 10.0.0.1:2379";
+    for options in [
+        "--host a,r1,10.0.1.1 --key-prefix /live/ --state-dir /data --retention 2h --shard-count 3",
+        "--host b,r2,10.0.1.2 --gateway g,10.0.9.1",
+        "--host c,r3,10.0.1.3 --shard-count 5",
+        "--host c,r4,10.0.1.3",
+        "--host d,r3,10.0.1.4",
+    ] {
+        expect_success(&mut create_init_command(&format!("{etcd} {options}")));
+    }
+    let load_config = |name| {
+        AgentConfig::load_file(directory.path().join(format!("fleet/hosts/{name}/agent.toml")))
+    };
+    let first = load_config("a").unwrap();
+    for (name, shard_count) in [("b", 3), ("c", 5), ("d", 3)] {
+        let config = load_config(name).unwrap();
+        assert_eq!((&config.arbiter, &config.state_directory), (&first.arbiter, &"/data".into()));
+        let limits = (config.limits.retention, config.limits.get_shard_count());
+        assert_eq!(limits, (first.limits.retention, shard_count), "{name}");
+    }
+    let gateway = GatewayConfig::load_file(directory.path().join("fleet/gateways/g/gateway.toml"));
+    assert_eq!(gateway.unwrap().arbiter, first.arbiter);
+
+    for (options, expected_text) in [
+        (&*format!("{etcd} --host e,r1,10.0.1.5 --key-prefix /other/"), "key_prefix \"/live/\""),
+        (&format!("{etcd} --host e,r1,fd00::5"), "expected one address family"),
+        ("--etcd 10.0.0.2:2379 --host e,r1,10.0.1.5", "etcd endpoints http://10.0.0.1:2379"),
+    ] {
+        expect_failure(&mut create_init_command(options), expected_text);
+        assert!(load_config("e").is_err());
+    }
+}
+
+#[test]
+fn failed_up_keeps_the_agents_that_it_added_to_an_existing_cluster() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --gateways 0");
+    // A file in place of its directory fails the start of the gateway, which follows the agents.
+    fs::write(cluster.get_path("cluster/gateways"), "").unwrap();
+    cluster.expect_failure("cluster up --hosts 4 --state-dir cluster", "gateway-1");
+    let summary = cluster.start_match("one", "--primary-host host-3 --backup-host host-4");
+    assert_eq!(summary["state"], "protected");
+}
+
+#[test]
+fn interrupted_up_records_every_process_that_it_started() {
+    let directory = TempDir::new().unwrap();
+    let silent_etcd = TcpListener::bind("127.0.0.1:0").unwrap();
+    let arguments =
+        format!("cluster up --hosts 8 --state-dir . --etcd {}", silent_etcd.local_addr().unwrap());
+    let mut command = create_command(directory.path(), &arguments);
+    let child = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| directory.path().join("hosts/host-1/agent.log").exists(), TIMEOUT);
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("interrupted"), "{output:?}");
+    let manifest = fs::read_to_string(directory.path().join("cluster.toml")).unwrap();
+    expect_success(&mut create_command(directory.path(), "cluster down --state-dir ."));
+    let host_count = fs::read_dir(directory.path().join("hosts")).unwrap().count();
+    assert_eq!(manifest.matches("\npid = ").count(), host_count);
 }

@@ -126,3 +126,29 @@ fn prints_shell_completions() {
         assert!(script.contains("uncordon") && script.contains("primary-host"), "{shell}");
     }
 }
+
+#[test]
+fn a_match_cannot_read_the_target_of_a_linked_credential() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.signal_host("host-1", rustix::process::Signal::KILL);
+    let (link, target) = ("cluster/hosts/host-1/credentials/cluster.key", "vault/cluster.key");
+    fs::create_dir(cluster.get_path("vault")).unwrap();
+    fs::write(cluster.get_path("vault/notes"), "").unwrap();
+    fs::rename(cluster.get_path(link), cluster.get_path(target)).unwrap();
+    std::os::unix::fs::symlink(cluster.get_path(target), cluster.get_path(link)).unwrap();
+    // `cluster up` would write the credentials again.
+    let mut command = cluster.create_command("agent --config cluster/hosts/host-1/agent.toml");
+    let _agent = crate::cluster::KillOnDrop(command.spawn().unwrap());
+    let vault = cluster.get_path("vault").display().to_string();
+    let arguments = format!(
+        "match start --name one --udp 7000 --primary-host host-1 --read {vault} -- ls {vault}"
+    );
+    let mut listing = String::new();
+    let has_listed = || {
+        let output = cluster.create_command(&arguments).output().unwrap();
+        listing = String::from_utf8_lossy(&output.stderr).into_owned();
+        listing.contains("notes")
+    };
+    understudy_testing::wait_until(has_listed, crate::support::TIMEOUT);
+    assert!(!listing.contains("cluster.key"), "{listing}");
+}
