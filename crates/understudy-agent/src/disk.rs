@@ -22,6 +22,9 @@ pub const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The bound on unfinished operations, each of which holds a thread. Further ones fail at once.
 const MAX_OPERATION_COUNT: usize = 1024;
 
+/// The part of that bound which API clients can take. Further operations wait for [`FILE_TIMEOUT`].
+const MAX_DOWNLOAD_OPERATION_COUNT: usize = 128;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_FILE_NAME: &str = "disk-probe";
 const PROBE_BYTES: usize = 4096;
@@ -36,6 +39,8 @@ static FILE_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 static OPERATION_PERMITS: Semaphore = Semaphore::const_new(MAX_OPERATION_COUNT);
+
+static DOWNLOAD_PERMITS: Semaphore = Semaphore::const_new(MAX_DOWNLOAD_OPERATION_COUNT);
 
 /// The error of an operation that has not advanced for this long. The operation continues.
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +95,20 @@ pub async fn run_file_operation<T: Send + 'static, E: Into<anyhow::Error> + 'sta
         .await?
 }
 
+/// Runs a short `operation` of which API clients can cause any number, so that they leave threads for
+/// all others.
+pub async fn run_download_operation<T: Send + 'static, E: Into<anyhow::Error> + 'static>(
+    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> anyhow::Result<T> {
+    let permit = wait_with_progress(DOWNLOAD_PERMITS.acquire(), &Progress::default(), FILE_TIMEOUT)
+        .await??;
+    run_file_operation(FILE_TIMEOUT, move |_| {
+        let _permit = permit;
+        operation()
+    })
+    .await
+}
+
 /// Probes `directory` forever. After each probe, `report_fault` gets the reason why the directory cannot
 /// store files, if there is one: its disk is hung, full or read-only.
 pub async fn monitor_directory(directory: PathBuf, report_fault: impl Fn(Option<String>)) {
@@ -112,7 +131,7 @@ pub async fn monitor_directory(directory: PathBuf, report_fault: impl Fn(Option<
     }
 }
 
-/// Does what the agent does with its files. It never syncs one, so slow syncs are no fault.
+/// Does what the agent does with its files. No match waits for a sync, so slow syncs are no fault.
 fn write_probe(path: &Path) -> io::Result<()> {
     std::fs::write(path, [0; PROBE_BYTES])?;
     std::fs::remove_file(path)
@@ -123,6 +142,8 @@ mod tests {
     use std::fs;
     use std::sync::mpsc;
 
+    use futures_util::StreamExt;
+    use futures_util::stream::FuturesUnordered;
     use rustix::fs::{CWD, FileType, Mode, mknodat};
     use tokio::sync::watch;
 
@@ -142,6 +163,22 @@ mod tests {
             }
         };
         wait_with_progress(advance_slowly, &progress, URGENT_FILE_TIMEOUT).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn downloads_leave_threads_for_other_operations() {
+        let (sender, receiver) = watch::channel(());
+        let start_download = |_| {
+            let (mut receiver, runtime) = (receiver.clone(), tokio::runtime::Handle::current());
+            run_download_operation(move || runtime.block_on(receiver.changed()))
+        };
+        let mut downloads =
+            FuturesUnordered::from_iter((0..MAX_OPERATION_COUNT).map(start_download));
+        while DOWNLOAD_PERMITS.available_permits() > 0 {
+            let _ = tokio::time::timeout(PROGRESS_POLL_INTERVAL, downloads.next()).await;
+        }
+        run_file_operation(FILE_TIMEOUT, |_| io::Result::Ok(())).await.unwrap();
+        drop((downloads, sender));
     }
 
     #[tokio::test(start_paused = true)]

@@ -20,8 +20,12 @@ pub const GUEST_PAGES: Range<u64> = 0x10..0x2_0000_0000;
 pub const MAX_CHUNK_PAGES: u64 = 32;
 /// The largest payload of a [`Reply::Chunk`] or [`Reply::FileData`].
 pub const MAX_CHUNK_PAYLOAD_BYTES: usize = 512 << 10;
-/// The largest total length of the files of one export. A larger export is refused.
+/// The largest total length of the files of one export, without their holes. A larger export is refused.
 pub const MAX_EXPORT_BYTES: u64 = 16 << 30;
+/// The longest path of an export. With the target of a symbolic link, it fits a header.
+pub const MAX_EXPORT_PATH_BYTES: usize = 120 << 10;
+/// The largest payload of a [`Reply::Entry`]. It holds [`MAX_EXPORT_BYTES`] in ranges of 64 KiB.
+pub const MAX_ENTRY_PAYLOAD_BYTES: usize = 4 << 20;
 /// The largest encoded header.
 pub const MAX_HEADER_BYTES: usize = 128 << 10;
 
@@ -98,6 +102,34 @@ pub enum ControlRequest {
     CountWrittenPages,
 }
 
+/// A file, directory or symbolic link that the program created or changed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportEntry {
+    /// The absolute path in the match.
+    #[serde(with = "serde_bytes")]
+    pub path: Vec<u8>,
+    /// The permission bits of the mode.
+    pub permissions: u16,
+    /// The seconds and nanoseconds of the modification time, as in `timespec`.
+    pub modified: [i64; 2],
+    /// The type of the file.
+    pub kind: EntryKind,
+}
+
+/// The type of an [`ExportEntry`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// A directory.
+    Directory,
+    /// A regular file.
+    Regular {
+        /// The length in bytes, with the holes.
+        size: u64,
+    },
+    /// A symbolic link with this target.
+    Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
 /// A message from the process.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -105,21 +137,13 @@ pub enum Reply {
     Chunk(ChunkHeader),
     /// Data: the pages of one chunk, which the agent copies from the memory of the process.
     ChangedPages(Vec<Range<u64>>),
-    /// Data: a directory with this absolute path in the match.
-    Directory(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Data: a regular file, which holds zeros wherever no [`Reply::FileData`] follows.
-    File {
-        /// The absolute path in the match.
-        #[serde(with = "serde_bytes")]
-        path: Vec<u8>,
-        /// The length in bytes.
-        size: u64,
-    },
-    /// Data: the payload holds bytes of the latest file.
-    FileData {
-        /// The position of the payload in the file.
-        offset: u64,
-    },
+    /// Data: the process has begun an export.
+    ExportStarted,
+    /// Data: the next entry of an export, in the order of the components of the paths. The payload is an
+    /// encoded `Vec<Range<u64>>`: the parts of a regular file that are not holes.
+    Entry(ExportEntry),
+    /// Data: the payload holds the next bytes of those parts.
+    FileData,
     /// Final: the payload is the manifest.
     Manifest,
     /// Final: where the pass continues.

@@ -188,6 +188,11 @@ impl Process {
         self.program.as_deref().map(|(kernel, _)| kernel.list_written_files()).unwrap_or_default()
     }
 
+    /// Returns the first offset of a written file from `offset` on that is not known to be in a hole.
+    pub fn find_data_offset(&self, file: FileHandle, offset: u64) -> Option<u64> {
+        self.program.as_deref()?.0.find_data_offset(file, offset)
+    }
+
     /// Reads from `offset` of a written file, and returns the count, which is short only at the end.
     pub fn read_written_file(
         &mut self,

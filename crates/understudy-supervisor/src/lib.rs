@@ -32,6 +32,7 @@ pub use compatibility::{get_compatibility_class, has_cpuid_faulting};
 pub use content_access::ContentPolicy;
 pub use content_cache::{ContentCache, ContentWriter, TreePart};
 pub use error::{ProcessError, SnapshotError};
+pub use export::{ExportDelay, unpack_archive};
 pub use host_files::HostFiles;
 pub use launcher::{Launcher, MatchProcess};
 pub use page_buffer::{BufferedSnapshot, PageBuffer, count_manifest_bytes};

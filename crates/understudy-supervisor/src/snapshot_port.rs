@@ -1,6 +1,7 @@
 //! Snapshots, staging and loading, through the control socket and the memory of a match process.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, Take};
 use std::net::Shutdown;
 use std::ops::Range;
@@ -19,7 +20,7 @@ use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
-use crate::export::{ExportQueue, FileExporter};
+use crate::export::{ExportDelay, ExportQueue, unpack_archive, write_archive};
 use crate::memory_monitor::read_private_bytes;
 use crate::services::ChildHandle;
 use crate::snapshot::PendingChunk;
@@ -169,37 +170,39 @@ impl SnapshotPort {
 
     /// Writes the files that the program wrote to `directory`, also after the program has exited.
     ///
-    /// Each file goes to its absolute path in the match, taken relative to `directory`, and
-    /// replaces an earlier export. Symbolic links are omitted. The process runs no step meanwhile.
+    /// Each file goes to its absolute path in the match, taken relative to `directory`.
     pub fn export_files(&self, directory: &Path) -> Result<(), SnapshotError> {
-        self.export_files_with_timeout(directory, Duration::MAX, || {})
+        let archive = tempfile::tempfile().map_err(SnapshotError::Export)?;
+        self.export_archive(&archive, Duration::MAX, |_| {})?;
+        unpack_archive(&archive, directory).map_err(SnapshotError::Export)
     }
 
-    /// Like [`Self::export_files`]. If the disk makes no progress for `disk_timeout`, the process
-    /// continues, and the call fails once the disk answers. If the process neither answers nor computes
-    /// for 2 s, another thread calls `report_hang`, and the call goes on waiting.
-    pub fn export_files_with_timeout(
+    /// Writes the files that the program wrote to `output` as a tar archive, which is whole only if the
+    /// call succeeds. The process runs no step meanwhile.
+    ///
+    /// If the disk makes no progress for `disk_timeout`, the process continues, and the call fails once
+    /// the disk answers. If the process does not answer, another thread calls `report_delay`, and the
+    /// call goes on waiting.
+    pub fn export_archive(
         &self,
-        directory: &Path,
+        output: &File,
         disk_timeout: Duration,
-        report_hang: impl Fn() + Send,
+        report_delay: impl Fn(ExportDelay) + Send,
     ) -> Result<(), SnapshotError> {
-        let mut exporter = FileExporter::new(directory).map_err(SnapshotError::Export)?;
         let (mut queue, items) = ExportQueue::new(disk_timeout);
         thread::scope(|scope| {
+            let write_items =
+                || write_archive(items, output, self.child.get_raw_id(), report_delay);
             let writer = thread::Builder::new().name("match-export".into());
-            writer
-                .spawn_scoped(scope, || {
-                    exporter.write_items(items, self.child.get_raw_id(), report_hang)
-                })
-                .map_err(SnapshotError::Export)?;
+            let writer = writer.spawn_scoped(scope, write_items).map_err(SnapshotError::Export)?;
             let request = ControlRequest::ExportFiles;
             exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {
                 Ok(queue.push_reply(reply, payload)?.then_some(()))
             })?;
-            queue.close_queue().map_err(SnapshotError::Export)
-        })?;
-        exporter.finish_export().map_err(SnapshotError::Export)
+            let queue_result = queue.close_queue();
+            let write_result = writer.join().expect("the writer does not panic");
+            queue_result.and(write_result).map_err(SnapshotError::Export)
+        })
     }
 
     /// Copies `pages` into a chunk, unless that needs the help of the process.

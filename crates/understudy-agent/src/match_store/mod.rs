@@ -1,28 +1,31 @@
 //! The directory of each match on the disk of this host. No shard ever waits for the disk.
 
+mod archives;
+mod checksums;
 mod segments;
+mod sync;
 
-use std::collections::HashSet;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use tempfile::TempDir;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
-use understudy_supervisor::{Progress, SnapshotPort};
+use understudy_protocol::records::MatchRecord;
+use understudy_supervisor::Progress;
 
+pub(crate) use self::archives::StoredFiles;
 pub(crate) use self::segments::Segments;
 use self::segments::{create_private_directory, write_segment};
-use crate::disk::{
-    DiskTimeout, FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation,
-    wait_with_progress,
-};
-use crate::match_locks::MatchLocks;
+use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, wait_with_progress};
+
+/// Identifies this run of the agent in file names. Only this run can trust what it has not synced.
+static RUN_NAME: LazyLock<String> = LazyLock::new(|| format!("{:016x}", fastrand::u64(..)));
 
 /// The bound on queued writes: several seconds of 150 recorded matches. A shard drops a write beyond
 /// it, which leaves a gap in this copy of the file until it is fetched from another; a transfer waits.
@@ -67,23 +70,6 @@ struct WriterState {
     paths_with_gaps: Mutex<HashSet<PathBuf>>,
 }
 
-/// The files of a running match at one step. They are removed when this is dropped.
-pub(crate) struct LiveExport(PathBuf);
-
-impl AsRef<Path> for LiveExport {
-    fn as_ref(&self) -> &Path {
-        &self.0
-    }
-}
-
-impl Drop for LiveExport {
-    fn drop(&mut self) {
-        let path = std::mem::take(&mut self.0);
-        // What remains after a failure goes with the directory of the match.
-        drop(start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)));
-    }
-}
-
 /// The part of the queue that belongs to one replica.
 pub(crate) struct QueueReservation(Arc<Semaphore>);
 
@@ -99,27 +85,14 @@ pub(crate) struct MatchStore {
     jobs: mpsc::UnboundedSender<Job>,
     queue_space: Arc<Semaphore>,
     writer: Arc<WriterState>,
-    export_locks: MatchLocks,
-}
-
-/// Creates a directory beside `path`, so that it can be renamed to `path`.
-pub(crate) fn create_temporary_directory(path: &Path) -> io::Result<TempDir> {
-    let parent_directory = path.parent().unwrap_or(path);
-    create_private_directory(parent_directory)?;
-    TempDir::new_in(parent_directory)
-}
-
-/// Runs `export` on a thread that may block forever, and fails once it reports that its process hangs.
-async fn run_export<T: Send + 'static>(
-    export: impl FnOnce(&(dyn Fn() + Sync)) -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    let hang = Arc::new(Notify::new());
-    let reporter = hang.clone();
-    tokio::select! {
-        biased;
-        result = start_file_operation(Arc::default(), move |_| export(&|| reporter.notify_one())) => result,
-        () = hang.notified() => anyhow::bail!("the match process hangs"),
-    }
+    /// The match of each running final export.
+    exports: watch::Sender<Vec<MatchId>>,
+    /// The time and the reason of recent failures to read final files: at most one for each match.
+    read_failures: Mutex<HashMap<MatchId, (Instant, String)>>,
+    /// The ends that the repair task has not taken yet: one for each member on this host.
+    ended_records: Mutex<Vec<MatchRecord>>,
+    end_notification: Notify,
+    repair_request: Notify,
 }
 
 fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>, state: &WriterState) {
@@ -159,7 +132,11 @@ impl MatchStore {
             jobs,
             queue_space: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writer,
-            export_locks: MatchLocks::default(),
+            exports: watch::Sender::default(),
+            read_failures: Mutex::default(),
+            ended_records: Mutex::default(),
+            end_notification: Notify::new(),
+            repair_request: Notify::new(),
         })
     }
 
@@ -172,11 +149,6 @@ impl MatchStore {
             ArtifactKind::Console => "console",
             ArtifactKind::Recording => "recording",
         })
-    }
-
-    /// Returns the directory of the final files. It exists only if they are whole.
-    pub fn get_files_path(&self, match_id: MatchId) -> PathBuf {
-        self.get_directory(match_id).join("files")
     }
 
     pub fn get_end_marker_path(&self, match_id: MatchId) -> PathBuf {
@@ -208,6 +180,15 @@ impl MatchStore {
     /// Notes that the artifact at `path` lacks bytes that another host may have.
     pub fn report_gap(&self, path: PathBuf) {
         self.writer.paths_with_gaps.lock().insert(path);
+    }
+
+    /// Makes the repair task check new replicas at once.
+    pub fn request_repair(&self) {
+        self.repair_request.notify_one();
+    }
+
+    pub async fn wait_for_repair_request(&self) {
+        self.repair_request.notified().await;
     }
 
     pub fn take_paths_with_gaps(&self) -> HashSet<PathBuf> {
@@ -292,106 +273,15 @@ impl MatchStore {
         Ok(self.wait_for_writer(barrier, timeout).await.map(drop)?)
     }
 
-    /// Returns once a started export of the final files has ended. It fails if the disk is hung.
-    pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
-        let lock_match = || self.export_locks.lock_match(match_id);
-        while tokio::time::timeout(EXPORT_PROBE_INTERVAL, lock_match()).await.is_err() {
-            self.create_export_directory(match_id).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns once all writes, and the export of `match_id`, started so far have been attempted, or
-    /// the disk is hung.
-    pub async fn wait_for_disk(&self, match_id: MatchId) {
-        if self.wait_for_writes(EXPORT_PROBE_INTERVAL).await.is_ok() {
-            let _ = self.wait_for_export(match_id).await;
-        }
-    }
-
     fn queue_job(&self, job: Job) {
         // The writer ends only when `self.jobs` is dropped.
         let _ = self.jobs.send(job);
-    }
-
-    /// Saves the files of a match that is over as `files/`.
-    pub async fn export_files(
-        &self,
-        match_id: MatchId,
-        snapshots: SnapshotPort,
-    ) -> anyhow::Result<()> {
-        let directory = self.get_directory(match_id);
-        let path = self.get_files_path(match_id);
-        let _guard = self.export_locks.lock_match(match_id).await;
-        run_export(move |report_hang| {
-            create_private_directory(&directory)?;
-            Ok(snapshots.export_files_with_timeout(&path, Duration::MAX, report_hang)?)
-        })
-        .await
-    }
-
-    /// Saves the files of a running match where they cannot pass for the final ones.
-    pub async fn export_live_files(
-        &self,
-        match_id: MatchId,
-        snapshots: SnapshotPort,
-    ) -> anyhow::Result<LiveExport> {
-        let export = self.create_export_directory(match_id).await?;
-        run_export(move |report_hang| {
-            snapshots.export_files_with_timeout(&export.0, URGENT_FILE_TIMEOUT, report_hang)?;
-            Ok(export)
-        })
-        .await
-    }
-
-    async fn create_export_directory(&self, match_id: MatchId) -> anyhow::Result<LiveExport> {
-        let path = self.get_files_path(match_id);
-        run_file_operation(FILE_TIMEOUT, move |_| {
-            create_temporary_directory(&path).map(|directory| LiveExport(directory.keep()))
-        })
-        .await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{Pid, Signal, kill_process};
-    use tokio::time::timeout;
-    use understudy_protocol::program::ProgramSpec;
-    use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
-
     use super::*;
-
-    #[tokio::test]
-    async fn only_the_exports_of_a_hung_process_fail() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
-        let [stopped, healthy] = [(); 2].map(|()| {
-            let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), ": > /tmp/score".into()]);
-            let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
-            runner.run_to_exit(Duration::from_secs(10)).unwrap();
-            runner
-        });
-        let process_id = Pid::from_raw(stopped.get_process().steps.get_process_id() as i32);
-        kill_process(process_id.unwrap(), Signal::STOP).unwrap();
-        let get_port = |runner: &LocalRunner| runner.get_process().snapshots.clone();
-        let exports = async {
-            tokio::join!(
-                store.export_files(MatchId(1), get_port(&stopped)),
-                store.export_live_files(MatchId(1), get_port(&stopped)),
-                store.wait_for_export(MatchId(1)),
-                store.export_files(MatchId(2), get_port(&healthy)),
-            )
-        };
-        let (final_result, live_result, wait_result, healthy_result) =
-            timeout(Duration::from_secs(60), exports).await.unwrap();
-        for result in [final_result, live_result.map(drop)] {
-            assert_eq!(result.unwrap_err().to_string(), "the match process hangs");
-        }
-        wait_result.and(healthy_result).unwrap();
-        assert!(!store.get_files_path(MatchId(1)).exists());
-        assert!(store.get_files_path(MatchId(2)).join("tmp/score").exists());
-    }
 
     #[tokio::test]
     async fn a_full_queue_drops_only_writes_beyond_a_reservation() {

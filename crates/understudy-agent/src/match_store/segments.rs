@@ -2,13 +2,17 @@
 //!
 //! The copy consists of segments without gaps: the file `NAME` starts at offset 0, and `N.NAME` at
 //! offset `N`. Their names and lengths therefore say which bytes are stored, also after a restart, and
-//! a failed write needs no further write to record it. Segments may overlap.
+//! a failed write needs no further write to record it. Segments may overlap. After a restart, a
+//! length counts only once the [checksums](super::checksums) of the segment have confirmed it.
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
+
+use super::RUN_NAME;
+use super::checksums::{OpenSegment, parse_checksum_name, recover_segment, remove_empty_segment};
 
 /// The bound on the segments of one file. A write that would need another one fails.
 const MAX_SEGMENT_COUNT: usize = 256;
@@ -38,12 +42,18 @@ impl Segments {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             result => result?,
         };
-        let mut ranges = Vec::new();
-        for entry in entries {
-            let entry = entry?;
-            if let Some(start) = entry.file_name().to_str().and_then(parse_start) {
-                ranges.push(start..start.saturating_add(entry.metadata()?.len()));
+        let file_names =
+            entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+        let file_names = || file_names.iter().filter_map(|file_name| file_name.to_str());
+        for (segment_name, run_name) in file_names().filter_map(parse_checksum_name) {
+            if run_name != *RUN_NAME && parse_start(segment_name).is_some() {
+                recover_segment(&directory.join(segment_name), run_name)?;
             }
+        }
+        let mut ranges = Vec::new();
+        for (start, file_name) in file_names().filter_map(|name| Some((parse_start(name)?, name))) {
+            ranges
+                .push(start..start.saturating_add(fs::metadata(directory.join(file_name))?.len()));
         }
         ranges.retain(|range| !range.is_empty());
         ranges.sort_by_key(|range| range.start);
@@ -81,28 +91,41 @@ impl Segments {
     }
 }
 
+/// Appends what the segment at `start` lacks of `bytes`, which belong at `offset`. Returns `None` if it
+/// does not reach `offset`, or is not from this run of the agent.
+fn extend_segment(path: &Path, start: u64, offset: u64, bytes: &[u8]) -> Option<io::Result<()>> {
+    let segment = OpenSegment::open_files(&get_segment_path(path, start).ok()?, false).ok()?;
+    let stored_count = segment.length.checked_sub(offset.checked_sub(start)?)?;
+    Some(segment.append_bytes(bytes.get(stored_count as usize..).unwrap_or_default()))
+}
+
 /// Stores `bytes` at `offset`. Returns whether that has started a segment after a gap.
 pub(super) fn write_segment(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-    if let Ok(file) = File::options().write(true).open(path)
-        && file.metadata()?.len() >= offset
-    {
-        return file.write_all_at(bytes, offset).map(|()| false);
+    if let Some(result) = extend_segment(path, 0, offset, bytes) {
+        return result.map(|()| false);
     }
     create_private_directory(split_path(path)?.0)?;
-    let Segments(ranges) = Segments::list_segments(path)?;
-    let adjacent = ranges.iter().find(|range| (range.start..=range.end).contains(&offset));
-    if adjacent.is_none() && ranges.len() >= MAX_SEGMENT_COUNT {
+    let segments = Segments::list_segments(path)?;
+    let start = segments.find_missing_offset(offset);
+    let Some(bytes) = bytes.get((start - offset) as usize..).filter(|bytes| !bytes.is_empty())
+    else {
+        return Ok(false);
+    };
+    let mut adjacent_ranges = segments.0.iter().filter(|range| range.end == start);
+    if let Some(result) =
+        adjacent_ranges.find_map(|range| extend_segment(path, range.start, start, bytes))
+    {
+        return result.map(|()| false);
+    }
+    if segments.0.len() >= MAX_SEGMENT_COUNT {
         return Err(io::Error::other(format!("the copy has {MAX_SEGMENT_COUNT} gaps already")));
     }
-    let start = adjacent.map_or(offset, |range| range.start);
     let segment_path = get_segment_path(path, start)?;
-    let file = File::options().write(true).create(true).truncate(false).open(&segment_path)?;
-    let result = file.write_all_at(bytes, offset - start);
-    if result.is_err() && file.metadata()?.len() == 0 {
-        // A full disk would otherwise get an empty file for each write.
-        fs::remove_file(segment_path)?;
-    }
-    result.map(|()| adjacent.is_none() && start > 0)
+    let result = OpenSegment::open_files(&segment_path, true)
+        .and_then(|segment| segment.append_bytes(bytes));
+    // A full disk would otherwise get an empty file for each write.
+    result.inspect_err(|_| remove_empty_segment(&segment_path))?;
+    Ok(segments.find_missing_offset(0) < start)
 }
 
 /// Creates `path` and its missing ancestors, accessible to the owner only.
@@ -142,6 +165,51 @@ mod tests {
                 assert_eq!(bytes.is_empty(), !is_written[offset], "seed {seed}");
                 assert!(content[offset..missing_offset as usize].starts_with(&bytes));
             }
+        }
+    }
+
+    /// Makes the files in `directory` those of an earlier run of the agent.
+    fn simulate_restart(directory: &Path) {
+        for entry in fs::read_dir(directory).unwrap().collect::<Vec<_>>() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            fs::rename(directory.join(&name), directory.join(name.replace(&*RUN_NAME, "earlier")))
+                .unwrap();
+        }
+    }
+
+    fn read_prefix(path: &Path) -> Vec<u8> {
+        let (segments, mut bytes) = (Segments::list_segments(path).unwrap(), Vec::new());
+        while (bytes.len() as u64) < segments.find_missing_offset(0) {
+            bytes.extend(segments.read_bytes(path, bytes.len() as u64..u64::MAX).unwrap());
+        }
+        bytes
+    }
+
+    #[test]
+    fn a_later_run_trusts_only_the_bytes_that_match_their_checksums() {
+        const CONTENT: &[u8] = b"one\0two\0six\0";
+        // The name and the content of a file after a power loss, and the length that stays valid.
+        let cases: [(&str, &[u8], usize); 6] = [
+            ("console", CONTENT, 12),
+            ("console", b"one\0two\0\0\0\0\0", 8),
+            ("console", b"one\0\0\0\0\0six\0", 4),
+            ("console", b"one\0tw", 4),
+            ("console.earlier.sums", &[0; 48], 0),
+            ("console.earlier.sums", &[], 0),
+        ];
+        for (name, content, expected_length) in cases {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("console");
+            for offset in [0, 4, 8] {
+                write_segment(&path, offset as u64, &CONTENT[offset..offset + 4]).unwrap();
+            }
+            simulate_restart(directory.path());
+            fs::write(directory.path().join(name), content).unwrap();
+            assert_eq!(read_prefix(&path), CONTENT[..expected_length], "{name} {content:?}");
+            assert_eq!(write_segment(&path, 12, b"end").unwrap(), expected_length < 12);
+            write_segment(&path, 0, CONTENT).unwrap();
+            simulate_restart(directory.path());
+            assert_eq!(read_prefix(&path), [CONTENT, b"end"].concat(), "{name} {content:?}");
         }
     }
 }

@@ -1,13 +1,14 @@
 //! What the replicas on this host know of the output, the recording and the written files of their matches.
 
+use std::fs::File;
 use std::time::Duration;
 
-use understudy_protocol::ids::{Epoch, MatchId};
+use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::records::MatchRecord;
 
 use super::{COMMIT_POLL_INTERVAL, CommandError, Node};
 use crate::clock::read_host_time;
-use crate::match_store::{LiveExport, MatchStore};
+use crate::match_store::MatchStore;
 use crate::shard::{SlotView, collect_from_replicas};
 
 /// Longer than the repair of a match.
@@ -16,6 +17,7 @@ const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How much a replica has given to the store.
 pub(crate) struct ReplicaArtifacts {
     pub id: MatchId,
+    pub replica: ReplicaId,
     pub name: String,
     pub epoch: Epoch,
     /// The committed length of each artifact.
@@ -32,6 +34,7 @@ impl Node {
         collect_from_replicas(&self.host.mailboxes, |SlotView { replica, .. }: &SlotView<'_>| {
             ReplicaArtifacts {
                 id: replica.get_descriptor().id,
+                replica: replica.get_id(),
                 name: replica.get_descriptor().name.clone(),
                 epoch: replica.get_epoch(),
                 lengths: replica.get_prerequisites().artifact_lengths,
@@ -52,7 +55,7 @@ impl Node {
     }
 
     /// Saves the files that a running match has written, and returns them once that state is committed.
-    pub(crate) async fn export_files(&self, id: MatchId) -> Result<LiveExport, CommandError> {
+    pub(crate) async fn export_files(&self, id: MatchId) -> Result<File, CommandError> {
         let mailbox = self.host.get_mailbox(id);
         let source = mailbox.visit_replicas(Some(id), |slots| {
             let slot = slots.max_by_key(|slot| slot.replica.get_executed_step())?;

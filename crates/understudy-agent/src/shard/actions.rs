@@ -108,8 +108,9 @@ impl Slot {
             }
             Action::ExportFiles => {
                 let Some(snapshots) = self.get_snapshot_port() else { return };
-                self.export = Some(return_path.host.runtime.spawn(async move {
-                    if let Err(error) = host.store.export_files(match_id, snapshots).await {
+                let export = host.store.export_files(match_id, return_path.replica, snapshots);
+                self.export = Some(host.runtime.spawn(async move {
+                    if let Err(error) = export.await {
                         tracing::error!(name, "cannot save the written files: {error:#}");
                     }
                 }));

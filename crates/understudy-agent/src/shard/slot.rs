@@ -365,6 +365,7 @@ impl Slot {
                     0,
                     descriptor.name.as_bytes(),
                 );
+                self.replica.get_record().inspect(|record| host.store.report_end(record));
                 if let Some(end) = self.replica.get_record().and_then(|record| record.end.as_ref())
                     && self.replica.get_role() == Role::Primary
                 {

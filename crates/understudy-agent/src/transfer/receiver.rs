@@ -12,7 +12,7 @@ use understudy_protocol::ids::Epoch;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_supervisor::{ChunkBuffer, SnapshotPort};
 
-use super::artifacts::{DISK_TIMEOUT, read_artifact_lengths};
+use super::artifacts::{DISK_TIMEOUT, MAX_URGENT_BYTES, read_artifact_lengths};
 use super::content::{accept_contents, send_content};
 use super::idle_threads::run_at_idle_priority;
 use super::messages::{
@@ -262,12 +262,18 @@ impl Receiver {
             "the pages are of step {step}, and the state of step {state_step}"
         );
         ensure!(*replica.get_descriptor() == self.descriptor, "the state belongs to another match");
+        let lengths = replica.get_prerequisites().artifact_lengths;
         let hosted = Box::new(spare.take_process()?);
         let mailbox = self.host.get_mailbox(self.descriptor.id);
         mailbox.send_command(Command::AddReplica { replica, hosted, start_reply: None }).await;
         // The reply makes the sender send its log, and a shard that has not added the replica yet
         // would answer `Gone`.
         mailbox.visit_replicas(Some(self.descriptor.id), |_| ()).await;
+        if self.transfer.kind == TransferKind::Foreground
+            && lengths.iter().any(|length| *length > MAX_URGENT_BYTES)
+        {
+            self.host.store.request_repair();
+        }
         Ok(())
     }
 }

@@ -1,47 +1,89 @@
 //! Sending the files that the program wrote.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::net::UnixStream;
 
-use understudy_channel::control::{MAX_EXPORT_BYTES, Reply, write_message};
-use understudy_kernel::WrittenKind;
+use understudy_channel::control::{
+    EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, PAGE_BYTES, Reply,
+    write_message,
+};
+use understudy_kernel::{FileHandle, WrittenEntry, WrittenKind};
+use understudy_protocol::codec::encode_value;
 
 use crate::content::ContentFiles;
 use crate::process::Process;
 
-const PIECE_BYTES: usize = 64 << 10;
+/// The unit in which a file is either data or a hole.
+const PIECE_BYTES: u64 = 64 << 10;
 
-/// Sends the directories and regular files. The program chooses the targets of symbolic links, so
-/// those are omitted.
+/// Sends the directories, regular files and symbolic links.
 pub fn send_written_files(
     stream: &UnixStream,
     process: &mut Process,
     content: &mut ContentFiles,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; PIECE_BYTES];
-    let zeros = buffer.clone();
+    write_message(stream, &Reply::ExportStarted, &[])?;
+    let mut entries = process.list_written_files();
+    let is_separator = |byte: &u8| *byte == b'/';
+    entries
+        .sort_by(|left, right| left.path.split(is_separator).cmp(right.path.split(is_separator)));
+    let mut buffer = vec![0; PIECE_BYTES as usize];
     let mut total_bytes = 0;
-    for entry in process.list_written_files() {
-        match entry.kind {
-            WrittenKind::Directory => write_message(stream, &Reply::Directory(entry.path), &[])?,
+    for WrittenEntry { path, permissions, modified, kind } in entries {
+        let reject_entry = |reason: String| {
+            let path = String::from_utf8_lossy(&path[..path.len().min(256)]);
+            Err(io::Error::other(format!("with {path:?}, {reason}")))
+        };
+        if path.len() > MAX_EXPORT_PATH_BYTES {
+            return reject_entry(format!("a path exceeds {MAX_EXPORT_PATH_BYTES} bytes"));
+        }
+        let (kind, file) = match kind {
+            WrittenKind::Directory => (EntryKind::Directory, None),
+            WrittenKind::Symlink(target) => (EntryKind::Symlink(target), None),
             WrittenKind::Regular { handle, size } => {
-                total_bytes += size;
-                if total_bytes > MAX_EXPORT_BYTES {
-                    let path = String::from_utf8_lossy(&entry.path);
-                    let message =
-                        format!("with {path:?}, the files exceed {MAX_EXPORT_BYTES} bytes");
-                    return Err(io::Error::other(message));
-                }
-                write_message(stream, &Reply::File { path: entry.path, size }, &[])?;
-                for offset in (0..size).step_by(PIECE_BYTES) {
-                    let length = process.read_written_file(handle, offset, &mut buffer, content);
-                    if buffer[..length] != zeros[..length] {
-                        write_message(stream, &Reply::FileData { offset }, &[&buffer[..length]])?;
-                    }
-                }
+                (EntryKind::Regular { size }, Some((handle, size)))
             }
-            WrittenKind::Symlink(_) => {}
+        };
+        let ranges = file.map_or_else(Vec::new, |(handle, size)| {
+            list_data_ranges(process, content, handle, size)
+        });
+        total_bytes += ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+        if total_bytes > MAX_EXPORT_BYTES {
+            return reject_entry(format!("the files exceed {MAX_EXPORT_BYTES} bytes"));
+        }
+        let entry = Reply::Entry(ExportEntry { path, permissions, modified, kind });
+        write_message(stream, &entry, &[&encode_value(&ranges)])?;
+        let Some((handle, _)) = file else { continue };
+        for offset in ranges.into_iter().flat_map(|range| range.step_by(PIECE_BYTES as usize)) {
+            let length = process.read_written_file(handle, offset, &mut buffer, content);
+            write_message(stream, &Reply::FileData, &[&buffer[..length]])?;
         }
     }
     Ok(())
+}
+
+/// Returns the runs of pieces of `file` that have a byte other than zero.
+fn list_data_ranges(
+    process: &mut Process,
+    content: &mut ContentFiles,
+    file: FileHandle,
+    size: u64,
+) -> Vec<Range<u64>> {
+    let (mut ranges, mut end) = (Vec::<Range<u64>>::new(), 0);
+    let mut block = [0; PAGE_BYTES];
+    while let Some(offset) = process.find_data_offset(file, end) {
+        let start = offset - offset % PIECE_BYTES;
+        end = size.min(start + PIECE_BYTES);
+        let has_data = (start..end).step_by(PAGE_BYTES).any(|offset| {
+            let length = process.read_written_file(file, offset, &mut block, content);
+            block[..length] != [0; PAGE_BYTES][..length]
+        });
+        match ranges.last_mut() {
+            _ if !has_data => {}
+            Some(range) if range.end == start => range.end = end,
+            _ => ranges.push(start..end),
+        }
+    }
+    ranges
 }

@@ -255,6 +255,35 @@ fn exports_written_files_from_a_restored_process_that_has_exited() {
 }
 
 #[test]
+fn exports_times_permissions_links_long_paths_and_large_holes() {
+    use std::os::unix::fs::{FileExt, MetadataExt};
+    let script = "
+import os
+with open('save', 'wb') as file:
+    file.truncate(1 << 39)
+    file.seek(1 << 38)
+    file.write(b'data')
+os.chmod('save', 0o600)
+os.utime('save', ns=(0, 1_700_000_000_123_456_789))
+os.symlink('save', 'latest')
+for _ in range(40):
+    os.mkdir('d' * 200)
+    os.chdir('d' * 200)
+";
+    let program = ProgramSpec::new("/usr/bin/python3", vec!["-c".into(), script.into()]);
+    let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+    assert_eq!(runner.run_to_exit(Duration::from_secs(60)).unwrap(), ExitStatus::Exited(0));
+    let directory = tempfile::tempdir().unwrap();
+    get_port(&runner).export_files(directory.path()).unwrap();
+    let file = fs::File::open(directory.path().join("home/match/latest")).unwrap();
+    let (metadata, mut bytes) = (file.metadata().unwrap(), [1; 6]);
+    assert_eq!((metadata.len(), metadata.mode() & 0o7777), (1 << 39, 0o600));
+    assert_eq!((metadata.mtime(), metadata.mtime_nsec()), (1_700_000_000, 123_456_789));
+    file.read_exact_at(&mut bytes, (1 << 38) - 1).unwrap();
+    assert_eq!(bytes, *b"\0data\0");
+}
+
+#[test]
 fn a_process_is_confined_and_its_death_is_an_error() {
     let mut runner = start_guest("remap", RunnerOptions::default());
     let process_id = runner.get_process().steps.get_process_id();

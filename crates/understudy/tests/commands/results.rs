@@ -1,10 +1,13 @@
 //! The output, the files and the recording of a match are served whole, or not at all.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
-use understudy_testing::wait_until;
+use understudy_protocol::records::MatchRecord;
+use understudy_testing::{expect_success, wait_until};
 
 use crate::matches::assert_complete_output;
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
@@ -25,6 +28,33 @@ fn truncate_artifacts(cluster: &TestCluster, host: &str, length: u64) {
     }
 }
 
+/// Waits until the agent of `host` has finished its work on the results, and returns its archive.
+fn wait_for_archive(cluster: &TestCluster, host: &str) -> PathBuf {
+    let directory = get_match_directory(cluster, host);
+    wait_until(|| directory.join("complete").exists(), TIMEOUT);
+    let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.extension().is_some_and(|extension| extension == "tar")).unwrap()
+}
+
+/// Makes every write of the results on `host` fail, and returns the file that does so.
+fn break_directory(cluster: &TestCluster, host: &str) -> PathBuf {
+    let directory = get_match_directory(cluster, host);
+    let replace_directory = || {
+        let _ = fs::remove_dir_all(&directory);
+        fs::write(&directory, "not a directory").is_ok()
+    };
+    wait_until(replace_directory, TIMEOUT);
+    directory
+}
+
+fn kill_hosts(cluster: &TestCluster, hosts: &[&str]) {
+    let pids: Vec<_> = hosts.iter().map(|host| cluster.read_agent_pid(host)).collect();
+    for signal in [Signal::STOP, Signal::KILL] {
+        hosts.iter().for_each(|host| cluster.signal_host(host, signal));
+    }
+    wait_until(|| !pids.iter().copied().any(is_process_alive), TIMEOUT);
+}
+
 #[track_caller]
 fn assert_complete_results(cluster: &TestCluster) {
     let output = cluster.run_command("match logs one");
@@ -41,12 +71,7 @@ fn serves_the_copy_of_the_backup_while_the_disk_of_the_primary_fails() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     cluster.start_match("one", MEMBER_OPTIONS);
     cluster.run_command("match files one --output-dir earlier");
-    let directory = get_match_directory(&cluster, "host-1");
-    let replace_directory = || {
-        let _ = fs::remove_dir_all(&directory);
-        fs::write(&directory, "not a directory").is_ok()
-    };
-    wait_until(replace_directory, TIMEOUT);
+    break_directory(&cluster, "host-1");
     wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
     cluster.run_command("match recording one --output live.recording");
     assert!(cluster.run_command("replay live.recording").contains("\n100\n"));
@@ -92,19 +117,19 @@ fn joins_partial_copies_and_names_what_no_copy_has() {
     cluster.run_command("match stop one");
     wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
     let output = cluster.run_command("match logs one");
-    let directories = ["host-1", "host-2"].map(|host| get_match_directory(&cluster, host));
-    let [first, second] = &directories;
+    let archives = ["host-1", "host-2"].map(|host| wait_for_archive(&cluster, host));
+    let first = get_match_directory(&cluster, "host-1");
     for name in ["console", "recording"] {
         let bytes = fs::read(first.join(name)).unwrap();
         fs::write(first.join(name), &bytes[..20]).unwrap();
         fs::write(first.join(format!("40.{name}")), &bytes[40..]).unwrap();
     }
     truncate_artifacts(&cluster, "host-2", 50);
-    fs::remove_dir_all(first.join("files")).unwrap();
+    fs::remove_file(&archives[0]).unwrap();
     assert_complete_results(&cluster);
 
     truncate_artifacts(&cluster, "host-2", 24);
-    fs::remove_dir_all(second.join("files")).unwrap();
+    fs::remove_file(&archives[1]).unwrap();
     cluster.expect_failure("match logs one", "lacks the bytes from offset 24 to 40");
     assert_eq!(cluster.run_command("match logs one --offset 40"), output[40..]);
     cluster.expect_failure("match recording one --output cut", "the bytes from offset 24 to 40");
@@ -152,4 +177,151 @@ fn results_outlive_the_drain_and_the_termination_of_all_their_hosts() {
     assert_complete_results(&cluster);
     cluster.run_command("host drain host-1");
     cluster.expect_failure("host drain host-2", "match one: no other host is up");
+}
+
+#[test]
+fn zeros_that_a_power_loss_leaves_are_not_served() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    wait_until(|| cluster.run_command("match logs one").len() > 100, TIMEOUT);
+    cluster.run_command("match stop one");
+    let archive = wait_for_archive(&cluster, "host-1");
+    let directory = get_match_directory(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-1"]);
+    for name in ["console", "recording"] {
+        let file = File::options().write(true).open(directory.join(name)).unwrap();
+        file.write_all_at(&[0; 40], 50).unwrap();
+    }
+    // This is the name of an archive before its sync.
+    fs::write(archive.with_added_extension("0123456789abcdef"), [0; 4096]).unwrap();
+    fs::remove_file(archive).unwrap();
+    fs::remove_file(directory.join("complete")).unwrap();
+    cluster.restart_dead_agents();
+    assert_complete_results(&cluster);
+
+    wait_for_archive(&cluster, "host-1");
+    kill_hosts(&cluster, &["host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn a_member_completes_its_copy_after_the_end() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let obstacle = break_directory(&cluster, "host-2");
+    cluster.run_command("match stop one");
+    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
+    fs::remove_file(obstacle).unwrap();
+    wait_for_archive(&cluster, "host-2");
+    kill_hosts(&cluster, &["host-1"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn a_drain_replaces_the_files_of_a_discarded_exit() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    // A deposed primary leaves one of these, depending on its release.
+    let directory = get_match_directory(&cluster, "host-3");
+    fs::create_dir_all(directory.join("files/home/match")).unwrap();
+    fs::write(directory.join("files/home/match/result.txt"), "discarded").unwrap();
+    let arguments = "--create --file files.0123456789abcdef.tar --directory files home".split(' ');
+    expect_success(Command::new("tar").args(arguments).current_dir(&directory));
+    cluster.run_command("host drain host-1");
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn the_primary_of_an_aborted_match_takes_the_files_of_the_backup() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.signal_host("host-1", Signal::STOP);
+    assert!(cluster.read_json("match stop one --timeout 0s")["exit_status"]["aborted"].is_string());
+    cluster.signal_host("host-1", Signal::CONT);
+    let expected = fs::read(wait_for_archive(&cluster, "host-2")).unwrap();
+    wait_for_archive(&cluster, "host-1");
+    assert!(
+        fs::read(get_match_directory(&cluster, "host-1").join("files.tar")).unwrap() == expected
+    );
+}
+
+#[test]
+fn serves_the_files_of_the_backup_if_those_of_the_primary_are_unreadable() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    // A directory can be opened, but not read.
+    let archive = wait_for_archive(&cluster, "host-1");
+    fs::remove_file(&archive).and_then(|()| fs::create_dir(&archive)).unwrap();
+    assert_complete_results(&cluster);
+}
+
+#[test]
+fn a_lost_match_has_the_output_of_its_spare() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
+    let [first, second, spare] =
+        ["host-1", "host-2", "host-3"].map(|host| get_match_directory(&cluster, host));
+    let read_copy = |name| fs::read(spare.join(name)).unwrap_or_default();
+    wait_until(
+        || read_copy("console").len() > 100 && cluster.get_match("one")["spare"] == "host-3",
+        TIMEOUT,
+    );
+    let [output, recording] = ["console", "recording"].map(read_copy);
+    kill_hosts(&cluster, &["host-1", "host-2"]);
+    for path in [first, second].iter().flat_map(|it| [it.join("console"), it.join("recording")]) {
+        File::options().write(true).open(path).unwrap().set_len(20).unwrap();
+    }
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
+    cluster.run_command("match recording one --output one.recording");
+    assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
+}
+
+#[test]
+fn a_download_does_not_mix_with_an_earlier_one() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "");
+    cluster.run_command("match files one --output-dir files");
+    cluster.expect_failure("match files one --output-dir files", "files/home exists already");
+}
+
+/// The fixture is the directory that release 0.2.0 has stored for `counter handling`.
+#[tokio::test]
+async fn serves_and_copies_the_results_that_release_0_2_0_has_stored() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/results_0_2_0");
+    let [output, recording] =
+        ["console", "recording"].map(|name| fs::read(fixture.join(name)).unwrap());
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    let hosts = ["host-1", "host-2", "host-3"];
+    let directories = hosts.map(|host| get_match_directory(&cluster, host));
+    kill_hosts(&cluster, &hosts);
+    for directory in &directories {
+        let _ = fs::remove_dir_all(directory);
+    }
+    expect_success(Command::new("cp").arg("--recursive").args([&fixture, &directories[0]]));
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+    record.value.end.as_mut().unwrap().artifact_lengths =
+        Some([output.len() as u64, recording.len() as u64]);
+    arbiter.compare_and_swap("one", record.revision, &record.value).await.unwrap();
+    cluster.restart_dead_agents();
+
+    let assert_results = |name: &str| {
+        assert_eq!(cluster.run_command("match logs one").as_bytes(), output);
+        cluster.run_command(&format!("match recording one --output {name}.recording"));
+        assert!(fs::read(cluster.get_path(format!("{name}.recording"))).unwrap() == recording);
+        cluster.run_command(&format!("match files one --output-dir {name}"));
+        let directories = [fixture.join("files"), cluster.get_path(name)];
+        expect_success(Command::new("diff").arg("--recursive").args(directories));
+    };
+    assert_results("stored");
+    cluster.run_command("host drain host-1");
+    kill_hosts(&cluster, &["host-1"]);
+    assert_results("copied");
 }

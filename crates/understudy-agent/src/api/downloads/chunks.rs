@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, Method};
 use axum::response::{IntoResponse, Response};
 use tokio::time::sleep;
 use understudy_core::replica::ArtifactKind;
@@ -19,7 +19,7 @@ use crate::api::error::{ApiResult, RequestError};
 use crate::api::forward::SHORT_PROBE_TIMEOUT;
 use crate::api::records::MatchView;
 use crate::api::{ApiState, POLL_INTERVAL};
-use crate::disk::{FILE_TIMEOUT, run_file_operation};
+use crate::disk::run_download_operation;
 use crate::match_store::Segments;
 
 const MAX_CHUNK_BYTES: u64 = 1 << 20;
@@ -45,15 +45,25 @@ pub(super) struct Chunk<B = Bytes> {
     pub bytes: B,
     /// The length of the artifact, as far as it is known.
     pub length: u64,
+    /// Whether `length` is only the end of `bytes`, because an agent of release 0.1.0 reports no length.
+    pub is_length_unknown: bool,
     /// The first offset from the requested one on that is stored or not below `length`.
     pub stored_offset: u64,
 }
 
+impl<B> Chunk<B> {
+    pub fn new(bytes: B, length: u64, stored_offset: u64) -> Self {
+        Self { bytes, length, is_length_unknown: false, stored_offset }
+    }
+}
+
 impl<B: IntoResponse> IntoResponse for Chunk<B> {
     fn into_response(self) -> Response {
-        let headers =
-            [(ARTIFACT_LENGTH_HEADER, self.length), (STORED_OFFSET_HEADER, self.stored_offset)];
-        ([(CONTENT_TYPE, "application/octet-stream")], headers, self.bytes).into_response()
+        // A client stops at the length that it is given.
+        let length = (!self.is_length_unknown).then_some([(ARTIFACT_LENGTH_HEADER, self.length)]);
+        let stored_offset = [(STORED_OFFSET_HEADER, self.stored_offset)];
+        ([(CONTENT_TYPE, "application/octet-stream")], length, stored_offset, self.bytes)
+            .into_response()
     }
 }
 
@@ -100,19 +110,19 @@ pub(super) async fn read_local_chunk(
     };
     let known_length = find_length(state, view, request).await;
     if let Some(length) = known_length.filter(|length| offset >= *length) {
-        return Ok(Chunk { bytes: Bytes::new(), length, stored_offset: offset });
+        return Ok(Chunk::new(Bytes::new(), length, offset));
     }
     let read_chunk = async || {
         let (path, directory) =
             (store.get_artifact_path(id, request.kind), store.get_directory(id));
-        let read = run_file_operation(FILE_TIMEOUT, move |_| {
+        let read = run_download_operation(move || {
             let segments = Segments::list_segments(&path)?;
             let length = known_length.unwrap_or(segments.get_end());
             let end = length.min(offset.saturating_add(MAX_CHUNK_BYTES));
             let bytes = segments.read_bytes(&path, offset..end)?.into();
             let stored_offset = segments.find_stored_offset(offset).unwrap_or(length).max(offset);
             let has_copy = known_length.is_some() || directory.try_exists()?;
-            std::io::Result::Ok(has_copy.then_some(Chunk { bytes, length, stored_offset }))
+            std::io::Result::Ok(has_copy.then_some(Chunk::new(bytes, length, stored_offset)))
         });
         read.await.map_err(|error| {
             create_error(ErrorCode::HostUnavailable, format!("cannot read its copy: {error:#}"))
@@ -154,10 +164,30 @@ pub(super) async fn read_remote_chunk(
     if kind == ArtifactKind::Recording {
         require_offset_support(&head.headers, offset)?;
     }
-    let read_header = |name| parse_header(&head.headers, name);
-    Ok(Chunk {
-        length: read_header(ARTIFACT_LENGTH_HEADER).unwrap_or(offset + bytes.len() as u64),
-        stored_offset: read_header(STORED_OFFSET_HEADER).unwrap_or(offset),
+    Ok(parse_chunk(&head.headers, offset, bytes))
+}
+
+fn parse_chunk(headers: &HeaderMap, offset: u64, bytes: Bytes) -> Chunk {
+    let length = parse_header(headers, ARTIFACT_LENGTH_HEADER);
+    Chunk {
+        length: length.unwrap_or(offset + bytes.len() as u64),
+        is_length_unknown: length.is_none(),
+        stored_offset: parse_header(headers, STORED_OFFSET_HEADER).unwrap_or(offset),
         bytes,
-    })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_a_length_only_if_the_source_has_reported_one() {
+        let relay_length = |headers: &HeaderMap| {
+            let response = parse_chunk(headers, 0, "output".into()).into_response();
+            parse_header(response.headers(), ARTIFACT_LENGTH_HEADER)
+        };
+        assert_eq!(relay_length(&HeaderMap::new()), None);
+        assert_eq!(relay_length(Chunk::new((), 9, 0).into_response().headers()), Some(9));
+    }
 }

@@ -1,35 +1,28 @@
-//! Keeps two whole copies of the results of a match: fills gaps, and replaces a draining host.
+//! Keeps two whole copies of the results of an ended match when a host drains.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::ListOptions;
-use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::ErrorCode;
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::records::{HostRecord, MatchRecord};
 use utoipa::IntoParams;
 
-use super::archives::{has_directory, unpack_archive};
-use super::chunks::{ChunkRequest, wait_for_completion};
-use super::sources::{Sources, list_holders};
+use super::chunks::wait_for_completion;
+use super::repairs::fetch_results;
+use super::sources::list_holders;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{PathName, UrlQuery};
 use crate::api::forward::LONG_PROBE_TIMEOUT;
 use crate::api::host_table::{AgentCondition, HostTable};
 use crate::api::match_scan::MatchScan;
-use crate::api::records::MatchView;
 use crate::api::{ApiState, SharedState};
-use crate::disk::FILE_TIMEOUT;
-use crate::node::ReplicaArtifacts;
 
-const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of other hosts that have the results of a match after a drain.
 const COPY_COUNT: usize = 2;
 /// The number of hosts that are asked to take one match's results before the drain fails.
@@ -45,81 +38,6 @@ pub(in crate::api) struct CopyQuery {
     id: Option<String>,
     /// If present, the request succeeds without the parts that only other, unavailable hosts may have.
     from_host: Option<String>,
-}
-
-/// Fetches the bytes that the copy on this host lacks. It skips what no host has.
-async fn fill_gaps(
-    state: &ApiState,
-    view: &MatchView,
-    mut sources: Sources,
-    kind: ArtifactKind,
-) -> ApiResult<()> {
-    let (store, record) = (state.node.get_store(), view.get_record());
-    let path = store.get_artifact_path(record.descriptor.id, kind);
-    let segments = store.list_segments(path.clone()).await?;
-    let (mut offset, mut end) = (segments.find_missing_offset(0), u64::MAX);
-    while offset < end {
-        let request = ChunkRequest { kind, offset, should_wait: false };
-        let next_offset = match sources.search_bytes(request).await {
-            Ok(chunk) if chunk.bytes.is_empty() => break,
-            Ok(chunk) => {
-                // The replica on this host writes what a running match produces from now on.
-                if record.end.is_none() {
-                    end = end.min(chunk.length);
-                }
-                let next_offset = offset + chunk.bytes.len() as u64;
-                store.write_checked(path.clone(), offset, chunk.bytes.into()).await?;
-                next_offset
-            }
-            Err((_, Some(gap_end))) => gap_end,
-            Err((error, None)) => return Err(error),
-        };
-        offset = segments.find_missing_offset(next_offset);
-    }
-    Ok(())
-}
-
-async fn repair_copy(
-    state: &Arc<ApiState>,
-    replica: &ReplicaArtifacts,
-    kind: ArtifactKind,
-) -> ApiResult<()> {
-    let store = state.node.get_store();
-    store.wait_for_writes(FILE_TIMEOUT).await?;
-    let path = store.get_artifact_path(replica.id, kind);
-    if store.list_segments(path).await?.find_missing_offset(0) >= replica.lengths[kind as usize] {
-        return Ok(());
-    }
-    let view = state.read_match(&replica.name, Some(&replica.id.to_string())).await?;
-    fill_gaps(state, &view, Sources::new(state.clone(), view.clone()), kind).await
-}
-
-/// Fills the gaps in the copies of the replicas on this host. It checks a copy after a write has
-/// failed, and once in each epoch, since a transfer may have omitted bytes. It never returns.
-pub async fn run_repairs(state: Arc<ApiState>) {
-    let store = state.node.get_store();
-    let mut checked_epochs = HashSet::new();
-    loop {
-        tokio::time::sleep(REPAIR_INTERVAL).await;
-        if store.is_stalled() && store.wait_for_writes(FILE_TIMEOUT).await.is_err() {
-            continue;
-        }
-        let paths = store.take_paths_with_gaps();
-        let replicas = state.node.list_replica_artifacts().await;
-        for replica in &replicas {
-            let is_checked = checked_epochs.contains(&(replica.id, replica.epoch));
-            for kind in ArtifactKind::ALL.into_iter().filter(|_| !is_checked || !paths.is_empty()) {
-                let path = store.get_artifact_path(replica.id, kind);
-                if (!is_checked || paths.contains(&path))
-                    && let Err(error) = repair_copy(&state, replica, kind).await
-                {
-                    tracing::debug!(path = %path.display(), error = %error.0, "cannot fill a gap");
-                    store.report_gap(path);
-                }
-            }
-        }
-        checked_epochs = replicas.iter().map(|replica| (replica.id, replica.epoch)).collect();
-    }
 }
 
 /// Copy the results of an ended match to the host of this agent.
@@ -140,25 +58,12 @@ pub(in crate::api) async fn copy_results(
         return Err(RequestError::new(ErrorCode::Conflict, format!("match {name} is not over")));
     }
     wait_for_completion(&state, &view).await;
-    let _guard = state.export_locks.lock_match(descriptor.id).await;
-    let list_sources =
-        || Sources::new(state.clone(), view.clone()).require_host(query.from_host.clone());
-    fill_gaps(&state, &view, list_sources(), ArtifactKind::Console).await?;
-    if descriptor.is_recorded {
-        fill_gaps(&state, &view, list_sources(), ArtifactKind::Recording).await?;
-    }
-    store.wait_for_export(descriptor.id).await?;
-    let files_path = store.get_files_path(descriptor.id);
-    if !has_directory(files_path.clone()).await? {
-        match list_sources().open_archive().await {
-            Ok(archive) => unpack_archive(archive, files_path).await?,
-            Err(error) if error.has_code(ErrorCode::NotFound) => {}
-            Err(error) => return Err(error),
-        }
-    }
+    fetch_results(&state, &view, query.from_host.as_ref()).await?;
     while !list_holders(view.get_record()).any(|holder| *holder == state.host_name) {
+        store.discard_directory(descriptor.id).await?;
         let marker_path = store.get_end_marker_path(descriptor.id);
         store.write_checked(marker_path, 0, name.clone().into_bytes()).await?;
+        store.sync_results(descriptor.id).await?;
         let mut record = view.get_record().clone();
         record.end.iter_mut().for_each(|end| end.copy_hosts.push(state.host_name.clone()));
         state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;

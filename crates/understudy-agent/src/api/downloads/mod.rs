@@ -3,6 +3,8 @@
 mod archives;
 mod chunks;
 mod copies;
+mod limits;
+mod repairs;
 mod sources;
 
 use std::io;
@@ -17,8 +19,9 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, LOG_COMPLETE_HEADER, LogsQuery, MatchQuery};
 
 use self::chunks::{Chunk, ChunkRequest, read_local_chunk};
-pub use self::copies::run_repairs;
 pub(super) use self::copies::{__path_copy_results, copy_results};
+use self::limits::DownloadPermit;
+pub use self::repairs::run_repairs;
 use self::sources::Sources;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName, UrlQuery};
@@ -79,11 +82,21 @@ pub(super) async fn download_files(
     UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<Response> {
     let view = state.read_match(&name, query.id.as_deref()).await?;
-    let archive = if is_forwarded {
-        archives::open_local_archive(&state, &view).await?
-    } else {
-        Sources::new(state, view).open_archive().await?
+    let permit =
+        DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
+    let open_archive = async |view: &MatchView| match is_forwarded {
+        true => archives::open_local_archive(&state, view).await,
+        false => Sources::new(state.clone(), view.clone()).open_archive().await,
     };
+    let mut result = open_archive(&view).await;
+    if result.is_err() && view.get_record().end.is_none() {
+        // The match may have ended during the export.
+        let view = state.reread_match(&view).await?;
+        if view.get_record().end.is_some() {
+            result = open_archive(&view).await;
+        }
+    }
+    let archive = permit.stream_body(result?);
     Ok(([(CONTENT_TYPE, "application/x-tar")], archive).into_response())
 }
 
@@ -110,8 +123,11 @@ pub(super) async fn download_recording(
     if is_forwarded {
         return Ok(read_local_chunk(&state, &view, request).await?.into_response());
     }
+    let permit =
+        DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
     let mut sources = Sources::new(state, view);
     let Chunk { bytes, length, .. } = sources.read_bytes(request).await?;
+    let length = length.max(sources.find_longest_length(request.kind).await);
     let start = (sources, offset + bytes.len() as u64);
     // A failure leaves the body shorter than announced. A request for the rest gets the reason.
     let rest = stream::try_unfold(start, move |(mut sources, offset)| async move {
@@ -125,7 +141,7 @@ pub(super) async fn download_recording(
         let next_offset = offset + bytes.len() as u64;
         io::Result::Ok((next_offset > offset).then_some((bytes, (sources, next_offset))))
     });
-    let body = Body::from_stream(stream::iter([Ok(bytes)]).chain(rest));
+    let body = permit.stream_body(Body::from_stream(stream::iter([Ok(bytes)]).chain(rest)));
     let content_length = [(CONTENT_LENGTH, length.saturating_sub(offset))];
-    Ok((content_length, Chunk { bytes: body, length, stored_offset: offset }).into_response())
+    Ok((content_length, Chunk::new(body, length, offset)).into_response())
 }

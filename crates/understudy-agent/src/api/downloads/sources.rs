@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
 use axum::http::Method;
+use futures_util::future::join_all;
 use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::records::{HostRecord, MatchRecord, Member};
+use understudy_protocol::program::ExitStatus;
+use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord, Member};
 
 use super::archives::open_local_archive;
 use super::chunks::{Chunk, ChunkRequest, read_local_chunk, read_remote_chunk};
@@ -26,7 +28,7 @@ pub(super) fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String
 
 /// Returns whether the host `name` can tell how long the results are. While the match runs, a
 /// restarted host has them only up to its failure.
-fn is_holder(view: &MatchView, name: &str) -> bool {
+pub(super) fn is_holder(view: &MatchView, name: &str) -> bool {
     let record = view.get_record();
     let is_member = |member: &Member| {
         member.host.name == name
@@ -36,6 +38,15 @@ fn is_holder(view: &MatchView, name: &str) -> bool {
         Ok(()) => is_member(&record.primary) || is_member(&record.backup),
         Err(_) => list_holders(record).any(|holder| holder == name),
     }
+}
+
+/// Returns whether the files that the host `name` has exported may be ahead of the committed state. An
+/// abort can end a frozen match, whose primary has run steps that the backup never confirmed. The backup
+/// has run every committed step, so its files are used whenever they exist.
+pub(super) fn may_have_uncommitted_files(record: &MatchRecord, name: &str) -> bool {
+    let outcome = record.end.as_ref().map(|end| &end.outcome);
+    matches!(outcome, Some(MatchOutcome::Ended(ExitStatus::Aborted(_))))
+        && record.primary.host.name == name
 }
 
 /// The reasons why the holders that were asked did not deliver.
@@ -86,6 +97,23 @@ impl Sources {
         Self { required_host, ..self }
     }
 
+    pub fn skip_local_host(mut self) -> Self {
+        self.host_names.retain(|name| *name != self.state.host_name);
+        self
+    }
+
+    /// Returns the length of the longest available copy if the match is lost, and otherwise 0.
+    pub async fn find_longest_length(&self, kind: ArtifactKind) -> u64 {
+        if self.view.get_state() != MatchState::Lost {
+            return 0;
+        }
+        let request = ChunkRequest { kind, offset: u64::MAX, should_wait: false };
+        let chunks =
+            join_all(self.host_names.iter().map(|name| self.read_chunk(name, request))).await;
+        let chunks = chunks.into_iter().flatten().filter(|chunk| !chunk.is_length_unknown);
+        chunks.map(|chunk| chunk.length).max().unwrap_or(0)
+    }
+
     /// Returns the length of the artifact, if the record of the match has it.
     pub fn get_final_length(&self, kind: ArtifactKind) -> Option<u64> {
         Some(self.view.get_record().end.as_ref()?.artifact_lengths?[kind as usize])
@@ -131,8 +159,9 @@ impl Sources {
         request: ChunkRequest,
     ) -> Result<Chunk, (RequestError, Option<u64>)> {
         let offset = request.offset;
-        let create_end = |length| Chunk { bytes: Bytes::new(), length, stored_offset: offset };
-        // The end of a lost match is unknown, so any holder may have the longest copy.
+        let create_end = |length| Chunk::new(Bytes::new(), length, offset);
+        // The end of a lost match is unknown, so any host may have the longest copy. All of them store
+        // only committed bytes.
         let is_lost = self.view.get_state() == MatchState::Lost;
         let mut length = self.get_final_length(request.kind);
         if let Some(length) = length.filter(|length| offset >= *length) {
@@ -142,7 +171,7 @@ impl Sources {
         for (index, name) in self.host_names.iter().enumerate() {
             let is_holder = is_holder(&self.view, name);
             let is_produced = length.is_some_and(|length| offset < length);
-            if !is_holder && !is_produced {
+            if !is_holder && !is_produced && !is_lost {
                 break;
             }
             // A backup learns of a commit later than the primary.
@@ -156,7 +185,7 @@ impl Sources {
                 }
                 Err(_) => continue,
             };
-            let reported_length = if is_holder { chunk.length } else { 0 };
+            let reported_length = if is_holder || is_lost { chunk.length } else { 0 };
             let known_length = *length.insert(length.unwrap_or(0).max(reported_length));
             chunk.bytes.truncate(known_length.saturating_sub(offset) as usize);
             if !chunk.bytes.is_empty() {
@@ -208,12 +237,13 @@ impl Sources {
             None => open_local_archive(&self.state, &self.view).await,
         };
         let mut failures = Failures::default();
-        for host_name in &self.host_names {
-            if is_holder(&self.view, host_name) {
-                match open_archive(host_name).await {
-                    Ok(archive) => return Ok(archive),
-                    Err(error) => self.add_failure(&mut failures, host_name, error),
-                }
+        let mut holders: Vec<_> =
+            self.host_names.iter().filter(|name| is_holder(&self.view, name)).collect();
+        holders.sort_by_key(|name| may_have_uncommitted_files(self.view.get_record(), name));
+        for host_name in holders {
+            match open_archive(host_name).await {
+                Ok(archive) => return Ok(archive),
+                Err(error) => self.add_failure(&mut failures, host_name, error),
             }
         }
         Err(failures.create_error(&format!("cannot read the files of match {name}")))

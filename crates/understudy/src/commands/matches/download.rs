@@ -1,6 +1,5 @@
 //! `understudy match logs`, `files` and `recording`.
 
-use std::io::Seek;
 use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -8,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use understudy_operator::api::{LogsQuery, MatchInfo, MatchState};
 use understudy_operator::{ApiClient, ClientError};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
+use understudy_supervisor::unpack_archive;
 
 use crate::output::print_bytes;
 
@@ -31,7 +31,7 @@ pub struct LogsArguments {
 pub struct FilesArguments {
     /// The name of the match
     name: String,
-    /// The directory to write to, which is created if it does not exist
+    /// The directory to write to, which is created if it does not exist. It must not hold an earlier download
     #[arg(long = "output-dir", short, value_name = "DIR")]
     output_directory: PathBuf,
 }
@@ -81,10 +81,8 @@ pub async fn print_logs(client: &ApiClient, arguments: LogsArguments) -> Result<
 pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Result<()> {
     let mut archive = tempfile::tempfile().context("cannot create a temporary file")?;
     client.download_files(&arguments.name, &mut archive).await?;
-    archive.rewind()?;
-    // `unpack` writes nothing outside the directory, even through a link in the archive.
     let directory = &arguments.output_directory;
-    let result = tar::Archive::new(archive).unpack(directory);
+    let result = unpack_archive(&archive, directory);
     result.with_context(|| format!("cannot write to {}", directory.display()))
 }
 

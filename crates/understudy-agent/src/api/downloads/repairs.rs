@@ -1,0 +1,232 @@
+//! Completes the copies on this host from those of other hosts, while a match runs and after its end.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use understudy_core::replica::ArtifactKind;
+use understudy_operator::api::{ErrorCode, validate_name};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::MatchRecord;
+
+use super::archives::store_archive;
+use super::chunks::ChunkRequest;
+use super::sources::{Sources, is_holder, may_have_uncommitted_files};
+use crate::api::ApiState;
+use crate::api::error::ApiResult;
+use crate::api::records::MatchView;
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
+use crate::match_store::StoredFiles;
+use crate::node::ReplicaArtifacts;
+
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between two attempts for an ended match doubles up to this.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The number of running matches, and of ended ones, whose copies are repaired at once.
+const REPAIR_CONCURRENCY: usize = 4;
+
+static ENDED_MATCH_PERMITS: Semaphore = Semaphore::const_new(REPAIR_CONCURRENCY);
+
+/// Fetches the bytes that the copy on this host lacks. It skips what no host has.
+async fn fill_gaps(
+    state: &ApiState,
+    view: &MatchView,
+    mut sources: Sources,
+    kind: ArtifactKind,
+) -> ApiResult<()> {
+    let (store, record) = (state.node.get_store(), view.get_record());
+    let path = store.get_artifact_path(record.descriptor.id, kind);
+    let segments = store.list_segments(path.clone()).await?;
+    let (mut offset, mut end) = (segments.find_missing_offset(0), u64::MAX);
+    while offset < end {
+        let request = ChunkRequest { kind, offset, should_wait: false };
+        let next_offset = match sources.search_bytes(request).await {
+            Ok(chunk) if chunk.bytes.is_empty() => break,
+            Ok(chunk) => {
+                // The replica on this host writes what a running match produces from now on.
+                if record.end.is_none() {
+                    end = end.min(chunk.length);
+                }
+                let next_offset = offset + chunk.bytes.len() as u64;
+                store.write_checked(path.clone(), offset, chunk.bytes.into()).await?;
+                next_offset
+            }
+            Err((_, Some(gap_end))) => gap_end,
+            Err((error, None)) => return Err(error),
+        };
+        offset = segments.find_missing_offset(next_offset);
+    }
+    Ok(())
+}
+
+/// Returns whether this host lacks the final files, or may have to replace its own with those of the backup.
+async fn needs_files(state: &ApiState, record: &MatchRecord, is_holder: bool) -> ApiResult<bool> {
+    Ok(match state.node.get_store().find_files(record, is_holder).await? {
+        StoredFiles::Archive { is_copy, .. } => {
+            !is_copy && may_have_uncommitted_files(record, &state.host_name)
+        }
+        StoredFiles::Directory(_) => false,
+        StoredFiles::Missing(_) => true,
+    })
+}
+
+async fn fetch_files(state: &ApiState, view: &MatchView, sources: Sources) -> ApiResult<()> {
+    let (store, record) = (state.node.get_store(), view.get_record());
+    if !needs_files(state, record, is_holder(view, &state.host_name)).await? {
+        return Ok(());
+    }
+    match sources.skip_local_host().open_archive().await {
+        Ok(archive) => Ok(store_archive(store, record.descriptor.id, archive).await?),
+        Err(error) if error.has_code(ErrorCode::NotFound) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Fetches and syncs all results of the ended match of `view` that this host lacks and another one has.
+/// If `required_host` is present, it succeeds without the parts that only other, unavailable hosts may have.
+pub(super) async fn fetch_results(
+    state: &Arc<ApiState>,
+    view: &MatchView,
+    required_host: Option<&String>,
+) -> ApiResult<()> {
+    let (store, descriptor) = (state.node.get_store(), &view.get_record().descriptor);
+    let _guard = state.export_locks.lock_match(descriptor.id).await;
+    store.wait_for_writes(FILE_TIMEOUT).await?;
+    let list_sources =
+        || Sources::new(state.clone(), view.clone()).require_host(required_host.cloned());
+    // A part that is unavailable does not keep the others from being copied.
+    let mut result = fill_gaps(state, view, list_sources(), ArtifactKind::Console).await;
+    if descriptor.is_recorded {
+        result = result.and(fill_gaps(state, view, list_sources(), ArtifactKind::Recording).await);
+    }
+    result = result.and(fetch_files(state, view, list_sources()).await);
+    store.sync_results(descriptor.id).await?;
+    result
+}
+
+/// Returns whether the disk of this member has all results of the end in `record`. It asks no other host.
+async fn has_all_results(state: &ApiState, record: &MatchRecord) -> ApiResult<bool> {
+    let store = state.node.get_store();
+    let Some(lengths) = record.end.as_ref().and_then(|end| end.artifact_lengths) else {
+        return Ok(false);
+    };
+    store.wait_for_writes(FILE_TIMEOUT).await?;
+    for (kind, length) in ArtifactKind::ALL.into_iter().zip(lengths) {
+        let path = store.get_artifact_path(record.descriptor.id, kind);
+        if store.list_segments(path).await?.find_missing_offset(0) < length {
+            return Ok(false);
+        }
+    }
+    Ok(!needs_files(state, record, true).await?)
+}
+
+/// Repeats [`fetch_results`] until it succeeds or the match is removed.
+async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name: &str) {
+    let attempt_repair = async || {
+        let _permit = ENDED_MATCH_PERMITS.acquire().await;
+        let view = match state.read_match(name, Some(&id.to_string())).await {
+            Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
+            result => result?,
+        };
+        fetch_results(state, &view, None).await?;
+        ApiResult::Ok(state.node.get_store().mark_complete(id).await?)
+    };
+    let mut interval = REPAIR_INTERVAL;
+    while let Err(error) = attempt_repair().await {
+        tracing::debug!(name, error = %error.0, "cannot complete the results");
+        tokio::time::sleep(interval).await;
+        interval = MAX_RETRY_INTERVAL.min(2 * interval);
+    }
+}
+
+/// Syncs and completes the copy of a member whose match has ended.
+async fn complete_results(state: Arc<ApiState>, record: MatchRecord) {
+    let (store, descriptor) = (state.node.get_store(), &record.descriptor);
+    let result = match has_all_results(&state, &record).await {
+        Ok(true) => store.mark_complete(descriptor.id).await.map(|()| true),
+        // The repair may have to wait for the arbiter.
+        _ => store.sync_results(descriptor.id).await.map(|()| false),
+    };
+    if let Err(error) = &result {
+        tracing::error!(name = descriptor.name, "cannot sync the results: {error:#}");
+    }
+    if !result.unwrap_or(false) {
+        repair_ended_match(&state, descriptor.id, &descriptor.name).await;
+    }
+}
+
+/// Resumes the repairs that an earlier run of the agent has left unfinished.
+async fn resume_repairs(state: Arc<ApiState>) -> anyhow::Result<()> {
+    let store = state.node.get_store();
+    for id in store.list_incomplete_matches().await? {
+        let (path, state) = (store.get_end_marker_path(id), state.clone());
+        if let Ok(name) = run_file_operation(FILE_TIMEOUT, |_| std::fs::read_to_string(path)).await
+            && validate_name("match name", &name).is_ok()
+        {
+            tokio::spawn(async move { repair_ended_match(&state, id, &name).await });
+        }
+    }
+    Ok(())
+}
+
+async fn repair_artifact(
+    state: &Arc<ApiState>,
+    replica: &ReplicaArtifacts,
+    kind: ArtifactKind,
+) -> ApiResult<()> {
+    let store = state.node.get_store();
+    store.wait_for_writes(FILE_TIMEOUT).await?;
+    let path = store.get_artifact_path(replica.id, kind);
+    if store.list_segments(path).await?.find_missing_offset(0) >= replica.lengths[kind as usize] {
+        return Ok(());
+    }
+    let view = state.read_match(&replica.name, Some(&replica.id.to_string())).await?;
+    fill_gaps(state, &view, Sources::new(state.clone(), view.clone()), kind).await
+}
+
+/// Fills the gaps in the copies of the replicas on this host. It checks a copy after a write has
+/// failed, and once for each replica and epoch, since a transfer may have omitted bytes.
+async fn repair_running_matches(state: Arc<ApiState>) {
+    let store = state.node.get_store();
+    let mut checked_epochs = HashSet::new();
+    loop {
+        let _ = tokio::time::timeout(REPAIR_INTERVAL, store.wait_for_repair_request()).await;
+        if store.is_stalled() && store.wait_for_writes(FILE_TIMEOUT).await.is_err() {
+            continue;
+        }
+        let paths = store.take_paths_with_gaps();
+        let replicas = state.node.list_replica_artifacts().await;
+        let mut repairs = Vec::new();
+        for replica in &replicas {
+            let is_checked = checked_epochs.contains(&(replica.replica, replica.epoch));
+            for kind in ArtifactKind::ALL.into_iter().filter(|_| !is_checked || !paths.is_empty()) {
+                let (path, state) = (store.get_artifact_path(replica.id, kind), &state);
+                if !is_checked || paths.contains(&path) {
+                    repairs.push(async move {
+                        if let Err(error) = repair_artifact(state, replica, kind).await {
+                            tracing::debug!(path = %path.display(), error = %error.0, "cannot fill a gap");
+                            store.report_gap(path);
+                        }
+                    });
+                }
+            }
+        }
+        stream::iter(repairs).buffer_unordered(REPAIR_CONCURRENCY).count().await;
+        checked_epochs = replicas.iter().map(|replica| (replica.replica, replica.epoch)).collect();
+    }
+}
+
+/// Keeps the copies on this host complete. It never returns. Each ended match has one task at most.
+pub async fn run_repairs(state: Arc<ApiState>) {
+    tokio::spawn(repair_running_matches(state.clone()));
+    if let Err(error) = resume_repairs(state.clone()).await {
+        tracing::warn!("cannot list the stored results: {error:#}");
+    }
+    loop {
+        for record in state.node.get_store().take_ended_records().await {
+            tokio::spawn(complete_results(state.clone(), record));
+        }
+    }
+}

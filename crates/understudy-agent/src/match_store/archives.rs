@@ -1,0 +1,313 @@
+//! The written files of a match on the disk, as tar archives.
+//!
+//! A member exports as soon as its program exits, before it knows whether that step commits. Its archive
+//! `files.REPLICA.tar` therefore counts only if the recorded end names that replica. `files.tar` is a copy
+//! of the archive of another host. Until an archive is synced, its name ends with the name of the run of
+//! the agent, so that a later run does not trust it. Releases up to 0.2.0 stored the directory `files`.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use tempfile::NamedTempFile;
+use tokio::sync::{Notify, watch};
+use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::records::{MatchOutcome, MatchRecord};
+use understudy_supervisor::{ExportDelay, SnapshotPort};
+
+use super::segments::create_private_directory;
+use super::sync::{get_unsynced_path, sync_directory};
+use super::{EXPORT_PROBE_INTERVAL, MatchStore};
+use crate::disk::{
+    FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_download_operation, run_file_operation,
+    start_file_operation,
+};
+
+const COPY_NAME: &str = "files.tar";
+const DIRECTORY_NAME: &str = "files";
+/// The file with the reason why the latest final export has failed.
+const ERROR_NAME: &str = "export-error";
+
+/// The time for which a download uses other hosts after a read of the files has failed.
+const READ_FAILURE_PERIOD: Duration = Duration::from_secs(30);
+
+/// What a host has of the final files of a match.
+pub(crate) enum StoredFiles {
+    Archive {
+        file: File,
+        /// Whether it is from another host.
+        is_copy: bool,
+    },
+    Directory(PathBuf),
+    /// With the reason, if an export has failed.
+    Missing(Option<String>),
+}
+
+/// Counts as a running final export until it is dropped.
+struct ExportGuard {
+    exports: watch::Sender<Vec<MatchId>>,
+    match_id: MatchId,
+}
+
+impl Drop for ExportGuard {
+    fn drop(&mut self) {
+        self.exports.send_modify(|exports| {
+            let index = exports.iter().position(|match_id| *match_id == self.match_id);
+            exports.swap_remove(index.expect("each guard has an entry"));
+        });
+    }
+}
+
+fn format_archive_name(replica: ReplicaId) -> String {
+    format!("files.{replica}.tar")
+}
+
+/// Creates the archive `name` in `directory` if `write_archive` succeeds. It is not synced yet.
+fn store_archive(
+    directory: &Path,
+    name: &str,
+    write_archive: impl FnOnce(&File) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    create_private_directory(directory)?;
+    let file = NamedTempFile::new_in(directory)?;
+    write_archive(file.as_file())?;
+    file.persist(get_unsynced_path(&directory.join(name)))?;
+    Ok(())
+}
+
+fn open_archive(path: PathBuf) -> io::Result<Option<File>> {
+    // In this order, a concurrent sync cannot hide the archive.
+    for path in [get_unsynced_path(&path), path] {
+        match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// Runs `export` on a thread that may block forever, and fails once that calls its argument.
+async fn run_export<T: Send + 'static>(
+    export: impl FnOnce(&(dyn Fn() + Sync)) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let hang = Arc::new(Notify::new());
+    let reporter = hang.clone();
+    tokio::select! {
+        biased;
+        result = start_file_operation(Arc::default(), move |_| export(&|| reporter.notify_one())) => result,
+        () = hang.notified() => bail!("the match process hangs"),
+    }
+}
+
+impl MatchStore {
+    /// Saves the files of `replica`, whose program or match is over. The export counts as running from
+    /// this call on, and until its archive can be read.
+    pub fn export_files(
+        &self,
+        match_id: MatchId,
+        replica: ReplicaId,
+        snapshots: SnapshotPort,
+    ) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        self.exports.send_modify(|exports| exports.push(match_id));
+        let guard = ExportGuard { exports: self.exports.clone(), match_id };
+        let directory = self.get_directory(match_id);
+        async move {
+            let output_directory = directory.clone();
+            let result = run_export(move |report_hang| {
+                let report_delay = |delay| {
+                    if delay == ExportDelay::Hang {
+                        report_hang();
+                    }
+                };
+                store_archive(&output_directory, &format_archive_name(replica), |file| {
+                    Ok(snapshots.export_archive(file, Duration::MAX, report_delay)?)
+                })
+            });
+            if let Err(error) = result.await {
+                let reason = format!("{error:#}");
+                let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
+                let _ = run_file_operation(FILE_TIMEOUT, write_reason).await;
+                return Err(error);
+            }
+            drop(guard);
+            sync_directory(directory).await
+        }
+    }
+
+    /// Returns an archive of the files of a running match. It has no name, so it cannot pass for a final one.
+    pub async fn export_live_files(
+        &self,
+        match_id: MatchId,
+        snapshots: SnapshotPort,
+    ) -> anyhow::Result<File> {
+        let file = self.create_unnamed_file(match_id).await?;
+        run_export(move |report_hang| {
+            snapshots.export_archive(&file, URGENT_FILE_TIMEOUT, |_| report_hang())?;
+            Ok(file)
+        })
+        .await
+    }
+
+    async fn create_unnamed_file(&self, match_id: MatchId) -> anyhow::Result<File> {
+        let directory = self.get_directory(match_id);
+        run_download_operation(move || {
+            create_private_directory(&directory).and_then(|()| tempfile::tempfile_in(directory))
+        })
+        .await
+    }
+
+    /// Returns once no final export of `match_id` runs. It fails if the disk is hung.
+    pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
+        let mut exports = self.exports.subscribe();
+        let mut wait_for_end =
+            async || drop(exports.wait_for(|exports| !exports.contains(&match_id)).await);
+        while tokio::time::timeout(EXPORT_PROBE_INTERVAL, wait_for_end()).await.is_err() {
+            self.create_unnamed_file(match_id).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the files of the end that `record` has, once a running export has finished. A directory of
+    /// an earlier release can be from a discarded exit unless `is_holder` is set.
+    pub async fn find_files(
+        &self,
+        record: &MatchRecord,
+        is_holder: bool,
+    ) -> anyhow::Result<StoredFiles> {
+        if record.end.as_ref().is_none_or(|end| end.outcome == MatchOutcome::Lost) {
+            return Ok(StoredFiles::Missing(None));
+        }
+        let (match_id, replicas) =
+            (record.descriptor.id, [record.backup.replica, record.primary.replica]);
+        self.wait_for_export(match_id).await?;
+        let directory = self.get_directory(match_id);
+        run_download_operation(move || {
+            for name in [COPY_NAME.to_owned()].into_iter().chain(replicas.map(format_archive_name))
+            {
+                if let Some(file) = open_archive(directory.join(&name))? {
+                    return Ok(StoredFiles::Archive { file, is_copy: name == COPY_NAME });
+                }
+            }
+            let path = directory.join(DIRECTORY_NAME);
+            io::Result::Ok(match is_holder && path.try_exists()? {
+                true => StoredFiles::Directory(path),
+                false => StoredFiles::Missing(fs::read_to_string(directory.join(ERROR_NAME)).ok()),
+            })
+        })
+        .await
+    }
+
+    /// Returns an operation that stores the archive of another host, which it reads from `source`. The
+    /// archive does not exist unless all of it has arrived.
+    pub fn prepare_copy<R: io::Read>(
+        &self,
+        match_id: MatchId,
+        mut source: R,
+    ) -> impl FnOnce() -> anyhow::Result<()> + use<R> {
+        let directory = self.get_directory(match_id);
+        move || {
+            store_archive(&directory, COPY_NAME, |mut file| {
+                Ok(io::copy(&mut source, &mut file).map(drop)?)
+            })
+        }
+    }
+
+    /// Renames the directory of an earlier release. A host does so before it becomes a holder.
+    pub async fn discard_directory(&self, match_id: MatchId) -> anyhow::Result<()> {
+        let path = self.get_directory(match_id).join(DIRECTORY_NAME);
+        run_file_operation(FILE_TIMEOUT, move |_| match path.try_exists()? {
+            true => fs::rename(&path, path.with_added_extension("discarded")),
+            false => Ok(()),
+        })
+        .await
+    }
+
+    /// Notes that the final files of `match_id` could not be read, so that a retry goes to another host.
+    pub fn report_read_failure(&self, match_id: MatchId, reason: String) {
+        let mut failures = self.read_failures.lock();
+        failures.retain(|_, (failed_at, _)| failed_at.elapsed() < READ_FAILURE_PERIOD);
+        failures.insert(match_id, (Instant::now(), reason));
+    }
+
+    /// Returns the reason of a recent failure to read the final files of `match_id`.
+    pub fn find_read_failure(&self, match_id: MatchId) -> Option<String> {
+        let (failed_at, reason) = self.read_failures.lock().get(&match_id)?.clone();
+        (failed_at.elapsed() < READ_FAILURE_PERIOD).then_some(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Pid, Signal, kill_process};
+    use tokio::time::timeout;
+    use understudy_protocol::program::ProgramSpec;
+    use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_exports_of_a_hung_process_fail() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let [stopped, healthy] = [(); 2].map(|()| {
+            let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), ": > /tmp/score".into()]);
+            let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+            runner.run_to_exit(Duration::from_secs(10)).unwrap();
+            runner
+        });
+        let process_id = Pid::from_raw(stopped.get_process().steps.get_process_id() as i32);
+        kill_process(process_id.unwrap(), Signal::STOP).unwrap();
+        let get_port = |runner: &LocalRunner| runner.get_process().snapshots.clone();
+        let exports = async {
+            tokio::join!(
+                store.export_files(MatchId(1), ReplicaId(3), get_port(&stopped)),
+                store.export_live_files(MatchId(1), get_port(&stopped)),
+                store.wait_for_export(MatchId(1)),
+                store.export_files(MatchId(2), ReplicaId(3), get_port(&healthy)),
+            )
+        };
+        let (final_result, live_result, wait_result, healthy_result) =
+            timeout(Duration::from_secs(60), exports).await.unwrap();
+        for result in [final_result, live_result.map(drop)] {
+            assert_eq!(result.unwrap_err().to_string(), "the match process hangs");
+        }
+        wait_result.and(healthy_result).unwrap();
+        let get_path =
+            |id| store.get_directory(MatchId(id)).join(format_archive_name(ReplicaId(3)));
+        assert!(open_archive(get_path(1)).unwrap().is_none());
+        let mut archive = tar::Archive::new(File::open(get_path(2)).unwrap());
+        assert!(
+            archive.entries().unwrap().any(|entry| *entry.unwrap().path_bytes() == *b"tmp/score")
+        );
+    }
+
+    #[tokio::test]
+    async fn a_live_export_does_not_wait_for_a_program_that_loops() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), "while :; do :; done".into()]);
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        let port = runner.get_process().snapshots.clone();
+        let process_id = Pid::from_raw(runner.get_process().steps.get_process_id() as i32);
+        let steps = std::thread::spawn(move || (runner.run_for(Duration::from_secs(60)), runner));
+        let wait_for_failure =
+            async { while store.export_live_files(MatchId(1), port.clone()).await.is_ok() {} };
+        let result = timeout(Duration::from_secs(30), wait_for_failure).await;
+        kill_process(process_id.unwrap(), Signal::KILL).unwrap();
+        assert!(result.is_ok() && steps.join().unwrap().0.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_archive_gets_its_final_name_only_from_a_sync() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let path = store.get_directory(MatchId(1)).join(COPY_NAME);
+        store.prepare_copy(MatchId(1), &b"archive"[..])().unwrap();
+        assert!(!path.exists() && open_archive(path.clone()).unwrap().is_some());
+        store.sync_all_results().await.unwrap();
+        assert_eq!(fs::read(path).unwrap(), b"archive");
+    }
+}

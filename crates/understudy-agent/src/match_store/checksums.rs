@@ -1,0 +1,118 @@
+//! The checksums of a segment, by which a later run of the agent finds the bytes that a power loss has
+//! left intact. The length of a file does not show that: Linux can store it before the data.
+//!
+//! A segment `NAME` that the run `RUN` has created has the file `NAME.RUN.sums`, with one entry for each
+//! append. Only that run appends to the segment. A later one cuts it after the last append that matches
+//! its entry, syncs it and removes the checksums. A segment without checksums is valid and never changes.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::RUN_NAME;
+
+const EXTENSION: &str = "sums";
+
+/// An entry is the length of the segment after an append, and a hash of the appended bytes.
+type Entry = [[u8; 8]; 2];
+
+fn create_entry(start: u64, mut bytes: impl Read) -> io::Result<Entry> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&start.to_le_bytes());
+    let end = start + io::copy(&mut bytes, &mut hasher)?;
+    Ok([end.to_le_bytes(), hasher.finalize().as_bytes().as_chunks().0[0]])
+}
+
+/// Returns the name of the segment and of the run, if `file_name` is that of a checksum file.
+pub(super) fn parse_checksum_name(file_name: &str) -> Option<(&str, &str)> {
+    file_name.strip_suffix(EXTENSION)?.strip_suffix('.')?.rsplit_once('.')
+}
+
+fn get_checksum_path(segment_path: &Path, run_name: &str) -> PathBuf {
+    segment_path.with_added_extension(run_name).with_added_extension(EXTENSION)
+}
+
+/// A segment that this run of the agent has created. Only the writer thread opens one.
+pub(super) struct OpenSegment {
+    data: File,
+    checksums: File,
+    pub length: u64,
+}
+
+impl OpenSegment {
+    /// Fails with `NotFound` unless `path` is a segment of this run, or `should_create` is set.
+    pub fn open_files(path: &Path, should_create: bool) -> io::Result<Self> {
+        let open_file = |path: &Path| {
+            File::options().write(true).create(should_create).truncate(false).open(path)
+        };
+        // A journal keeps the order of these, so no new segment lacks its checksums after a power loss.
+        let checksums = open_file(&get_checksum_path(path, &RUN_NAME))?;
+        let data = open_file(path)?;
+        Ok(Self { length: data.metadata()?.len(), data, checksums })
+    }
+
+    /// Appends all of `bytes` with their checksum, or nothing.
+    pub fn append_bytes(self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let (entry, entry_offset) =
+            (create_entry(self.length, bytes)?, self.checksums.metadata()?.len());
+        // Readers trust the length of the data, so it comes last and never shrinks below a whole append.
+        let result = (self.checksums.write_all_at(entry.as_flattened(), entry_offset))
+            .and_then(|()| self.data.write_all_at(bytes, self.length));
+        if result.is_err() {
+            self.data.set_len(self.length).and(self.checksums.set_len(entry_offset))?;
+        }
+        result
+    }
+}
+
+/// Removes the segment of this run at `path` if it is empty.
+pub(super) fn remove_empty_segment(path: &Path) {
+    if fs::metadata(path).map_or(true, |metadata| metadata.len() == 0) {
+        let _ = fs::remove_file(path);
+        let _ = fs::remove_file(get_checksum_path(path, &RUN_NAME));
+    }
+}
+
+/// Returns the length of the prefix of `data` that `checksums` confirm.
+fn find_valid_length(data: &File, checksums: File) -> io::Result<u64> {
+    let (mut data, mut checksums) = (BufReader::new(data), BufReader::new(checksums));
+    let (mut length, mut entry) = (0, Entry::default());
+    loop {
+        match checksums.read_exact(entry.as_flattened_mut()) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(length),
+            result => result?,
+        }
+        let end = u64::from_le_bytes(entry[0]);
+        if create_entry(length, data.by_ref().take(end.saturating_sub(length)))? != entry {
+            return Ok(length);
+        }
+        length = end;
+    }
+}
+
+/// Makes the segment at `path`, which the earlier run `run_name` has written, valid without its checksums.
+pub(super) fn recover_segment(path: &Path, run_name: &str) -> io::Result<()> {
+    let checksum_path = get_checksum_path(path, run_name);
+    let checksums = match File::open(&checksum_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    // Another thread may recover the segment too, and the writer may then reuse the name of an empty one.
+    checksums.lock()?;
+    if !checksum_path.try_exists()? {
+        return Ok(());
+    }
+    let data = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let (length, stored_length) =
+        (find_valid_length(&data, checksums.try_clone()?)?, data.metadata()?.len());
+    if length < stored_length {
+        tracing::warn!(path = %path.display(), length, stored_length, "the end of the file fails its checksums and is discarded");
+        data.set_len(length)?;
+    }
+    data.sync_all()?;
+    fs::remove_file(checksum_path)
+}

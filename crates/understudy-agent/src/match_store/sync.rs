@@ -1,0 +1,125 @@
+//! Makes the results of a match survive a power loss, and tracks which of them are complete.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::MatchRecord;
+use understudy_supervisor::Progress;
+
+use super::{EXPORT_PROBE_INTERVAL, MatchStore, RUN_NAME};
+use crate::disk::{FILE_TIMEOUT, run_file_operation};
+
+/// The longest wait for the sync of one file.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+const SYNC_CONCURRENCY: usize = 16;
+
+/// The file that exists once the copy is synced, and no other host can add to it.
+const COMPLETE_MARKER_NAME: &str = "complete";
+
+/// Returns the name of the file `path` until it is synced.
+pub(super) fn get_unsynced_path(path: &Path) -> PathBuf {
+    path.with_added_extension(&*RUN_NAME)
+}
+
+fn sync_file(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    if path.extension().is_some_and(|extension| extension == &**RUN_NAME) {
+        fs::rename(path, path.with_extension(""))?;
+    }
+    Ok(())
+}
+
+fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
+    let ignore_absence = |result: io::Result<()>| match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    if !directory.try_exists()? {
+        return Ok(());
+    }
+    // Temporary files, whose names start with a dot, are still being written.
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if !entry.file_name().as_encoded_bytes().starts_with(b".") {
+            paths.push(entry.path());
+        }
+    }
+    for path in paths.iter().map(PathBuf::as_path).chain(directory.ancestors().take(2)) {
+        // A concurrent sync may have renamed the file.
+        ignore_absence(sync_file(path))?;
+        progress.record_advance();
+    }
+    Ok(())
+}
+
+/// Syncs the directory of a match with its files, and gives its archives their final names.
+pub(super) async fn sync_directory(directory: PathBuf) -> anyhow::Result<()> {
+    run_file_operation(SYNC_TIMEOUT, move |progress| sync_entries(&directory, progress)).await
+}
+
+impl MatchStore {
+    /// Returns once the writes and the export of `match_id` that have been started so far are synced.
+    pub async fn sync_results(&self, match_id: MatchId) -> anyhow::Result<()> {
+        self.wait_for_writes(FILE_TIMEOUT).await?;
+        self.wait_for_export(match_id).await?;
+        sync_directory(self.get_directory(match_id)).await
+    }
+
+    /// Does the same for all matches.
+    #[allow(dead_code)]
+    pub async fn sync_all_results(&self) -> anyhow::Result<()> {
+        self.wait_for_writes(FILE_TIMEOUT).await?;
+        let mut match_ids = self.exports.borrow().clone();
+        match_ids.extend(self.list_incomplete_matches().await?);
+        let syncs = stream::iter(match_ids).map(|match_id| self.sync_results(match_id));
+        syncs.buffer_unordered(SYNC_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Returns once the writes and the export of `match_id` that have been started so far are synced, or
+    /// the disk has failed, or the sync has taken [`FILE_TIMEOUT`].
+    pub async fn wait_for_disk(&self, match_id: MatchId) {
+        if self.wait_for_writes(EXPORT_PROBE_INTERVAL).await.is_ok()
+            && self.wait_for_export(match_id).await.is_ok()
+        {
+            let sync = sync_directory(self.get_directory(match_id));
+            let _ = tokio::time::timeout(FILE_TIMEOUT, sync).await;
+        }
+    }
+
+    /// Notes that a member on this host has found the end in `record`, and has queued its last write.
+    pub fn report_end(&self, record: &MatchRecord) {
+        self.ended_records.lock().push(record.clone());
+        self.end_notification.notify_one();
+    }
+
+    /// Waits for calls of [`Self::report_end`], and returns their records.
+    pub async fn take_ended_records(&self) -> Vec<MatchRecord> {
+        self.end_notification.notified().await;
+        std::mem::take(&mut self.ended_records.lock())
+    }
+
+    /// Syncs the results of `match_id`, and notes that they need no repair.
+    pub async fn mark_complete(&self, match_id: MatchId) -> anyhow::Result<()> {
+        self.sync_results(match_id).await?;
+        let path = self.get_directory(match_id).join(COMPLETE_MARKER_NAME);
+        run_file_operation(FILE_TIMEOUT, move |_| fs::write(path, [])).await
+    }
+
+    /// Returns the matches that have a directory and have had no call of [`Self::mark_complete`].
+    pub async fn list_incomplete_matches(&self) -> anyhow::Result<Vec<MatchId>> {
+        let get_path = |match_id| self.get_directory(match_id).join(COMPLETE_MARKER_NAME);
+        let match_ids = self.list_matches().await?.into_iter();
+        let markers: Vec<_> = match_ids.map(|match_id| (match_id, get_path(match_id))).collect();
+        run_file_operation(FILE_TIMEOUT, move |progress| {
+            let markers = markers.into_iter().inspect(|_| progress.record_advance());
+            let absent_markers = markers.filter(|(_, path)| !path.exists());
+            io::Result::Ok(absent_markers.map(|(match_id, _)| match_id).collect())
+        })
+        .await
+    }
+}
