@@ -108,7 +108,7 @@ pub fn build_outbound_programs(output_directory: &Path) -> Result<OutboundProgra
     })
 }
 
-/// Builds `programs/FILE_NAME` in `output_directory`. `options` are for the C or C++ compiler.
+/// Builds `programs/FILE_NAME` in `output_directory`. `options` are for the compiler.
 pub fn build_program(
     file_name: &str,
     options: &[&str],
@@ -118,7 +118,13 @@ pub fn build_program(
     if file_name.ends_with(".py") {
         return create_interpreted_program(PYTHON_PATH, &source);
     }
-    compile_source(&source, options, &output_directory.join(file_name).with_extension(""))
+    let executable = output_directory.join(file_name).with_extension("");
+    if file_name.ends_with(".go") {
+        let mut command = Command::new("go");
+        run_tool(command.arg("build").args(options).arg("-o").arg(&executable).arg(source))?;
+        return create_program(&executable);
+    }
+    compile_source(&source, options, &executable)
 }
 
 fn get_crate_directory() -> PathBuf {

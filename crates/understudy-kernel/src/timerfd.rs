@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 
 use crate::buffers::Buffers;
@@ -20,24 +21,35 @@ pub(crate) struct Timer {
     /// The first expiry that has not been read.
     expiry: Option<GuestTime>,
     interval: Duration,
+    /// For an absolute time on the wall clock: the wall time minus the monotonic time, modulo 2^64,
+    /// with which `expiry` was computed.
+    wall_offset: Option<u64>,
+    /// The unread expiries that had already passed when the timer was set.
+    past_expiry_count: u64,
 }
 
 impl Timer {
     pub fn is_expired(&self, now: GuestTime) -> bool {
-        self.expiry.is_some_and(|expiry| expiry <= now)
+        self.past_expiry_count > 0 || self.expiry.is_some_and(|expiry| expiry <= now)
     }
 
     /// Returns the number of unread expiries at `now`, and the first expiry after `now`.
     fn count_expiries(&self, now: GuestTime) -> (u64, Option<GuestTime>) {
-        match self.expiry {
-            Some(expiry) if expiry <= now && self.interval.is_zero() => (1, None),
-            Some(expiry) if expiry <= now => {
-                let (elapsed, interval) = ((now - expiry).as_nanos(), self.interval.as_nanos());
-                let remaining = self.interval - Duration::from_nanos((elapsed % interval) as u64);
-                ((elapsed / interval) as u64 + 1, Some(now + remaining))
-            }
+        let (count, next_expiry) = match self.expiry {
+            Some(expiry) if expiry <= now => self.count_expiries_after(now - expiry, now),
             expiry => (0, expiry),
+        };
+        (self.past_expiry_count.saturating_add(count), next_expiry)
+    }
+
+    /// Like [`Self::count_expiries`] if the first expiry was `elapsed` before `now`.
+    fn count_expiries_after(&self, elapsed: Duration, now: GuestTime) -> (u64, Option<GuestTime>) {
+        if self.interval.is_zero() {
+            return (1, None);
         }
+        let (elapsed, interval) = (elapsed.as_nanos(), self.interval.as_nanos());
+        let remaining = self.interval - Duration::from_nanos((elapsed % interval) as u64);
+        ((elapsed / interval) as u64 + 1, Some(now + remaining))
     }
 
     /// Returns the `itimerspec` of the timer at `now`.
@@ -58,6 +70,24 @@ impl Kernel {
                 Object::Socket(_) => self.expire_connection_attempt(id),
                 _ => self.notify_watchers(id, READABLE),
             }
+        }
+    }
+
+    /// Moves the pending timers that have an absolute time on the wall clock, which is `wall_offset`
+    /// ahead of the monotonic clock, modulo 2^64.
+    pub fn follow_wall_clock(&mut self, wall_offset: u64) {
+        let find_change = |&(expiry, id): &(GuestTime, FileId)| match &self.files[id].object {
+            Object::Timer(Timer { wall_offset: Some(previous), .. })
+                if *previous != wall_offset =>
+            {
+                let shift = previous.wrapping_sub(wall_offset).cast_signed();
+                Some((id, GuestTime(expiry.0.saturating_add_signed(shift))))
+            }
+            _ => None,
+        };
+        for (id, expiry) in Vec::from_iter(self.timers.iter().filter_map(find_change)) {
+            self.get_timer(id).expect("the file is a timer").wall_offset = Some(wall_offset);
+            self.set_timer_expiry(id, Some(expiry));
         }
     }
 
@@ -89,7 +119,13 @@ impl Kernel {
             libc::CLOCK_REALTIME_ALARM | libc::CLOCK_BOOTTIME_ALARM => return Err(EPERM),
             _ => return Err(EINVAL),
         };
-        let timer = Timer { uses_wall_clock, expiry: None, interval: Duration::ZERO };
+        let timer = Timer {
+            uses_wall_clock,
+            expiry: None,
+            interval: Duration::ZERO,
+            wall_offset: None,
+            past_expiry_count: 0,
+        };
         self.open_anonymous_file(Object::Timer(timer), flags)
     }
 }
@@ -111,18 +147,34 @@ impl Context<'_> {
         )?;
         let id = self.kernel.get_file(descriptor)?;
         let now = self.guest.get_time();
+        let wall_time = self.guest.get_wall_time().0;
+        let can_follow_wall_clock = self.kernel.machine_version >= MachineVersion::Third;
         let timer = self.kernel.get_timer(id)?;
         let previous = timer.encode_setting(now);
-        timer.interval = interval;
+        *timer = Timer { interval, wall_offset: None, past_expiry_count: 0, ..*timer };
         let expiry = match (flags & libc::TFD_TIMER_ABSTIME != 0, timer.uses_wall_clock) {
-            (false, _) => now + value,
-            (true, false) => GuestTime(0) + value,
+            _ if value.is_zero() => None,
+            (false, _) => Some(now + value),
+            (true, false) => Some(GuestTime(0) + value),
             (true, true) => {
-                now + value.saturating_sub(Duration::from_nanos(self.guest.get_wall_time().0))
+                timer.wall_offset = can_follow_wall_clock.then_some(wall_time.wrapping_sub(now.0));
+                let wall_time = Duration::from_nanos(wall_time);
+                if can_follow_wall_clock && value < wall_time {
+                    // That time may precede the start of the monotonic clock.
+                    let (count, next_expiry) = timer.count_expiries_after(wall_time - value, now);
+                    timer.past_expiry_count = count;
+                    next_expiry
+                } else {
+                    Some(now + value.saturating_sub(wall_time))
+                }
             }
         };
-        self.kernel.set_timer_expiry(id, (!value.is_zero()).then_some(expiry));
+        let has_expired = timer.past_expiry_count > 0;
+        self.kernel.set_timer_expiry(id, expiry);
         self.kernel.advance_time(now);
+        if has_expired {
+            self.kernel.notify_watchers(id, READABLE);
+        }
         if previous_address != 0 {
             self.write_value(previous_address, &previous)?;
         }
@@ -142,6 +194,7 @@ impl Context<'_> {
         if expiry_count == 0 {
             return Err(self.block_on_file(id, READABLE));
         }
+        self.kernel.get_timer(id)?.past_expiry_count = 0;
         self.kernel.set_timer_expiry(id, next_expiry);
         buffers.write_bytes(self.guest, &expiry_count.to_ne_bytes()).map(|()| 8)
     }

@@ -92,6 +92,8 @@ impl<'a> Executor<'a> {
                 self.task.threads.adapt_busy_waits(record.header.is_late);
             }
             let now = self.task.clock.get_time();
+            let wall_offset = self.task.clock.get_wall_offset();
+            self.get_kernel().follow_wall_clock(wall_offset);
             self.get_kernel().advance_time(now);
             for event in record.iterate_events() {
                 match event? {

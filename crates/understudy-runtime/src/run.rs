@@ -2,10 +2,13 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use rand_chacha::rand_core::Rng;
+use understudy_protocol::log::MachineVersion;
+
 use crate::clock::ClockKind;
 use crate::code::{TrappedInstruction, XsaveError};
 use crate::cpu::cpuid::get_host_cpu;
-use crate::cpu::{self, Exit, Fault, TICK_INTERVAL};
+use crate::cpu::{self, Exit, Fault, Registers, TICK_INTERVAL};
 use crate::executor::Executor;
 use crate::loader::vdso;
 use crate::spin::{self, Probe};
@@ -18,8 +21,13 @@ const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
 const PROBE_LENGTH_PER_TICK: u64 = 32;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
-/// The virtual cost of `rdtsc`, which is about the real cost of its trap.
-const COUNTER_READ_NANOSECONDS: u64 = 4_000;
+/// The virtual cost of `rdtsc` or another emulated instruction, which is about the real cost of its trap.
+const TRAP_NANOSECONDS: u64 = 4_000;
+/// The bound on a random further cost of `rdtsc`. Generators that take their seed from the jitter of
+/// the counter refuse a regular one.
+const COUNTER_JITTER_NANOSECONDS: u32 = 1_024;
+/// The emulated instructions after which other threads and timers get a turn.
+const MAX_EMULATION_COUNT: u64 = 64;
 /// How long a preempted thread pauses, so that threads that sleep get to run.
 const PREEMPTION_PAUSE_NANOSECONDS: u64 = 100_000_000;
 /// The ticks between two checks of resident memory.
@@ -40,8 +48,16 @@ const SEGV_ACCERR: i32 = 2;
 enum Stop {
     Exited(Exit),
     Spinning(usize),
+    /// It has run `MAX_EMULATION_COUNT` emulated instructions.
+    Emulating,
     Preempted,
     Aborted(String),
+}
+
+/// The CPU time of one run of a thread, in timer ticks.
+struct RunTime {
+    first_tick: Option<u64>,
+    next_probe_tick_count: u64,
 }
 
 impl Executor<'_> {
@@ -67,6 +83,12 @@ impl Executor<'_> {
         let thread = self.task.threads.get_current_mut();
         thread.busy_wait.record_reads(read_nanoseconds - computed_nanoseconds);
         self.task.clock.add_cost(read_nanoseconds);
+        match self.task.machine_version {
+            MachineVersion::First | MachineVersion::Second => {
+                thread.context.registers.rflags &= !Registers::ALIGNMENT_CHECK_FLAG;
+            }
+            _ => thread.context.extended_state.clear_last_instruction(),
+        }
 
         match stop {
             Stop::Exited(exit) => {
@@ -78,6 +100,11 @@ impl Executor<'_> {
                 thread.spin_length = Some(length);
                 self.task.clock.add_cost(SPIN_NANOSECONDS);
                 self.task.threads.yield_spinning();
+            }
+            Stop::Emulating => {
+                self.task.clock.add_cost(MAX_EMULATION_COUNT * TRAP_NANOSECONDS);
+                self.task.threads.record_progress();
+                self.task.threads.yield_current();
             }
             Stop::Preempted => {
                 thread.preemption_count += 1;
@@ -107,51 +134,94 @@ impl Executor<'_> {
             }
         }
 
-        let rip = task.threads.get_current().context.registers.rip;
-        let mut moved_address = task.code.find_moved_instruction(rip);
-        let mut first_tick = None;
-        let mut next_probe_tick_count = 1;
+        let mut moved_address = self.find_moved_address();
+        let mut run_time = RunTime { first_tick: None, next_probe_tick_count: 1 };
+        let mut emulation_count = 0;
         loop {
             if let Err(reason) = check_resident_memory(self.memory.get_limit_bytes()) {
                 return Stop::Aborted(reason);
             }
-            let context = &mut task.threads.get_current_mut().context;
+            let context = &mut self.task.threads.get_current_mut().context;
             let resume_address = moved_address.take().unwrap_or(context.registers.rip);
-            match cpu::run_guest(context, self.memory, resume_address) {
-                Exit::Tick => {}
-                exit => return Stop::Exited(exit),
-            }
-
-            // The time before the first tick may have been spent elsewhere.
-            let tick_count =
-                cpu::get_tick_count() - *first_tick.get_or_insert(cpu::get_tick_count());
-            let is_alone = task.threads.get_thread_count() == 1 && !task.timers.has_armed_timer();
-            let thread = task.threads.get_current_mut();
-            let timeout = task.hang_timeout_seconds;
-            if tick_count / TICKS_PER_SECOND + u64::from(thread.preemption_count) >= timeout.into()
-            {
-                return Stop::Aborted(format!(
-                    "the program hung: a thread used {timeout} s of CPU without a syscall"
-                ));
-            }
-            if is_alone {
-                continue;
-            }
-            if tick_count >= TICKS_PER_SECOND {
-                return Stop::Preempted;
-            }
-            if tick_count >= next_probe_tick_count {
-                next_probe_tick_count = 2 * tick_count;
-                let max_length = (tick_count * PROBE_LENGTH_PER_TICK) as usize;
-                match spin::find_spin(&mut thread.context, self.memory, max_length) {
-                    Probe::Spinning(length) => {
-                        task.threads.record_progress();
-                        return Stop::Spinning(length);
+            let stop = match cpu::run_guest(context, self.memory, resume_address) {
+                Exit::Tick => self.handle_tick(&mut run_time),
+                exit => Some(Stop::Exited(exit)),
+            };
+            match stop {
+                None => {}
+                Some(Stop::Exited(Exit::Fault(fault))) if self.emulate_within_run(&fault) => {
+                    emulation_count += 1;
+                    if emulation_count == MAX_EMULATION_COUNT && !self.is_thread_alone() {
+                        return Stop::Emulating;
                     }
-                    Probe::Exited(exit) => return Stop::Exited(exit),
-                    Probe::Working => {}
+                    moved_address = self.find_moved_address();
                 }
+                Some(stop) => return stop,
             }
+        }
+    }
+
+    /// Returns where the instruction of the current thread is, if a patch has moved it.
+    fn find_moved_address(&self) -> Option<u64> {
+        self.task.code.find_moved_instruction(self.task.threads.get_current().context.registers.rip)
+    }
+
+    /// Returns whether no other thread and no timer can need a turn.
+    fn is_thread_alone(&self) -> bool {
+        self.task.threads.get_thread_count() == 1 && !self.task.timers.has_armed_timer()
+    }
+
+    /// Returns `None` if the current thread runs on.
+    fn handle_tick(&mut self, run_time: &mut RunTime) -> Option<Stop> {
+        // The time before the first tick may have been spent elsewhere.
+        let tick_count =
+            cpu::get_tick_count() - *run_time.first_tick.get_or_insert(cpu::get_tick_count());
+        let is_alone = self.is_thread_alone();
+        let thread = self.task.threads.get_current_mut();
+        let timeout = self.task.hang_timeout_seconds;
+        if tick_count / TICKS_PER_SECOND + u64::from(thread.preemption_count) >= timeout.into() {
+            return Some(Stop::Aborted(format!(
+                "the program hung: a thread used {timeout} s of CPU without a syscall"
+            )));
+        }
+        if is_alone {
+            return None;
+        }
+        if tick_count >= TICKS_PER_SECOND {
+            return Some(Stop::Preempted);
+        }
+        if tick_count < run_time.next_probe_tick_count {
+            return None;
+        }
+        run_time.next_probe_tick_count = 2 * tick_count;
+        let max_length = (tick_count * PROBE_LENGTH_PER_TICK) as usize;
+        match spin::find_spin(&mut thread.context, self.memory, max_length) {
+            Probe::Spinning(length) => {
+                self.task.threads.record_progress();
+                Some(Stop::Spinning(length))
+            }
+            Probe::Exited(exit) => Some(Stop::Exited(exit)),
+            Probe::Working => None,
+        }
+    }
+
+    /// Handles `fault` if it only stands for an instruction that reads no clock, and returns whether it
+    /// has. The run then goes on, so that a loop of such instructions meets the hang timeout.
+    fn emulate_within_run(&mut self, fault: &Fault) -> bool {
+        if self.task.machine_version < MachineVersion::Third {
+            return false;
+        }
+        if fault.trap_number != GENERAL_PROTECTION_TRAP {
+            return fault.signal == libc::SIGILL && self.find_moved_address().is_some();
+        }
+        let rip = self.task.threads.get_current().context.registers.rip;
+        match self.find_trapped_instruction(rip) {
+            Some(TrappedInstruction::Cpuid) => {
+                self.emulate_instruction(TrappedInstruction::Cpuid);
+                true
+            }
+            Some(_) => false,
+            None => self.emulate_xsave().is_ok(),
         }
     }
 
@@ -216,7 +286,11 @@ impl Executor<'_> {
 
     /// Returns the time stamp counter, which runs at 1 GHz, to the current thread.
     pub fn finish_counter_read(&mut self) {
-        self.task.clock.add_cost(COUNTER_READ_NANOSECONDS);
+        self.task.clock.add_cost(TRAP_NANOSECONDS);
+        if self.task.machine_version >= MachineVersion::Third {
+            let jitter = self.task.random.next_u32() % COUNTER_JITTER_NANOSECONDS;
+            self.task.clock.add_cost(jitter.into());
+        }
         let counter = self.task.clock.get_value(ClockKind::Monotonic);
         let registers = &mut self.task.threads.get_current_mut().context.registers;
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);

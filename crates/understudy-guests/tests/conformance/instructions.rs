@@ -6,7 +6,7 @@ use understudy_protocol::program::ExitStatus;
 use understudy_supervisor::MatchProcess;
 use understudy_supervisor::runner::{LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions};
 
-use crate::harness::{Guest, TIMEOUT};
+use crate::harness::{Guest, TIMEOUT, check_replay};
 
 /// The kinds of failure in eclipse-openj9/openj9#15865 and firedancer-io/firedancer#10921: code
 /// that is selected for the CPU of one host.
@@ -28,6 +28,34 @@ fn rdrand_is_found_in_memory_before_it_reaches_the_output() {
 #[test]
 fn a_cpu_number_from_lsl_is_found_in_memory_before_it_reaches_the_output() {
     check_hidden_drift("lsl");
+}
+
+#[test]
+fn saves_of_the_x87_state_name_no_last_instruction() {
+    let transcript = Guest::build_command("x87_saves.c").run_repeatably(&ExitStatus::Exited(0));
+    let stderr = String::from_utf8(transcript.stderr).unwrap();
+    assert_eq!(stderr.lines().filter(|line| line.ends_with(" = 0")).count(), 4, "{stderr}");
+}
+
+#[test]
+fn an_endless_loop_with_cpuid_meets_the_hang_timeout() {
+    let mut guest = Guest::build_command("trapping_loops.c cpuid endless");
+    guest.program.hang_timeout_seconds = 1;
+    let runner = guest.run_to_exit(RunnerOptions::default());
+    let status = &runner.get_transcript().status.exit_status;
+    assert!(matches!(status, Some(ExitStatus::Aborted(it)) if it.contains("hung")), "{status:?}");
+}
+
+#[test]
+fn a_table_that_cgo_links_among_go_functions_is_not_patched() {
+    for link_mode in ["-ldflags=-linkmode=external", "-buildmode=pie"] {
+        let guest = Guest::build_command(&format!("cgo_table.go {link_mode}"));
+        let runner = guest.run_to_exit(RunnerOptions::default());
+        let transcript = runner.get_transcript();
+        assert_eq!(transcript.status.exit_status, Some(ExitStatus::Exited(0)), "{link_mode}");
+        assert_eq!(String::from_utf8_lossy(&transcript.stdout), "f 31\n", "{link_mode}");
+        check_replay(&runner, 5);
+    }
 }
 
 /// Runs the program on one CPU and its log on another, and checks the first differing steps.

@@ -47,6 +47,9 @@ define_tests! {
     thread_lifecycle: "thread_lifecycle.c" => Exited(7),
     thread_lifecycle_at_a_fixed_address: "thread_lifecycle.c -no-pie" => Exited(7),
     xsave: "xsave.c",
+    x87_saves: "x87_saves.c",
+    alignment_check: "alignment_check.c",
+    counter_jitter: "counter_jitter.c",
     segment_bases: "segment_bases.c",
     exceptions: "exceptions.cpp",
     /// The kind of failure in shadow/shadow#1968.
@@ -55,6 +58,8 @@ define_tests! {
     spin_on_sched_yield: "waiting_loops.c yield",
     spin_until_a_signal: "waiting_loops.c signal",
     spin_on_rdtsc: "waiting_loops.c rdtsc",
+    spin_with_cpuid: "trapping_loops.c cpuid",
+    spin_with_fnstenv: "trapping_loops.c fnstenv",
     spin_on_the_clock: "waiting_loops.c clock",
     /// The kind of failure in facebookexperimental/hermit#33.
     long_computation: "long_computation.c",

@@ -171,6 +171,28 @@ fn wakes_through_nested_epoll_when_a_timer_expires() {
 }
 
 #[test]
+fn an_absolute_timer_follows_the_wall_clock_and_keeps_a_phase_in_the_past() {
+    const SECOND: u64 = 1_000 * MILLISECOND;
+    let mut machine = create_machine();
+    let wall_time = understudy_kernel::Guest::get_wall_time(&machine.guest).0;
+    let timer = run_syscall!(machine, SYS_timerfd_create, CLOCK_REALTIME, 0);
+    let first_expiry = wall_time - 25 * SECOND;
+    let setting = [[10, 0], [first_expiry / SECOND, first_expiry % SECOND]];
+    run_syscall!(machine, SYS_timerfd_settime, timer, TFD_TIMER_ABSTIME, &raw const setting, 0);
+    assert_eq!(machine.read_bytes(timer, 8).unwrap(), 3u64.to_ne_bytes());
+    assert_eq!(machine.kernel.get_next_timer(), Some(GuestTime(5 * SECOND)));
+    machine.kernel.follow_wall_clock(wall_time + 100 * MILLISECOND);
+    assert_eq!(machine.kernel.get_next_timer(), Some(GuestTime(4_900 * MILLISECOND)));
+    machine.kernel.follow_wall_clock(wall_time - 100 * MILLISECOND);
+    assert_eq!(machine.kernel.get_next_timer(), Some(GuestTime(5_100 * MILLISECOND)));
+
+    let setting = [[0u64, 0], [10, 0]];
+    run_syscall!(machine, SYS_timerfd_settime, timer, 0, &raw const setting, 0);
+    machine.kernel.follow_wall_clock(wall_time);
+    assert_eq!(machine.kernel.get_next_timer(), Some(GuestTime(10 * SECOND)));
+}
+
+#[test]
 fn wakes_a_reader_of_signals() {
     let mut machine = create_machine();
     let mask = 1u64 << (SIGTERM - 1);

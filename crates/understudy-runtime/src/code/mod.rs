@@ -2,17 +2,18 @@
 //!
 //! A hot `syscall` becomes a jump to the call gate. `cpuid`, `rdtsc` and `rdtscp` become a trapping
 //! byte, so that the hardware traps, which slow every context switch of the host, can stay off.
-//! So does `xsave`, for which there is no hardware trap.
+//! So do `xsave` and the other saves of the floating-point state, which have no hardware trap.
 //! Patches are state like any other: every replica makes them at the same point, and snapshots hold
 //! them. Only read-only mappings of files are patched.
 
 mod decode;
+mod go_functions;
 mod guard;
 mod scan;
 mod syscall_site;
 mod xsave;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -60,8 +61,8 @@ struct Jump {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CodePatches {
-    /// Where [`TRAP_BYTE`] replaces [`ESCAPE_BYTE`].
-    trap_addresses: BTreeSet<u64>,
+    /// The bytes that [`TRAP_BYTE`] replaces, by address.
+    trap_addresses: BTreeMap<u64, u8>,
     /// In ascending order. Every entry into the guest searches them.
     jumps: Vec<Jump>,
     /// How often each unpatched `syscall` has trapped.
@@ -91,20 +92,21 @@ impl CodePatches {
 impl Executor<'_> {
     /// Ensures that every [`TrappedInstruction`] in the new, executable `region` traps.
     pub fn intercept_instructions(&mut self, region: &Region) {
-        let length = region.end - region.start;
-        let scan = match &region.backing {
+        let (file, file_offset) = match &region.backing {
             Backing::File { content, offset } if !region.protection.is_writable() => {
-                let file = self.content.open_content(&content.hash).map_bytes(content.size);
-                scan::scan_bytes(
-                    &file,
-                    *offset as usize..content.size.min(offset + length) as usize,
-                )
+                (self.content.open_content(&content.hash).map_bytes(content.size), *offset)
             }
             _ => return self.task.code.traps = InstructionTraps::ALL,
         };
+        let end_offset = file.len().min((file_offset + region.end - region.start) as usize);
+        let scan =
+            scan::scan_bytes(&file, file_offset as usize..end_offset, self.task.machine_version);
         for address in scan.offsets.into_iter().map(|offset| region.start + offset) {
             self.memory.force_write(address, &[TRAP_BYTE]);
-            self.task.code.trap_addresses.insert(address);
+            self.task
+                .code
+                .trap_addresses
+                .insert(address, file[(file_offset + address - region.start) as usize]);
         }
         for (offset, instruction) in scan.uncertain {
             self.add_guard(region.start + offset, instruction);
@@ -113,7 +115,7 @@ impl Executor<'_> {
 
     /// Returns the instruction at `address`, patched or not, if it is one that traps.
     pub fn find_trapped_instruction(&self, address: u64) -> Option<TrappedInstruction> {
-        let is_patched = self.task.code.trap_addresses.contains(&address);
+        let is_patched = self.task.code.trap_addresses.get(&address) == Some(&ESCAPE_BYTE);
         TrappedInstruction::ALL.into_iter().find(|instruction| {
             let encoding = instruction.get_encoding();
             let bytes = self.memory.get_bytes(address, encoding.len());
@@ -129,8 +131,10 @@ impl Executor<'_> {
         if !self.memory.iterate_overlapping(range.clone()).any(is_executable) {
             return;
         }
-        for address in self.task.code.trap_addresses.extract_if(range.clone(), |_| true) {
-            self.memory.force_write(address, &[ESCAPE_BYTE]);
+        for (address, original) in
+            self.task.code.trap_addresses.extract_if(range.clone(), |_, _| true)
+        {
+            self.memory.force_write(address, &[original]);
         }
         let overlaps = |start: u64, length: u64| start < range.end && range.start < start + length;
         let is_affected = |jump: &mut Jump| {

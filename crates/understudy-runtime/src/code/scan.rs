@@ -1,4 +1,4 @@
-//! Finds `cpuid`, `rdtsc`, `rdtscp` and `xsave` in the code of an ELF file.
+//! Finds `cpuid`, `rdtsc`, `rdtscp` and the instructions that save the floating-point state in the code of an ELF file.
 //!
 //! Their bytes also occur inside other instructions and in tables that hand-written code keeps among
 //! its functions, where a patch would corrupt the program. So a match is patched only if it is known
@@ -10,10 +10,12 @@ use gimli::{BaseAddresses, EhFrame, EhFrameHdr, EndianSlice, Pointer, UnwindSect
 use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64, ProgramHeader64};
 use object::read::elf::{FileHeader, ProgramHeader, SectionHeader};
+use understudy_protocol::log::MachineVersion;
 
 use super::TrappedInstruction;
 use super::decode::{MAX_INSTRUCTION_BYTES, decode_instructions, is_rex_prefix};
-use super::xsave::{XSAVE_OPCODE, is_xsave_modrm};
+use super::go_functions::GoFunctions;
+use super::xsave::{SaveKind, X87_SAVE_OPCODES, XSAVE_OPCODE};
 
 /// How far before a match decoding starts if no function is known to contain it. Decoding from a
 /// wrong offset joins the true instruction stream within a few instructions.
@@ -35,8 +37,8 @@ enum Verdict {
 }
 
 /// Scans the bytes in `range` of `file`.
-pub(super) fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
-    let layout = Layout::parse_file(file);
+pub(super) fn scan_bytes(file: &[u8], range: Range<usize>, version: MachineVersion) -> Scan {
+    let layout = Layout::parse_file(file, version);
     let mut scan = Scan::default();
     for instruction in TrappedInstruction::ALL {
         for index in memchr::memmem::find_iter(&file[range.clone()], instruction.get_encoding()) {
@@ -49,13 +51,23 @@ pub(super) fn scan_bytes(file: &[u8], range: Range<usize>) -> Scan {
             }
         }
     }
-    // No hardware trap could back a guard, so an uncertain `xsave` is left as it is.
-    for index in memchr::memmem::find_iter(&file[range.clone()], &XSAVE_OPCODE) {
+    // No hardware trap could back a guard, so an uncertain save is left as it is.
+    let Some(layout) = layout else { return scan };
+    let code = &file[range.clone()];
+    let x87_indexes = memchr::memchr2_iter(X87_SAVE_OPCODES[0], X87_SAVE_OPCODES[1], code);
+    for index in memchr::memmem::find_iter(code, &XSAVE_OPCODE).chain(x87_indexes) {
         let offset = range.start + index;
-        if file.get(offset + XSAVE_OPCODE.len()).is_some_and(|modrm| is_xsave_modrm(*modrm))
-            && layout.as_ref().map(|layout| layout.classify_match(offset))
-                == Some(Verdict::Instruction)
-        {
+        let is_save = match SaveKind::from_code(&file[offset..]) {
+            None => false,
+            Some(SaveKind::Xsave) => true,
+            // Their short encodings match thousands of operands, which this excludes cheaply.
+            Some(_) => {
+                let start = offset.saturating_sub(SYNCHRONIZATION_BYTES);
+                version >= MachineVersion::Third
+                    && decode_up_to(file, start, offset) != Some(Verdict::NoInstruction)
+            }
+        };
+        if is_save && layout.classify_match(offset) == Verdict::Instruction {
             scan.offsets.push(index as u64);
         }
     }
@@ -68,12 +80,12 @@ fn decode_up_to(file: &[u8], start: usize, offset: usize) -> Option<Verdict> {
     let distance = offset - start;
     let instruction =
         decode_instructions(&file[start..]).find(|instruction| instruction.end > distance)?;
-    let is_xsave_with_rex = instruction.start + 1 == distance
+    let is_save_with_rex = instruction.start + 1 == distance
         && is_rex_prefix(file[offset - 1])
-        && file[offset..].starts_with(&XSAVE_OPCODE);
+        && SaveKind::from_code(&file[offset..]).is_some();
     Some(if instruction.prefix_end != distance {
         Verdict::NoInstruction
-    } else if instruction.start == distance || is_xsave_with_rex {
+    } else if instruction.start == distance || is_save_with_rex {
         Verdict::Instruction
     } else {
         Verdict::Uncertain
@@ -96,13 +108,13 @@ struct Layout<'a> {
     segments: &'a [ProgramHeader64<LE>],
     /// The file offsets of the executable sections. A stripped file may list none.
     code_sections: Vec<Range<u64>>,
-    /// Whether the Go linker wrote the file. It emits no unwind tables, and puts no data among its
-    /// functions.
-    is_go_program: bool,
+    /// Whether all of a file from the Go linker counts as code, as it does before the third machine.
+    is_all_code: bool,
+    go_functions: Option<GoFunctions<'a>>,
 }
 
 impl<'a> Layout<'a> {
-    fn parse_file(file: &'a [u8]) -> Option<Self> {
+    fn parse_file(file: &'a [u8], version: MachineVersion) -> Option<Self> {
         let header = FileHeader64::<LE>::parse(file).ok()?;
         let sections = header.sections(LE, file).unwrap_or_default();
         let code_sections = sections
@@ -114,7 +126,10 @@ impl<'a> Layout<'a> {
             file,
             segments: header.program_headers(LE, file).ok()?,
             code_sections: code_sections.collect(),
-            is_go_program: sections.section_by_name(LE, b".note.go.buildid").is_some(),
+            is_all_code: version < MachineVersion::Third
+                && sections.section_by_name(LE, b".note.go.buildid").is_some(),
+            go_functions: GoFunctions::parse_table(file, &sections)
+                .filter(|_| version >= MachineVersion::Third),
         })
     }
 
@@ -127,17 +142,29 @@ impl<'a> Layout<'a> {
             return decode_up_to(self.file, start as usize, offset).unwrap_or(Verdict::Uncertain);
         }
         match decode_from_all_offsets(self.file, offset) {
-            Verdict::Instruction if !self.is_go_program => Verdict::Uncertain,
+            Verdict::Instruction if !self.is_all_code && !self.is_in_go_function(offset as u64) => {
+                Verdict::Uncertain
+            }
             verdict => verdict,
         }
     }
 
-    /// Returns the file offset of the function that the unwind tables place around `offset`.
-    fn find_function_start(&self, offset: u64) -> Option<u64> {
-        let address = self.iterate_loads().find_map(|segment| {
+    fn is_in_go_function(&self, offset: u64) -> bool {
+        let functions = self.go_functions.as_ref().zip(self.find_address(offset));
+        functions.is_some_and(|(functions, address)| functions.contains_address(address))
+    }
+
+    /// Returns the virtual address of the byte at the file offset `offset`.
+    fn find_address(&self, offset: u64) -> Option<u64> {
+        self.iterate_loads().find_map(|segment| {
             let distance = offset.checked_sub(segment.p_offset(LE))?;
             segment.p_vaddr(LE).checked_add(distance).filter(|_| distance < segment.p_filesz(LE))
-        })?;
+        })
+    }
+
+    /// Returns the file offset of the function that the unwind tables place around `offset`.
+    fn find_function_start(&self, offset: u64) -> Option<u64> {
+        let address = self.find_address(offset)?;
         let index =
             self.segments.iter().find(|segment| segment.p_type(LE) == elf::PT_GNU_EH_FRAME)?;
         let bases = BaseAddresses::default().set_eh_frame_hdr(index.p_vaddr(LE));
@@ -192,13 +219,16 @@ mod tests {
     fn does_not_patch_bytes_that_may_be_data() {
         let file = pad_code(&[0x0f, 0x31]);
         let uncertain = vec![(128, TrappedInstruction::Rdtsc)];
-        assert_eq!(scan_bytes(&file, 0..file.len()), Scan { offsets: Vec::new(), uncertain });
+        assert_eq!(
+            scan_bytes(&file, 0..file.len(), MachineVersion::CURRENT),
+            Scan { offsets: Vec::new(), uncertain }
+        );
     }
 
     #[test]
     fn finds_the_cpuid_of_this_executable_through_its_unwind_tables() {
         let file = std::fs::read(std::env::current_exe().unwrap()).unwrap();
-        let scan = scan_bytes(&file, 0..file.len());
+        let scan = scan_bytes(&file, 0..file.len(), MachineVersion::CURRENT);
         let is_cpuid = |offset: &u64| file[*offset as usize..].starts_with(&[0x0f, 0xa2]);
         assert!(scan.offsets.iter().any(is_cpuid), "{scan:?}");
     }

@@ -5,10 +5,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::ExtendedState;
 
-/// CF, PF, AF, ZF, SF, DF, OF and ID. The other flags depend on how the guest was stopped.
-const GUEST_FLAGS: u64 = 0x20_0cd5;
+/// CF, PF, AF, ZF, SF, DF, OF, AC and ID. The other flags depend on how the guest was stopped.
+const GUEST_FLAGS: u64 = 0x24_0cd5;
 /// IF and the reserved bit 1.
-const FIXED_FLAGS: u64 = 0x202;
+pub(super) const FIXED_FLAGS: u64 = 0x202;
 
 /// The general registers, in the order of `struct sigcontext`.
 #[derive(
@@ -51,6 +51,9 @@ pub struct Registers {
 impl Registers {
     /// The direction flag in `rflags`.
     pub const DIRECTION_FLAG: u64 = 0x400;
+
+    /// The alignment check flag in `rflags`.
+    pub const ALIGNMENT_CHECK_FLAG: u64 = 0x4_0000;
 
     /// Gives the flags that the guest does not control their fixed values.
     pub fn normalize_flags(&mut self) {

@@ -3,6 +3,7 @@
 //! The raw area is not a function of the log: XSAVEOPT leaves stale bytes in unused components, and
 //! the in-use bits vary. Only the canonical form leaves this module.
 
+use std::arch::asm;
 use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -19,6 +20,10 @@ const X87_CONTROL: Range<usize> = 0..5;
 const X87_LAST_INSTRUCTION: Range<usize> = 6..24;
 /// The upper halves of those addresses, which the 32-bit format replaces with null selectors.
 const X87_SELECTORS: [Range<usize>; 2] = [12..16, 20..24];
+/// The lengths of what `fnstenv` and `fnsave` store, and the fields in it about the last instruction.
+const X87_ENVIRONMENT_BYTES: usize = 28;
+const X87_STATE_BYTES: usize = 108;
+const X87_ENVIRONMENT_LAST_INSTRUCTION: Range<usize> = 12..26;
 const MXCSR: Range<usize> = 24..28;
 const MXCSR_MASK: Range<usize> = 28..32;
 const X87_REGISTERS: Range<usize> = 32..160;
@@ -108,6 +113,42 @@ impl ExtendedState {
         let ranges = legacy_ranges.into_iter().chain(get_host_cpu().iterate_components());
         let ranges = ranges.filter(move |(bits, _)| requested & bits != 0).map(|(_, range)| range);
         (area, ranges.chain([COMPONENT_BITS]))
+    }
+
+    /// Clears the opcode and the addresses of the last x87 instruction. Some CPUs clear them at any
+    /// context switch, so their values would differ between replicas.
+    pub fn clear_last_instruction(&mut self) {
+        self.0[X87_LAST_INSTRUCTION].fill(0);
+    }
+
+    /// Returns what `fnstenv` stores, or `fnsave` if `includes_registers`, and the state after that.
+    pub fn save_x87_state(&self, includes_registers: bool) -> (Vec<u8>, Self) {
+        let mut area =
+            vec![0; if includes_registers { X87_STATE_BYTES } else { X87_ENVIRONMENT_BYTES }];
+        let mut state = self.clone();
+        // SAFETY: `state` is aligned and valid for XRSTOR, and `area` has the length that the chosen
+        // instruction stores. The mask in edx:eax selects only the x87 unit, which `fninit` leaves empty
+        // as the ABI requires. None of these instructions raises a pending x87 exception.
+        unsafe {
+            asm!(
+                "xrstor64 [rdi]",
+                "test ecx, ecx",
+                "jnz 2f",
+                "fnstenv [rsi]",
+                "jmp 3f",
+                "2: fnsave [rsi]",
+                "3: xsave64 [rdi]",
+                "fninit",
+                in("rdi") &raw mut state,
+                in("rsi") area.as_mut_ptr(),
+                in("ecx") u32::from(includes_registers),
+                in("eax") 1,
+                in("edx") 0,
+                clobber_abi("C"),
+            );
+        }
+        area[X87_ENVIRONMENT_LAST_INSTRUCTION].fill(0);
+        (area, state)
     }
 
     /// Returns where the components after AVX are in the runtime's memory.

@@ -102,6 +102,7 @@ global_asm!(
     guest_end = const GUEST_END,
     allow = const SELECTOR_ALLOW,
     block = const SELECTOR_BLOCK,
+    fixed_flags = const super::context::FIXED_FLAGS,
     trap_flag = const TRAP_FLAG,
 );
 

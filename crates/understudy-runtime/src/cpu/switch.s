@@ -36,6 +36,13 @@
     wrfsbase rax
 .endm
 
+// Clears the flags that would change how the runtime runs, such as DF and AC. The host kernel leaves
+// AC set in a signal handler.
+.macro clear_guest_flags
+    push {fixed_flags}
+    popfq
+.endm
+
 .macro define_function name
     .globl \name
     .hidden \name
@@ -99,6 +106,7 @@ define_function understudy_call_gate
     mov rsp, [rip + {state} + {runtime_stack}]
     pushfq
     pop qword ptr [r11 + {rflags}]
+    clear_guest_flags
     for_each_register store_register
     mov [r11 + {rdi}], rdi
     mov [r11 + {rip}], rcx
@@ -109,7 +117,6 @@ define_function understudy_call_gate
     xsaveopt64 [r11 + {extended_state}]
     vzeroupper
     ldmxcsr [rip + .Ldefault_mxcsr]
-    cld
 .Lreturn_to_runtime:
     mov rsp, [rip + {state} + {runtime_stack}]
     pop r15
@@ -142,6 +149,7 @@ define_function understudy_handle_fault
     mov r11, [rip + {state} + {context}]
     leave_guest_segments
     and rsp, -16
+    clear_guest_flags
     call {save_signal_context}
     jmp .Lreturn_to_runtime
 
