@@ -1,6 +1,7 @@
 //! `understudy check`, `replay` and `doctor`, which need no cluster.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -202,6 +203,19 @@ fn replay_runs_a_recording_of_release_0_2_0() {
     fs::write(directory.path().join("recording"), recording).unwrap();
     run_understudy(&directory, "replay recording --content-dir .")
         .assert_result(true, &["ping", "with 9 updates"]);
+}
+
+#[test]
+fn replay_gives_recordings_of_machine_version_2_the_results_of_that_version() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/machine_2");
+    for name in ["files", "sockets"] {
+        let directory = TempDir::new().unwrap();
+        fs::copy(fixtures.join(name), directory.path().join(name)).unwrap();
+        let recording = fixtures.join(format!("{name}_recording"));
+        fs::copy(recording, directory.path().join("recording")).unwrap();
+        run_understudy(&directory, "replay recording --content-dir .")
+            .assert_result(true, &["verified", "exited with code 0"]);
+    }
 }
 
 #[test]
