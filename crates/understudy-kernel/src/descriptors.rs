@@ -16,7 +16,10 @@ pub(crate) struct Descriptor {
 impl Kernel {
     /// Returns the file of `descriptor`, even if it was opened with `O_PATH`.
     pub(crate) fn get_path_file(&self, descriptor: i32) -> SyscallResult<FileId> {
-        Ok(self.descriptors.get(descriptor as u32).ok_or(EBADF)?.file)
+        match self.waits.bound_files.iter().flatten().find(|(bound, _)| *bound == descriptor) {
+            Some(&(_, id)) => Ok(id),
+            None => Ok(self.descriptors.get(descriptor as u32).ok_or(EBADF)?.file),
+        }
     }
 
     /// Returns the file of `descriptor`, which must not have been opened with `O_PATH`.

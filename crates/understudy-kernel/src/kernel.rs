@@ -20,7 +20,7 @@ use crate::net::Network;
 use crate::open_file::{FileId, OpenFile};
 use crate::outcome::{Errno, FileError, Interruption, Outcome};
 use crate::slab::Slab;
-use crate::wait::Waits;
+use crate::wait::{BoundFiles, Waits};
 
 /// The payload after which a syscall that emits outputs returns a short count.
 pub(crate) const MAX_WRITE_BYTES: usize = 1 << 20;
@@ -105,9 +105,16 @@ impl Kernel {
         if !self.timers.is_empty() {
             self.advance_time(guest.get_time());
         }
-        let progress = self.end_wait(thread);
+        let (progress, held_count) = (self.end_wait(thread), self.count_held_files(thread));
+        self.waits.bound_files = progress.bound_files;
         let mut context = Context { thread, progress, ..Context::new(self, guest) };
-        let result = context.dispatch_syscall(number, arguments).transpose()?;
+        let result = context.dispatch_syscall(number, arguments);
+        if result == Err(Failure::Blocked) {
+            context.hold_files(number, arguments);
+        }
+        context.kernel.waits.bound_files = BoundFiles::default();
+        context.release_held_files(held_count);
+        let result = result.transpose()?;
         let Context { progress, is_empty_poll, .. } = context;
         Some(match result {
             Ok(value) if is_empty_poll => Outcome::EmptyPoll(value as i64),
@@ -128,8 +135,10 @@ impl Kernel {
 
     /// Abandons the syscall that last returned [`Outcome::Blocked`] in `thread`.
     pub fn interrupt_syscall(&mut self, guest: &mut dyn Guest, thread: ThreadId) -> Interruption {
-        let progress = self.end_wait(thread);
-        Context { progress, ..Context::new(self, guest) }.write_remaining_time();
+        let (progress, held_count) = (self.end_wait(thread), self.count_held_files(thread));
+        let mut context = Context { thread, progress, ..Context::new(self, guest) };
+        context.write_remaining_time();
+        context.release_held_files(held_count);
         match progress.transferred_count {
             0 if progress.is_restartable => Interruption::Restartable,
             0 => Interruption::Done(-i64::from(libc::EINTR)),
@@ -190,7 +199,7 @@ impl Kernel {
     /// `/proc/self/exe` at `executable_path`. Call it before the old image is unmapped, and for the
     /// first image too.
     pub fn commit_exec(&mut self, guest: &mut dyn Guest, executable_path: &[u8]) {
-        self.remove_all_threads();
+        self.remove_all_threads(guest);
         self.remove_shared_mappings(guest, 0, u64::MAX);
         self.file_system.set_executable_path(executable_path);
         Context::new(self, guest).close_descriptors(|_, descriptor| descriptor.closes_on_exec);
@@ -198,7 +207,7 @@ impl Kernel {
 
     /// Closes every descriptor, as process exit does, which ends the TCP connections of players.
     pub fn close_all_descriptors(&mut self, guest: &mut dyn Guest) {
-        self.remove_all_threads();
+        self.remove_all_threads(guest);
         Context::new(self, guest).close_descriptors(|_, _| true);
     }
 

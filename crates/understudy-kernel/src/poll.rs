@@ -82,10 +82,16 @@ impl Context<'_> {
                         .map(move |descriptor| (set_index, descriptor))
                 })
             };
+            let has_blocked = context.kernel.count_held_files(context.thread) > 0;
             let mut ready_count = 0;
             for (set_index, descriptor) in iterate_requests() {
-                let id = context.kernel.get_path_file(descriptor as i32)?;
-                if context.kernel.get_readiness(context.guest, id) & SET_EVENTS[set_index] != 0 {
+                let events = match context.kernel.get_path_file(descriptor as i32) {
+                    Ok(id) => context.kernel.get_readiness(context.guest, id),
+                    // Linux reports a descriptor that was closed during the call in all its sets.
+                    Err(_) if has_blocked => u32::MAX,
+                    Err(failure) => return Err(failure),
+                };
+                if events & SET_EVENTS[set_index] != 0 {
                     results[set_index * set_length + descriptor / 8] |= 1 << (descriptor % 8);
                     ready_count += 1;
                 }

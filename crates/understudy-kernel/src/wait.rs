@@ -1,19 +1,20 @@
 //! Blocking and waking of threads.
 //!
 //! A blocked syscall has no continuation. The runtime repeats it, and [`Progress`] carries what the
-//! earlier attempts did.
+//! earlier attempts did. As on Linux, it keeps its open files, whatever happens to their descriptors.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::prefetch::PrefetchList;
 use understudy_protocol::time::GuestTime;
 
 use crate::context::Context;
 use crate::duration::TimeFormat;
 use crate::failure::*;
-use crate::guest::ThreadId;
+use crate::guest::{Guest, ThreadId};
 use crate::id_table::IdTable;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, Object};
@@ -28,6 +29,26 @@ pub(crate) struct Progress {
     pub remaining_time_output: Option<(u64, TimeFormat)>,
     /// Whether `SA_RESTART` applies.
     pub is_restartable: bool,
+    pub bound_files: BoundFiles,
+}
+
+/// The descriptor arguments of a blocked syscall, each with the file that it named in the first attempt.
+pub(crate) type BoundFiles = [Option<(i32, FileId)>; 2];
+
+/// Returns the indexes of the arguments that a blocking syscall resolves only once.
+fn list_descriptor_arguments(number: i64) -> &'static [usize] {
+    match number {
+        libc::SYS_sendfile => &[0, 1],
+        libc::SYS_copy_file_range => &[0, 2],
+        libc::SYS_open | libc::SYS_creat => &[],
+        _ if is_poll(number) => &[],
+        _ => &[0],
+    }
+}
+
+/// Returns whether the syscall resolves a set of descriptors again after each wake-up.
+fn is_poll(number: i64) -> bool {
+    matches!(number, libc::SYS_poll | libc::SYS_ppoll | libc::SYS_select | libc::SYS_pselect6)
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -35,6 +56,8 @@ struct ThreadWait {
     progress: Progress,
     /// The files that list the thread as a waiter. The vector is kept for its capacity.
     files: Vec<FileId>,
+    /// The files to which the blocked syscall holds a counted reference.
+    held_files: Vec<FileId>,
     is_woken: bool,
 }
 
@@ -43,6 +66,9 @@ pub(crate) struct Waits {
     threads: IdTable<ThreadId, ThreadWait>,
     /// Holds each thread at most once.
     woken_threads: VecDeque<ThreadId>,
+    /// Overrides the descriptor table while a blocked syscall is repeated.
+    #[serde(skip)]
+    pub bound_files: BoundFiles,
 }
 
 impl Waits {
@@ -66,7 +92,7 @@ impl Kernel {
         self.waits.woken_threads.pop_front()
     }
 
-    /// Discards the state of a thread that has exited.
+    /// Discards the state of a thread that has exited, and so is in no blocked syscall.
     pub fn remove_thread(&mut self, thread: ThreadId) {
         self.end_wait(thread);
         self.waits.threads.remove(thread);
@@ -88,8 +114,10 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn remove_all_threads(&mut self) {
+    pub(crate) fn remove_all_threads(&mut self, guest: &mut dyn Guest) {
         while let Some(&thread) = self.waits.threads.get_ids().last() {
+            let held_count = self.count_held_files(thread);
+            Context { thread, ..Context::new(self, guest) }.release_held_files(held_count);
             self.remove_thread(thread);
         }
     }
@@ -110,6 +138,10 @@ impl Kernel {
         std::mem::take(&mut wait.progress)
     }
 
+    pub(crate) fn count_held_files(&self, thread: ThreadId) -> usize {
+        self.waits.threads.get(thread).map_or(0, |wait| wait.held_files.len())
+    }
+
     pub(crate) fn save_progress(&mut self, thread: ThreadId, progress: Progress) {
         self.waits.get_thread_wait(thread).progress = progress;
     }
@@ -128,6 +160,36 @@ impl Kernel {
 }
 
 impl Context<'_> {
+    /// Takes a reference to each file of syscall `number`, which has just blocked.
+    pub fn hold_files(&mut self, number: i64, arguments: [u64; 6]) {
+        if self.kernel.machine_version < MachineVersion::Third {
+            return;
+        }
+        let indexes = list_descriptor_arguments(number);
+        for (entry, &index) in self.progress.bound_files.iter_mut().zip(indexes) {
+            let descriptor = arguments[index] as i32;
+            *entry = self.kernel.get_path_file(descriptor).ok().map(|id| (descriptor, id));
+        }
+        let wait = self.kernel.waits.get_thread_wait(self.thread);
+        let polled_files = if is_poll(number) { &wait.files[..] } else { &[] };
+        let bound_files = self.progress.bound_files.iter().flatten().map(|(_, id)| id);
+        for &id in bound_files.chain(polled_files) {
+            self.kernel.files[id].reference_count += 1;
+            wait.held_files.push(id);
+        }
+    }
+
+    /// Drops the `count` oldest references of the thread, which are those of its previous attempt.
+    pub fn release_held_files(&mut self, count: usize) {
+        if count == 0 {
+            return;
+        }
+        let mut files =
+            std::mem::take(&mut self.kernel.waits.get_thread_wait(self.thread).held_files);
+        files.drain(..count).for_each(|id| self.release_file(id));
+        self.kernel.waits.get_thread_wait(self.thread).held_files = files;
+    }
+
     /// Registers the thread as a waiter. The handler must then return [`Failure::Blocked`].
     pub fn add_waiter(&mut self, id: FileId, events: u32) {
         self.kernel.files[id].waiters.push((self.thread, events | ERROR | HANGUP));

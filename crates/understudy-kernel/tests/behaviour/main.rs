@@ -6,6 +6,7 @@
 mod support;
 mod arbitrary;
 mod blocking;
+mod closed_descriptors;
 mod files;
 mod outbound;
 mod players;
