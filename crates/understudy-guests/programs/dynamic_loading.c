@@ -16,4 +16,9 @@ int main(int, char **arguments) {
         PRINT_PORTABLE(count_call());
         CHECK(dlclose(library) == 0);
     }
+    // These loads are in one step and at one address.
+    for (int index = 0; index < 3; index++) {
+        void *library = dlopen(arguments[1], RTLD_LAZY);
+        CHECK(library && dlclose(library) == 0);
+    }
 }

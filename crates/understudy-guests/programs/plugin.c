@@ -10,3 +10,6 @@ long count_call(void) {
     PRINT_HOST_SPECIFIC(__rdtsc());
     return ++call_count;
 }
+
+// These bytes read as `cpuid`, so the page of the constructor gets a guard.
+__asm__(".pushsection .text; .long 0xa20f; .popsection");

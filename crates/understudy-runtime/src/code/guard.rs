@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::log::MachineVersion;
 
 use super::TrappedInstruction;
 use crate::cpu::InstructionTraps;
@@ -65,6 +66,10 @@ impl Executor<'_> {
 
     /// Removes the guards in `range`, which the guest is about to unmap or protect.
     pub(super) fn remove_guards(&mut self, range: &Range<u64>) {
+        if self.task.machine_version >= MachineVersion::Third {
+            // A later guard at the same address starts closed, and this step must be able to open it.
+            self.task.code.open_pages.retain(|page| !range.contains(page));
+        }
         for (page, _) in self.task.code.guards.extract_if(range.clone(), |_, _| true) {
             // With a full region table the page stays non-executable, which is safe.
             let _ = self.memory.protect_range(page..page + PAGE_BYTES, Protection::READ_EXECUTE);
