@@ -6,12 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use understudy_channel::control::{ChunkHeader, MAX_CHUNK_PAGES, PAGE_BYTES, StagingPurpose};
+use understudy_channel::control::{
+    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, PAGE_BYTES, StagingPurpose,
+};
 use understudy_channel::manifest::{HeldPage, Manifest, hash_page, push_page_index};
 use understudy_protocol::ids::Step;
 
 use crate::chunk::{RawChunk, decode_chunk};
-use crate::{ChunkBuffer, SnapshotError, SnapshotPort, StagingPass};
+use crate::{ChunkBuffer, Snapshot, SnapshotError, SnapshotPort, StagingPass};
 
 /// A pass that copies at most this many pages is the last one.
 const CONVERGED_PAGE_COUNT: usize = 128;
@@ -107,11 +109,23 @@ impl PageBuffer {
     /// Completes the buffer at the current step boundary. The process must run no step until this
     /// returns. `report_listing` is called once it has listed its pages.
     pub fn take_snapshot(
-        mut self,
+        self,
         report_listing: impl FnOnce(),
     ) -> Result<BufferedSnapshot, SnapshotError> {
-        let mut snapshot = self.port.take_snapshot(&self.merged_manifest)?;
+        let snapshot = self.port.take_snapshot(&self.merged_manifest)?;
         report_listing();
+        self.apply_snapshot(snapshot)
+    }
+
+    /// Completes the buffer at the next step boundary of a process that nobody suspends. The process
+    /// sends its remaining pages itself, which is slower.
+    pub fn copy_snapshot(self) -> Result<BufferedSnapshot, SnapshotError> {
+        let snapshot =
+            self.port.request_snapshot(&ControlRequest::CopySnapshot, &self.merged_manifest)?;
+        self.apply_snapshot(snapshot)
+    }
+
+    fn apply_snapshot(mut self, mut snapshot: Snapshot) -> Result<BufferedSnapshot, SnapshotError> {
         let mut leading_chunks = VecDeque::new();
         while let Some(chunk) = snapshot.read_raw_chunk()? {
             if self.pages.apply_chunk(&chunk)? == 0 {

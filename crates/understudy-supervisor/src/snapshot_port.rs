@@ -2,19 +2,18 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Take};
+use std::io::{self, Take, Write};
 use std::net::Shutdown;
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
-use std::time::Duration;
 
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
-    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply,
-    StagingPurpose, count_pages, read_message, read_payload,
+    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, MAX_SMALL_EXPORT_BYTES,
+    PAGE_BYTES, Reply, StagingPurpose, count_pages, read_message, read_payload,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
@@ -162,7 +161,15 @@ impl SnapshotPort {
     /// Lists all that differs from `manifest` at the current step boundary. An empty `manifest`
     /// gives a whole snapshot.
     pub fn take_snapshot(&self, manifest: &[u8]) -> Result<Snapshot, SnapshotError> {
-        match self.request_chunks(&ControlRequest::TakeSnapshot, manifest)? {
+        self.request_snapshot(&ControlRequest::TakeSnapshot, manifest)
+    }
+
+    pub(crate) fn request_snapshot(
+        &self,
+        request: &ControlRequest,
+        manifest: &[u8],
+    ) -> Result<Snapshot, SnapshotError> {
+        match self.request_chunks(request, manifest)? {
             (Reply::Step(step), chunks) => Ok(Snapshot::new(self.clone(), step, chunks)),
             _ => Err(create_unexpected_reply_error().into()),
         }
@@ -173,35 +180,65 @@ impl SnapshotPort {
     /// Each file goes to its absolute path in the match, taken relative to `directory`.
     pub fn export_files(&self, directory: &Path) -> Result<(), SnapshotError> {
         let archive = tempfile::tempfile().map_err(SnapshotError::Export)?;
-        self.export_archive(&archive, Duration::MAX, |_| {})?;
+        self.export_archive(&archive, |_| {})?;
         unpack_archive(&archive, directory).map_err(SnapshotError::Export)
     }
 
     /// Writes the files that the program wrote to `output` as a tar archive, which is whole only if the
     /// call succeeds. The process runs no step meanwhile.
     ///
-    /// If the disk makes no progress for `disk_timeout`, the process continues, and the call fails once
-    /// the disk answers. If the process does not answer, another thread calls `report_delay`, and the
-    /// call goes on waiting.
+    /// If the process does not answer, another thread calls `report_delay`, and the call goes on waiting.
     pub fn export_archive(
         &self,
         output: &File,
-        disk_timeout: Duration,
         report_delay: impl Fn(ExportDelay) + Send,
     ) -> Result<(), SnapshotError> {
-        let (mut queue, items) = ExportQueue::new(disk_timeout);
+        match self.request_export(&ControlRequest::ExportFiles, output, report_delay)? {
+            true => Ok(()),
+            false => Err(create_unexpected_reply_error().into()),
+        }
+    }
+
+    /// Like [`Self::export_archive`], for the process of a match that plays, which then waits for no disk.
+    /// Returns `None` if the files are so large that their export would delay it.
+    pub fn export_small_archive(
+        &self,
+        report_delay: impl Fn(ExportDelay) + Send,
+    ) -> Result<Option<Vec<u8>>, SnapshotError> {
+        // Only the written part becomes resident. The archive ends with two empty blocks.
+        let mut bytes = vec![0; MAX_SMALL_EXPORT_BYTES as usize + 1024];
+        let mut output = io::Cursor::new(&mut bytes[..]);
+        let is_sent =
+            self.request_export(&ControlRequest::ExportSmallFiles, &mut output, report_delay)?;
+        let length = output.position() as usize;
+        bytes.truncate(length);
+        Ok(is_sent.then_some(bytes))
+    }
+
+    /// Returns whether the process has sent its files.
+    fn request_export(
+        &self,
+        request: &ControlRequest,
+        output: impl Write + Send,
+        report_delay: impl Fn(ExportDelay) + Send,
+    ) -> Result<bool, SnapshotError> {
         thread::scope(|scope| {
+            let (mut queue, items) = ExportQueue::new();
             let write_items =
                 || write_archive(items, output, self.child.get_raw_id(), report_delay);
             let writer = thread::Builder::new().name("match-export".into());
             let writer = writer.spawn_scoped(scope, write_items).map_err(SnapshotError::Export)?;
-            let request = ControlRequest::ExportFiles;
-            exchange_messages(&mut self.lock_control(), &request, &[], |reply, payload| {
-                Ok(queue.push_reply(reply, payload)?.then_some(()))
-            })?;
-            let queue_result = queue.close_queue();
-            let write_result = writer.join().expect("the writer does not panic");
-            queue_result.and(write_result).map_err(SnapshotError::Export)
+            let is_sent =
+                exchange_messages(&mut self.lock_control(), request, &[], |reply, payload| {
+                    match reply {
+                        Reply::Done => Ok(Some(true)),
+                        Reply::ExportTooLarge => Ok(Some(false)),
+                        reply => queue.push_reply(reply, payload).map(|()| None),
+                    }
+                })?;
+            drop(queue);
+            writer.join().expect("the writer does not panic").map_err(SnapshotError::Export)?;
+            Ok(is_sent)
         })
     }
 

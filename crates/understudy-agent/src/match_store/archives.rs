@@ -6,14 +6,15 @@
 //! the agent, so that a later run does not trust it. Releases up to 0.2.0 stored the directory `files`.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use tempfile::NamedTempFile;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
 use understudy_supervisor::{ExportDelay, SnapshotPort};
@@ -21,10 +22,7 @@ use understudy_supervisor::{ExportDelay, SnapshotPort};
 use super::segments::create_private_directory;
 use super::sync::{get_unsynced_path, sync_directory};
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
-use crate::disk::{
-    FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_download_operation, run_file_operation,
-    start_file_operation,
-};
+use crate::disk::{FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation};
 
 const COPY_NAME: &str = "files.tar";
 const DIRECTORY_NAME: &str = "files";
@@ -33,6 +31,9 @@ const ERROR_NAME: &str = "export-error";
 
 /// The time for which a download uses other hosts after a read of the files has failed.
 const READ_FAILURE_PERIOD: Duration = Duration::from_secs(30);
+
+/// The bound on the archives of running matches that are in memory. Further exports wait.
+static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// What a host has of the final files of a match.
 pub(crate) enum StoredFiles {
@@ -123,7 +124,7 @@ impl MatchStore {
                     }
                 };
                 store_archive(&output_directory, &format_archive_name(replica), |file| {
-                    Ok(snapshots.export_archive(file, Duration::MAX, report_delay)?)
+                    Ok(snapshots.export_archive(file, report_delay)?)
                 })
             });
             if let Err(error) = result.await {
@@ -137,18 +138,47 @@ impl MatchStore {
         }
     }
 
-    /// Returns an archive of the files of a running match. It has no name, so it cannot pass for a final one.
+    /// Returns an archive of the files of a running match, or `None` if their export would delay it. The
+    /// archive has no name, so it cannot pass for a final one.
     pub async fn export_live_files(
+        &self,
+        match_id: MatchId,
+        snapshots: SnapshotPort,
+    ) -> anyhow::Result<Option<File>> {
+        let mut file = self.create_unnamed_file(match_id).await?;
+        let _permit = LIVE_EXPORT_PERMITS.acquire().await;
+        let export =
+            run_export(move |report_hang| Ok(snapshots.export_small_archive(|_| report_hang())?));
+        let Some(bytes) = export.await? else { return Ok(None) };
+        run_download_operation(move || file.write_all(&bytes).map(|()| Some(file))).await
+    }
+
+    /// Returns such an archive of any size, from a process that runs no steps.
+    pub async fn export_copied_files(
         &self,
         match_id: MatchId,
         snapshots: SnapshotPort,
     ) -> anyhow::Result<File> {
         let file = self.create_unnamed_file(match_id).await?;
-        run_export(move |report_hang| {
-            snapshots.export_archive(&file, URGENT_FILE_TIMEOUT, |_| report_hang())?;
+        let export = run_export(move |report_hang| {
+            snapshots.export_archive(&file, |_| report_hang())?;
             Ok(file)
-        })
-        .await
+        });
+        self.wait_while_disk_answers(match_id, export).await?
+    }
+
+    async fn wait_while_disk_answers<T>(
+        &self,
+        match_id: MatchId,
+        result: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        let mut result = pin!(result);
+        loop {
+            match tokio::time::timeout(EXPORT_PROBE_INTERVAL, &mut result).await {
+                Ok(value) => return Ok(value),
+                Err(_) => drop(self.create_unnamed_file(match_id).await?),
+            }
+        }
     }
 
     async fn create_unnamed_file(&self, match_id: MatchId) -> anyhow::Result<File> {
@@ -162,12 +192,8 @@ impl MatchStore {
     /// Returns once no final export of `match_id` runs. It fails if the disk is hung.
     pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
         let mut exports = self.exports.subscribe();
-        let mut wait_for_end =
-            async || drop(exports.wait_for(|exports| !exports.contains(&match_id)).await);
-        while tokio::time::timeout(EXPORT_PROBE_INTERVAL, wait_for_end()).await.is_err() {
-            self.create_unnamed_file(match_id).await?;
-        }
-        Ok(())
+        let end = async { drop(exports.wait_for(|exports| !exports.contains(&match_id)).await) };
+        self.wait_while_disk_answers(match_id, end).await
     }
 
     /// Returns the files of the end that `record` has, once a running export has finished. A directory of

@@ -3,16 +3,25 @@
 use std::fs::File;
 use std::time::Duration;
 
+use anyhow::Context;
 use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::records::MatchRecord;
+use understudy_supervisor::{PageBuffer, SnapshotPort};
 
 use super::{COMMIT_POLL_INTERVAL, CommandError, Node};
 use crate::clock::read_host_time;
+use crate::disk::run_file_operation;
+use crate::host::run_blocking;
+use crate::load::Usage;
 use crate::match_store::MatchStore;
 use crate::shard::{SlotView, collect_from_replicas};
 
 /// Longer than the repair of a match.
 const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The time without progress after which the copy of a process for an export fails.
+const COPY_TIMEOUT: Duration = Duration::from_secs(10);
+const COPY_FAILURE: &str = "cannot copy the match process";
 
 /// How much a replica has given to the store.
 pub(crate) struct ReplicaArtifacts {
@@ -62,7 +71,11 @@ impl Node {
             Some((slot.replica.get_id(), slot.get_snapshot_port()?))
         });
         let (replica, snapshots) = source.await.ok_or(CommandError::NotHosted)?;
-        let result = self.host.store.export_live_files(id, snapshots).await;
+        let result =
+            match self.host.store.export_live_files(id, snapshots.clone()).await.transpose() {
+                Some(result) => result,
+                None => self.export_from_copy(id, replica, snapshots).await,
+            };
         let export = result.map_err(|error| CommandError::ExportFailed(format!("{error:#}")))?;
         let mut exported_step = None;
         let deadline = read_host_time() + EXPORT_COMMIT_TIMEOUT;
@@ -79,5 +92,61 @@ impl Node {
             tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
         }
         Err(CommandError::ExportFailed("the match has no backup that could confirm them".into()))
+    }
+
+    /// Copies the process of `replica` to a temporary one, as for a new spare, and exports from there.
+    /// The match waits only for the pages that it has changed last.
+    async fn export_from_copy(
+        &self,
+        id: MatchId,
+        replica: ReplicaId,
+        source: SnapshotPort,
+    ) -> anyhow::Result<File> {
+        let host = self.host.clone();
+        let describe_replica = async || {
+            let description = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                let replica = slots.map(|slot| slot.replica).find(|it| it.get_id() == replica)?;
+                let request_bytes = replica.get_descriptor().memory_request_bytes;
+                let limit_bytes = replica.get_program().memory_limit_bytes;
+                Some((request_bytes, limit_bytes, replica.get_prerequisites().contents))
+            });
+            description.await.ok_or(CommandError::NotHosted)
+        };
+        let (request_bytes, limit_bytes, contents) = describe_replica().await?;
+        let _reservation = (host.load.reserve_process(Usage::Spare, request_bytes))
+            .context("the host has no memory left for a copy of the match")?;
+        let runtime = host.launcher.get_runtimes().find_runtime(&source.get_runtime().get_hash());
+        let runtime = runtime.context("the runtime of the match is missing")?;
+        // Dropping it kills the process, which ends the operations below.
+        let process = run_blocking(move || host.launcher.spawn_with_runtime(runtime)).await?;
+        process.steps.set_memory_limit(limit_bytes);
+        process.steps.grant_contents(&contents);
+        let target = process.snapshots.clone();
+        let mut snapshot = run_file_operation(COPY_TIMEOUT, move |progress| {
+            let mut pass = source.begin_staging(&target.begin_load()?)?;
+            while let Some(chunk) = pass.read_chunk()? {
+                target.load_chunk(&chunk)?;
+                progress.record_advance();
+            }
+            let mut buffer = PageBuffer::new(source, &target.begin_load()?, limit_bytes)?;
+            buffer.copy_changed_pages(|| {
+                progress.record_advance();
+                true
+            })?;
+            buffer.copy_snapshot()
+        })
+        .await
+        .context(COPY_FAILURE)?;
+        process.steps.grant_contents(&describe_replica().await?.2);
+        let target = process.snapshots.clone();
+        let load = run_file_operation(COPY_TIMEOUT, move |progress| {
+            while let Some(chunk) = snapshot.read_chunk() {
+                target.load_chunk(&chunk)?;
+                progress.record_advance();
+            }
+            target.finish_load()
+        });
+        load.await.context(COPY_FAILURE)?;
+        self.host.store.export_copied_files(id, process.snapshots.clone()).await
     }
 }

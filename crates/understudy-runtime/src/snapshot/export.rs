@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::os::unix::net::UnixStream;
 
 use understudy_channel::control::{
-    EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, PAGE_BYTES, Reply,
-    write_message,
+    EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, MAX_SMALL_EXPORT_BYTES,
+    PAGE_BYTES, Reply, write_message,
 };
 use understudy_kernel::{FileHandle, WrittenEntry, WrittenKind};
 use understudy_protocol::codec::encode_value;
@@ -17,14 +17,41 @@ use crate::process::Process;
 /// The unit in which a file is either data or a hole.
 const PIECE_BYTES: u64 = 64 << 10;
 
-/// Sends the directories, regular files and symbolic links.
+/// The bytes of data that take as long to export as an entry, and more than its headers.
+const ENTRY_COST_BYTES: u64 = 16 << 10;
+
+/// Returns whether an export of `entries` reads and sends at most [`MAX_SMALL_EXPORT_BYTES`].
+fn is_export_small(process: &Process, entries: &[WrittenEntry]) -> bool {
+    let count_bytes = |entry: &WrittenEntry| {
+        let mut byte_count = ENTRY_COST_BYTES + entry.path.len() as u64;
+        if let WrittenKind::Regular { handle, size } = entry.kind {
+            let mut end = 0;
+            while byte_count <= MAX_SMALL_EXPORT_BYTES
+                && let Some(piece) = find_piece(process, handle, size, end)
+            {
+                (byte_count, end) = (byte_count + (piece.end - piece.start), piece.end);
+            }
+        }
+        byte_count
+    };
+    let add_entry = |total_bytes: u64, entry| {
+        Some(total_bytes + count_bytes(entry)).filter(|bytes| *bytes <= MAX_SMALL_EXPORT_BYTES)
+    };
+    entries.iter().try_fold(0, add_entry).is_some()
+}
+
+/// Sends the directories, regular files and symbolic links, and returns the final reply.
 pub fn send_written_files(
     stream: &UnixStream,
     process: &mut Process,
     content: &mut ContentFiles,
-) -> io::Result<()> {
+    must_be_small: bool,
+) -> io::Result<Reply> {
     write_message(stream, &Reply::ExportStarted, &[])?;
     let mut entries = process.list_written_files();
+    if must_be_small && !is_export_small(process, &entries) {
+        return Ok(Reply::ExportTooLarge);
+    }
     let is_separator = |byte: &u8| *byte == b'/';
     entries
         .sort_by(|left, right| left.path.split(is_separator).cmp(right.path.split(is_separator)));
@@ -60,7 +87,13 @@ pub fn send_written_files(
             write_message(stream, &Reply::FileData, &[&buffer[..length]])?;
         }
     }
-    Ok(())
+    Ok(Reply::Done)
+}
+
+/// Returns the first piece of `file` from `offset` on that is not known to be a hole.
+fn find_piece(process: &Process, file: FileHandle, size: u64, offset: u64) -> Option<Range<u64>> {
+    let start = process.find_data_offset(file, offset)? / PIECE_BYTES * PIECE_BYTES;
+    Some(start..size.min(start + PIECE_BYTES))
 }
 
 /// Returns the runs of pieces of `file` that have a byte other than zero.
@@ -72,9 +105,8 @@ fn list_data_ranges(
 ) -> Vec<Range<u64>> {
     let (mut ranges, mut end) = (Vec::<Range<u64>>::new(), 0);
     let mut block = [0; PAGE_BYTES];
-    while let Some(offset) = process.find_data_offset(file, end) {
-        let start = offset - offset % PIECE_BYTES;
-        end = size.min(start + PIECE_BYTES);
+    while let Some(Range { start, end: piece_end }) = find_piece(process, file, size, end) {
+        end = piece_end;
         let has_data = (start..end).step_by(PAGE_BYTES).any(|offset| {
             let length = process.read_written_file(file, offset, &mut block, content);
             block[..length] != [0; PAGE_BYTES][..length]

@@ -149,21 +149,29 @@ impl Replica {
                 )
                 .map(Reply::Staged)
             }
-            ControlRequest::TakeSnapshot => {
+            ControlRequest::TakeSnapshot | ControlRequest::CopySnapshot => {
+                let copies_pages = request == ControlRequest::CopySnapshot;
                 let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
-                source::send_snapshot(stream, index, process, self.digest_cursor, &manifest)?;
+                source::send_snapshot(
+                    stream,
+                    index,
+                    process,
+                    self.digest_cursor,
+                    &manifest,
+                    copies_pages,
+                )?;
                 Ok(Reply::Step(process.get_step()))
             }
             ControlRequest::ReadPages(pages) => {
-                source::send_pages(stream, self.mode.get_process()?, &pages)?;
+                source::send_pages(stream, &list_regions(self.mode.get_process()?), &pages)?;
                 Ok(Reply::Done)
             }
             ControlRequest::CountWrittenPages => index
                 .count_written_pages(&list_regions(self.mode.get_process()?))
                 .map(Reply::PageCount),
-            ControlRequest::ExportFiles => {
-                export::send_written_files(stream, self.mode.get_process()?, content)?;
-                Ok(Reply::Done)
+            ControlRequest::ExportFiles | ControlRequest::ExportSmallFiles => {
+                let must_be_small = request == ControlRequest::ExportSmallFiles;
+                export::send_written_files(stream, self.mode.get_process()?, content, must_be_small)
             }
         }
     }

@@ -15,6 +15,7 @@ use super::description::{Description, SnapshotState, encode_description};
 use super::list_regions;
 use super::page_index::{ALL_PAGES, PageIndex, Tracking};
 use super::pages::{PageAccess, iterate_overlaps};
+use crate::memory::Region;
 use crate::process::Process;
 
 /// Keeps the header of a chunk below its limit, at 12 bytes a range.
@@ -60,8 +61,18 @@ impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
         }
     }
 
-    /// Sends the changes, given that all pages before `end_page` were compared.
-    fn send_chunks(mut self, stream: &UnixStream, end_page: u64) -> io::Result<()> {
+    /// Sends the changes, given that all pages before `end_page` were compared. It only lists the stored
+    /// pages, unless it gets the `copied_regions` to read them from.
+    fn send_chunks(
+        mut self,
+        stream: &UnixStream,
+        end_page: u64,
+        copied_regions: Option<&[Region]>,
+    ) -> io::Result<()> {
+        let send_batch = |pages: Vec<Range<u64>>| match copied_regions {
+            Some(regions) => send_pages(stream, regions, &pages),
+            None => write_message(stream, &Reply::ChangedPages(pages), &[]),
+        };
         self.discard_pages_before(end_page);
         for ranges in self.discarded.chunks(MAX_CHUNK_DISCARDED_RANGES) {
             let header = ChunkHeader::Pages { discarded: ranges.to_vec(), stored: Vec::new() };
@@ -75,25 +86,20 @@ impl<I: Iterator<Item = HeldPage>> Delta<'_, I> {
                 batch_page_count += end - pages.start;
                 pages.start = end;
                 if batch_page_count == MAX_CHUNK_PAGES {
-                    write_message(stream, &Reply::ChangedPages(std::mem::take(&mut batch)), &[])?;
+                    send_batch(std::mem::take(&mut batch))?;
                     batch_page_count = 0;
                 }
             }
         }
-        if batch.is_empty() {
-            Ok(())
-        } else {
-            write_message(stream, &Reply::ChangedPages(batch), &[])
-        }
+        if batch.is_empty() { Ok(()) } else { send_batch(batch) }
     }
 }
 
 /// Writes one chunk straight from guest memory, with those of `pages` that are mapped.
-pub fn send_pages(stream: &UnixStream, process: &Process, pages: &[Range<u64>]) -> io::Result<()> {
-    let regions = list_regions(process);
+pub fn send_pages(stream: &UnixStream, regions: &[Region], pages: &[Range<u64>]) -> io::Result<()> {
     let (accesses, stored): (Vec<_>, Vec<_>) = pages
         .iter()
-        .flat_map(|pages| iterate_overlaps(&regions, pages.clone()))
+        .flat_map(|pages| iterate_overlaps(regions, pages.clone()))
         .map(|(region, pages)| (PageAccess::open_readable(region, &pages), pages))
         .unzip();
     let payload: Vec<_> = accesses.iter().map(PageAccess::get_bytes).collect();
@@ -115,13 +121,14 @@ fn send_description(stream: &UnixStream, description: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// Sends the state of `process`, and lists every page that differs from `manifest`.
+/// Sends the state of `process`, and lists or copies every page that differs from `manifest`.
 pub fn send_snapshot(
     stream: &UnixStream,
     index: &mut PageIndex,
     process: &Process,
     digest_cursor: u64,
     manifest: &Manifest,
+    copies_pages: bool,
 ) -> io::Result<()> {
     let regions = list_regions(process);
     let (mut delta, mut page_checksum) = (begin_delta(manifest), 0_u64);
@@ -134,7 +141,7 @@ pub fn send_snapshot(
     })?;
     let state = SnapshotState { process, page_checksum, digest_cursor };
     send_description(stream, &encode_description(&Description::Snapshot(state)).0)?;
-    delta.send_chunks(stream, ALL_PAGES.end)
+    delta.send_chunks(stream, ALL_PAGES.end, copies_pages.then_some(&regions))
 }
 
 /// Does a bounded part of a staging pass. `manifest` describes the pages from `cursor` to `end_page`.
@@ -167,6 +174,6 @@ pub fn send_staged_pages(
             send_description(stream, &layout)?;
         }
     }
-    delta.send_chunks(stream, next_page)?;
+    delta.send_chunks(stream, next_page, None)?;
     Ok(StagingCursor { next_page, layout_hash })
 }

@@ -5,8 +5,7 @@ mod tests;
 mod unpack;
 mod writer;
 
-use std::fs::File;
-use std::io::{self, BufWriter, Take};
+use std::io::{self, BufWriter, Take, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
@@ -30,7 +29,7 @@ const RANGE_EXPANSION_FACTOR: u64 = 13;
 
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
-/// The bound on replies that wait for the disk. Beyond it the process waits, up to a timeout.
+/// The bound on replies that wait for the disk. Beyond it the process waits.
 const MAX_QUEUED_REPLY_COUNT: usize = 16;
 
 /// A process hangs if it sends nothing and uses no CPU for this many consecutive intervals. A pause of the
@@ -50,27 +49,20 @@ pub enum ExportDelay {
 /// A reply with its payload.
 type ExportItem = (Reply, Vec<u8>);
 
-/// Passes the replies of a process to the thread that writes them, so that a hung disk can be left behind.
+/// Passes the replies of a process to the thread that writes them and watches the process.
 pub(crate) struct ExportQueue {
-    /// Absent after a timeout. The remaining replies are then discarded.
-    items: Option<Sender<ExportItem>>,
-    disk_timeout: Duration,
+    items: Sender<ExportItem>,
     disk_bytes: u64,
 }
 
 impl ExportQueue {
-    pub fn new(disk_timeout: Duration) -> (Self, Receiver<ExportItem>) {
-        let (sender, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REPLY_COUNT);
-        (Self { items: Some(sender), disk_timeout, disk_bytes: 0 }, receiver)
+    pub fn new() -> (Self, Receiver<ExportItem>) {
+        let (items, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REPLY_COUNT);
+        (Self { items, disk_bytes: 0 }, receiver)
     }
 
-    /// Queues `reply`, and returns whether it was the last. It fails if the process breaks the protocol
-    /// or has sent far more than it may.
-    pub fn push_reply(
-        &mut self,
-        reply: Reply,
-        payload: &mut Take<&UnixStream>,
-    ) -> io::Result<bool> {
+    /// Queues a data `reply`. It fails if the process breaks the protocol or has sent far more than it may.
+    pub fn push_reply(&mut self, reply: Reply, payload: &mut Take<&UnixStream>) -> io::Result<()> {
         let (max_payload_bytes, disk_bytes) = match &reply {
             Reply::ExportStarted => (0, ENTRY_OVERHEAD_BYTES),
             Reply::Entry(ExportEntry { path, kind, .. }) => {
@@ -81,7 +73,6 @@ impl ExportQueue {
             }
             // An empty payload counts too, so that every export ends.
             Reply::FileData => (MAX_CHUNK_PAYLOAD_BYTES, payload.limit().max(ENTRY_OVERHEAD_BYTES)),
-            Reply::Done => return Ok(true),
             _ => return Err(create_unexpected_reply_error()),
         };
         self.disk_bytes += disk_bytes;
@@ -91,20 +82,8 @@ impl ExportQueue {
         let mut bytes = Vec::new();
         read_payload(payload, max_payload_bytes, &mut bytes)?;
         // A writer that has ended has an error of its own.
-        self.items.take_if(|items| {
-            let result = items.send_timeout((reply, bytes), self.disk_timeout);
-            result.is_err_and(|error| error.is_timeout())
-        });
-        Ok(false)
-    }
-
-    /// Closes the queue, and fails if replies were discarded.
-    pub fn close_queue(self) -> io::Result<()> {
-        let message = || format!("the disk made no progress for {:?}", self.disk_timeout);
-        self.items
-            .as_ref()
-            .map(drop)
-            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, message()))
+        let _ = self.items.send((reply, bytes));
+        Ok(())
     }
 }
 
@@ -112,7 +91,7 @@ impl ExportQueue {
 /// which sends them, does not answer. After an error the queue discards the remaining replies.
 pub(crate) fn write_archive(
     items: Receiver<ExportItem>,
-    output: &File,
+    output: impl Write,
     process_id: u32,
     report_delay: impl Fn(ExportDelay),
 ) -> io::Result<()> {

@@ -1,5 +1,5 @@
 use std::ffi::OsStr;
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -40,19 +40,6 @@ fn unpack_with_gnu_tar(mut archive: &File, output_directory: &Path) -> io::Resul
     command.args(["--extract", "--warning=no-timestamp", "--directory"]).arg(output_directory);
     assert!(command.stdin(archive.try_clone()?).status()?.success());
     Ok(())
-}
-
-#[test]
-fn consumes_all_replies_while_the_disk_is_hung_and_then_fails() {
-    let (mut queue, items) = ExportQueue::new(Duration::from_millis(1));
-    let (stream, _peer) = UnixStream::pair().unwrap();
-    let mut push_reply = |reply| queue.push_reply(reply, &mut io::Read::take(&stream, 0)).unwrap();
-    for _ in 0..10 * MAX_QUEUED_REPLY_COUNT {
-        assert!(!push_reply(Reply::FileData));
-    }
-    assert!(push_reply(Reply::Done));
-    assert_eq!(queue.close_queue().unwrap_err().kind(), io::ErrorKind::TimedOut);
-    assert_eq!(items.iter().count(), MAX_QUEUED_REPLY_COUNT);
 }
 
 #[test]

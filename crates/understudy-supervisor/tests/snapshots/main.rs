@@ -284,6 +284,18 @@ for _ in range(40):
 }
 
 #[test]
+fn a_match_that_plays_refuses_an_export_that_would_delay_it() {
+    for (file_count, is_exported) in [(1000, true), (10_000, false)] {
+        let script =
+            format!("i=0; while [ $i -lt {file_count} ]; do i=$((i + 1)); echo > $i; done");
+        let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), script]);
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        runner.run_to_exit(Duration::from_secs(60)).unwrap();
+        assert_eq!(get_port(&runner).export_small_archive(|_| {}).unwrap().is_some(), is_exported);
+    }
+}
+
+#[test]
 fn a_process_is_confined_and_its_death_is_an_error() {
     let mut runner = start_guest("remap", RunnerOptions::default());
     let process_id = runner.get_process().steps.get_process_id();

@@ -325,3 +325,30 @@ async fn serves_and_copies_the_results_that_release_0_2_0_has_stored() {
     kill_hosts(&cluster, &["host-1"]);
     assert_results("copied");
 }
+
+#[test]
+fn large_files_of_a_running_match_are_exported_from_a_copy_of_its_process() {
+    const SCRIPT: &str = "
+import os, socket, time
+for index in range(5000):
+    open(f'small-{index}', 'w').close()
+files = [os.open(name, os.O_CREAT | os.O_WRONLY, 0o644) for name in ['first', 'second']]
+os.write(files[0], b'x' * (40 << 20))
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(('', 7000))
+for tick in range(1, 1 << 30):
+    for file in files:
+        os.pwrite(file, tick.to_bytes(8, 'little'), 0)
+    time.sleep(0.005)
+";
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    let arguments =
+        format!("match start --name one --udp 7000 {MEMBER_OPTIONS} -- /usr/bin/python3 -c");
+    expect_success(cluster.create_command(&arguments).arg(SCRIPT));
+    cluster.run_command("match files one --output-dir files");
+    let directory = cluster.get_path("files/home/match");
+    let [first, second] = ["first", "second"].map(|name| fs::read(directory.join(name)).unwrap());
+    assert!(first.len() == 40 << 20 && first[8..].iter().all(|byte| *byte == b'x'));
+    assert_eq!(first[..8], second);
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 5002);
+}
