@@ -8,40 +8,20 @@ mod session;
 mod table;
 mod tcp;
 mod timers;
+mod tokens;
 mod worker;
 
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use understudy_client::{ConnectToken, Port};
+use understudy_client::Port;
 
 use crate::listener::Listener;
+pub use crate::tokens::SharedToken;
 use crate::worker::Worker;
-
-/// The token with which new sessions join. Clones share it, so it can be renewed at any time.
-#[derive(Debug, Clone)]
-pub struct SharedToken(Arc<Mutex<Arc<ConnectToken>>>);
-
-impl SharedToken {
-    /// Wraps `token`.
-    pub fn new(token: ConnectToken) -> Self {
-        Self(Arc::new(Mutex::new(Arc::new(token))))
-    }
-
-    /// Makes later sessions use `token`. Running sessions are unaffected.
-    pub fn replace_token(&self, token: ConnectToken) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(token);
-    }
-
-    /// Returns the current token.
-    pub fn get_token(&self) -> Arc<ConnectToken> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-}
 
 /// One local address and the port of a match that its clients join.
 #[derive(Debug, Clone)]
@@ -50,7 +30,7 @@ pub struct Forwarding {
     pub listen_address: SocketAddr,
     /// The port of the match.
     pub port: Port,
-    /// The token. Its session limit bounds the number of local clients.
+    /// The tokens. Their session limits bound the number of local clients.
     pub token: SharedToken,
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use mio::unix::SourceFd;
@@ -20,12 +21,15 @@ use understudy_protocol::token::generate_random_bytes;
 
 use crate::Forwarding;
 use crate::input_schedule::InputSchedule;
+use crate::tokens::SessionPermit;
 
 fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
-    // Accepted sockets inherit this.
+    // Accepted sockets inherit these. Every end but an orderly one, the death of this process included,
+    // is then a reset.
     socket.set_tcp_nodelay(true)?;
+    socket.set_linger(Some(Duration::ZERO))?;
     socket.bind(&address.into())?;
     socket.listen(MAX_SESSION_COUNT as i32)?;
     Ok(socket.into())
@@ -91,6 +95,8 @@ pub(crate) struct Listener {
     pub(crate) socket: ListenerSocket,
     /// The latest route that a session has learned, with which new sessions skip the locate request.
     route: Option<(MatchId, Route)>,
+    /// Since when TCP clients wait in the accept queue for a session that is closing.
+    pub(crate) accept_delayed_since: Option<HostTime>,
 }
 
 impl Listener {
@@ -117,7 +123,7 @@ impl Listener {
                 )
             }
         };
-        Ok((Self { forwarding, socket, route: None }, local_address))
+        Ok((Self { forwarding, socket, route: None, accept_delayed_since: None }, local_address))
     }
 
     pub(crate) fn get_descriptor(&self) -> RawFd {
@@ -134,16 +140,16 @@ impl Listener {
         }
     }
 
-    pub(crate) fn get_session_limit(&self) -> usize {
-        MAX_SESSION_COUNT.min(self.forwarding.token.get_token().claims.session_limit as usize)
+    pub(crate) fn has_session_capacity(&self) -> bool {
+        self.forwarding.token.has_capacity(self.forwarding.port)
     }
 
     pub(crate) fn create_connection(
         &self,
         now: HostTime,
         client_ip: IpAddr,
-    ) -> Result<Connection, ConnectError> {
-        let token = self.forwarding.token.get_token();
+    ) -> Result<(Connection, SessionPermit), ConnectError> {
+        let (token, permit) = self.forwarding.token.reserve_session(self.forwarding.port);
         // A renewed token may be for a later match with the same name.
         let route = self.route.filter(|(match_id, _)| *match_id == token.match_id);
         let options = ConnectOptions {
@@ -153,20 +159,46 @@ impl Listener {
         };
         let mut connection = Connection::new(now, token, &options, create_salt(client_ip))?;
         connection.enable_relay_mode();
-        Ok(connection)
+        Ok((connection, permit))
     }
 
-    /// Stores the route of `connection` if it is of a later epoch or another match, and then returns it.
+    /// Stores the route of `connection`, and then returns it, if it is of a later epoch or is the first
+    /// of the match of the latest token. Sessions of two matches with one name must not replace each
+    /// other's route, since each change queues them.
     pub(crate) fn remember_route(&mut self, connection: &Connection) -> Option<(MatchId, Route)> {
-        let match_id = connection.get_token().match_id;
-        if let Some(route) = connection.get_route()
-            && self
-                .route
-                .is_none_or(|(known_id, known)| known_id != match_id || known.epoch < route.epoch)
-        {
-            self.route = Some((match_id, route));
-            return self.route;
-        }
-        None
+        let (match_id, route) = (connection.get_token().match_id, connection.get_route()?);
+        let is_newer = match self.route {
+            Some((known_id, known)) if known_id == match_id => known.epoch < route.epoch,
+            _ => match_id == self.forwarding.token.get_token().match_id,
+        };
+        is_newer.then(|| *self.route.insert((match_id, route)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::ids::Epoch;
+
+    use super::*;
+    use crate::SharedToken;
+    use crate::tokens::tests::{UDP_PORT, create_token};
+
+    #[test]
+    fn a_session_of_an_earlier_match_does_not_replace_the_route() {
+        let (token, address) =
+            (SharedToken::new(create_token(1, 1, 2)), ([127, 0, 0, 1], 0).into());
+        let forwarding =
+            Forwarding { listen_address: address, port: UDP_PORT, token: token.clone() };
+        let (mut listener, _) = Listener::bind_socket(forwarding).unwrap();
+        let route = Route { epoch: Epoch(1), primary: address, backup: address, spare: None };
+        let connections = [1, 2].map(|match_id| {
+            token.replace_token(create_token(match_id, 1, 2));
+            let (mut connection, _) =
+                listener.create_connection(HostTime(0), address.ip()).unwrap();
+            connection.offer_route(HostTime(0), route);
+            assert_eq!(listener.remember_route(&connection), Some((MatchId(match_id), route)));
+            connection
+        });
+        assert_eq!(connections.map(|connection| listener.remember_route(&connection)), [None; 2]);
     }
 }

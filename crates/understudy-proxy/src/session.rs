@@ -9,6 +9,7 @@ use understudy_protocol::time::HostTime;
 
 use crate::listener::UdpListener;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+use crate::tokens::SessionPermit;
 
 /// The datagrams of a client whose session has failed are dropped for this long, so that they do not
 /// each cause a new join.
@@ -41,6 +42,8 @@ pub(crate) enum Peer {
 /// One local client and its session with a match.
 pub(crate) struct Session {
     pub(crate) connection: Connection,
+    /// Absent once the connection is over.
+    pub(crate) permit: Option<SessionPermit>,
     pub(crate) listener_index: usize,
     pub(crate) source: SocketAddr,
     pub(crate) peer: Peer,
@@ -50,7 +53,7 @@ pub(crate) struct Session {
 
 impl Session {
     /// Moves data between the local client and the connection. Returns whether nothing that the
-    /// connection has received is left.
+    /// connection has received is left, or in the send queue of an ended session.
     pub(crate) fn forward_data(
         &mut self,
         now: HostTime,
@@ -77,14 +80,14 @@ impl Session {
                 }
                 true
             }
-            (Peer::Tcp(peer), _) => (peer.forward_inputs(connection, buffer))
-                .and_then(|()| peer.forward_updates(connection))
-                .unwrap_or_else(|error| {
+            (Peer::Tcp(peer), _) => {
+                peer.forward_data(now, connection, buffer).unwrap_or_else(|error| {
                     tracing::debug!(client = %self.source, %error, "the local connection failed");
                     self.peer = Peer::Detached;
                     self.connection.close(now);
                     true
-                }),
+                })
+            }
             _ => {
                 while connection.poll_event().is_some() {}
                 true

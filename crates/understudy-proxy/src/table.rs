@@ -55,8 +55,8 @@ impl SessionTable {
     ) {
         let Some(udp_listener) = listener.get_udp_listener() else { return };
         for &key in udp_listener.sessions.values() {
-            if let Some(session) = self.queue_session(key)
-                && session.connection.get_token().match_id == match_id
+            if self.sessions[key].connection.get_token().match_id == match_id
+                && let Some(session) = self.queue_session(key)
             {
                 session.connection.offer_route(now, route);
             }
@@ -71,11 +71,13 @@ impl SessionTable {
         source: SocketAddr,
         peer: Peer,
     ) -> Option<usize> {
-        let connection = (listener.create_connection(now, source.ip()))
+        let (connection, permit) = (listener.create_connection(now, source.ip()))
             .inspect_err(|error| tracing::warn!(client = %source, %error, "cannot join the match"))
             .ok()?;
         let session_id = connection.get_session_id();
-        let session = Session { connection, listener_index, source, peer, is_queued: false };
+        let permit = Some(permit);
+        let session =
+            Session { connection, permit, listener_index, source, peer, is_queued: false };
         let key = self.sessions.insert(session);
         self.keys_by_id.insert(session_id, key);
         self.queue_session(key);
@@ -92,9 +94,10 @@ impl SessionTable {
         if let Some(&key) = listener.get_udp_listener()?.sessions.get(&source) {
             return self.queue_session(key);
         }
-        let session_limit = listener.get_session_limit();
+        let has_capacity = listener.has_session_capacity();
         let udp_listener = listener.get_udp_listener()?;
-        if udp_listener.sessions.len() >= session_limit {
+        // Without a client to evict, the match refuses the join, and the log gives the reason.
+        if !has_capacity && !udp_listener.sessions.is_empty() {
             if udp_listener.next_eviction_at <= now {
                 udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
                 self.evict_silent_client(now, udp_listener.sessions.values().copied());
@@ -109,6 +112,15 @@ impl SessionTable {
         )?;
         listener.get_udp_listener()?.sessions.insert(source, key);
         self.sessions.get_mut(key)
+    }
+
+    /// Returns whether a TCP session of the listener `listener_index` is about to return its permit.
+    pub(crate) fn has_closing_session(&self, listener_index: usize) -> bool {
+        self.sessions.iter().any(|(_, session)| {
+            session.listener_index == listener_index
+                && session.permit.is_some()
+                && !matches!(&session.peer, Peer::Tcp(peer) if !peer.is_closing())
+        })
     }
 
     fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) {

@@ -7,12 +7,18 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use socket2::SockRef;
 use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
+use understudy_network::send_queue::count_unacknowledged_bytes;
+use understudy_protocol::time::HostTime;
 
 /// The largest input. An input is applied only when all of it has arrived, so it is kept short.
 pub(crate) const SEGMENT_BYTES: usize = 16 << 10;
 
 /// No further update is taken from the session while this many bytes wait for the local socket.
 const MAX_PENDING_BYTES: usize = 64 << 10;
+
+/// How long one direction may make no progress once the other has failed. Its receiver may wait for an
+/// error from a write, which only the end of the connection gives.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The connection of a local TCP client.
 pub(crate) struct TcpPeer {
@@ -24,6 +30,11 @@ pub(crate) struct TcpPeer {
     pending_bytes: Vec<u8>,
     has_update_end: bool,
     is_shut_down: bool,
+    /// The error of a write. Updates are then discarded, and the inputs in the socket still forwarded.
+    write_error: Option<io::Error>,
+    has_discarded_inputs: bool,
+    /// The latest value of a counter of the remaining direction, and the time at which it changed.
+    progress: Option<(u64, HostTime)>,
 }
 
 impl TcpPeer {
@@ -36,6 +47,9 @@ impl TcpPeer {
             pending_bytes: Vec::new(),
             has_update_end: false,
             is_shut_down: false,
+            write_error: None,
+            has_discarded_inputs: false,
+            progress: None,
         }
     }
 
@@ -45,8 +59,71 @@ impl TcpPeer {
         self.is_writable |= event.is_writable() || event.is_error();
     }
 
+    /// Returns whether either direction has ended.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_read_closed || self.has_update_end
+    }
+
+    /// Moves data in both directions. Returns whether a close of the socket would lose no update.
+    pub(crate) fn forward_data(
+        &mut self,
+        now: HostTime,
+        connection: &mut Connection,
+        buffer: &mut [u8; SEGMENT_BYTES],
+    ) -> io::Result<bool> {
+        self.forward_inputs(connection, buffer)?;
+        if self.write_error.is_none() {
+            match self.forward_updates(connection) {
+                Ok(is_written) if connection.get_disconnect_reason().is_none() => {
+                    return Ok(is_written);
+                }
+                Ok(is_written) => return self.drain_send_queue(now, is_written, buffer),
+                Err(error) => self.write_error = Some(error),
+            }
+            (self.is_readable, self.is_read_closed, self.progress) = (true, true, None);
+            self.forward_inputs(connection, buffer)?;
+        }
+        while connection.poll_event().is_some() {}
+        let is_stalled = self.is_stalled(now, connection.get_acknowledged_input_count());
+        let error = self.write_error.take_if(|_| is_stalled || !connection.accepts_inputs());
+        error.map_or(Ok(false), Err)
+    }
+
+    /// Returns whether `counter` has had its value for `STALL_TIMEOUT`.
+    fn is_stalled(&mut self, now: HostTime, counter: u64) -> bool {
+        self.progress.take_if(|(previous_counter, _)| *previous_counter != counter);
+        now - self.progress.get_or_insert((counter, now)).1 >= STALL_TIMEOUT
+    }
+
+    /// Discards inputs after the end of the session. Returns whether the client has acknowledged every
+    /// update. An input at a closed socket draws a reset, which would discard the others.
+    fn drain_send_queue(
+        &mut self,
+        now: HostTime,
+        is_written: bool,
+        buffer: &mut [u8; SEGMENT_BYTES],
+    ) -> io::Result<bool> {
+        // The rest waits for the next call, so that a fast client does not starve the others.
+        const MAX_READ_COUNT: usize = 64;
+        for _ in 0..MAX_READ_COUNT {
+            match self.stream.read(buffer) {
+                Ok(0) => break,
+                Ok(_) => self.has_discarded_inputs = true,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let byte_count = count_unacknowledged_bytes(&self.stream)?;
+        let is_stalled = self.is_stalled(now, (byte_count + self.pending_bytes.len()) as u64);
+        if is_stalled && std::mem::take(&mut self.has_discarded_inputs) {
+            SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))?;
+            return Err(io::Error::other("the client sends after the end, and reads nothing"));
+        }
+        Ok(is_written && byte_count == 0)
+    }
+
     /// Moves bytes from the socket to `connection` while both allow it.
-    pub(crate) fn forward_inputs(
+    fn forward_inputs(
         &mut self,
         connection: &mut Connection,
         buffer: &mut [u8; SEGMENT_BYTES],
@@ -56,7 +133,13 @@ impl TcpPeer {
             && connection.has_send_capacity(SEGMENT_BYTES)
         {
             let result = match self.stream.read(buffer) {
-                Ok(0) => connection.finish_input(),
+                // After a reset that a write has reported, a read gives 0 too. Only `EPIPE` follows a FIN.
+                Ok(0) => {
+                    match self.write_error.take_if(|it| it.kind() != io::ErrorKind::BrokenPipe) {
+                        Some(error) => return Err(error),
+                        None => connection.finish_input(),
+                    }
+                }
                 Ok(length) => {
                     self.is_readable = length == SEGMENT_BYTES || self.is_read_closed;
                     connection.send_input(&buffer[..length])
@@ -73,7 +156,7 @@ impl TcpPeer {
     }
 
     /// Moves updates from `connection` to the socket. Returns whether all of them are written.
-    pub(crate) fn forward_updates(&mut self, connection: &mut Connection) -> io::Result<bool> {
+    fn forward_updates(&mut self, connection: &mut Connection) -> io::Result<bool> {
         loop {
             while self.pending_bytes.len() < MAX_PENDING_BYTES
                 && let Some(event) = connection.poll_event()
@@ -97,6 +180,7 @@ impl TcpPeer {
             }
         }
         if self.has_update_end && !std::mem::replace(&mut self.is_shut_down, true) {
+            SockRef::from(&self.stream).set_linger(None)?;
             self.stream.shutdown(Shutdown::Write)?;
         }
         Ok(true)
@@ -107,7 +191,7 @@ impl TcpPeer {
         let has_exited =
             matches!(reason, Some(DisconnectReason::Closed(CloseReason::MatchEnded(_))));
         if self.is_shut_down || (has_exited && self.pending_bytes.is_empty()) {
-            return Ok(());
+            return SockRef::from(&self.stream).set_linger(None);
         }
         SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))
     }
@@ -117,9 +201,75 @@ impl TcpPeer {
 mod tests {
     use std::net::TcpListener;
 
+    use understudy_client::{ConnectOptions, MAX_PACKET_BYTES};
     use understudy_protocol::program::ExitStatus;
 
     use super::*;
+    use crate::tokens::tests::{TCP_PORT, create_token};
+
+    const NOW: HostTime = HostTime(0);
+
+    fn connect_peer() -> (std::net::TcpStream, TcpPeer, Connection) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let stream = listener.accept().unwrap().0;
+        stream.set_nonblocking(true).unwrap();
+        let options = ConnectOptions { port: Some(TCP_PORT), ..ConnectOptions::default() };
+        let connection = Connection::new(NOW, create_token(1, 1, 1), &options, [0; 16]).unwrap();
+        (client, TcpPeer::new(TcpStream::from_std(stream)), connection)
+    }
+
+    /// Fills the socket of `peer`, ends its stream and its session, and returns the length of the stream.
+    fn end_with_full_send_queue(peer: &mut TcpPeer, connection: &mut Connection) -> usize {
+        let byte_count = std::iter::from_fn(|| peer.stream.write(&[0; 1 << 16]).ok()).sum();
+        peer.has_update_end = true;
+        connection.close(NOW);
+        connection.poll_transmit(NOW, &mut [0; MAX_PACKET_BYTES]);
+        assert!(connection.get_disconnect_reason().is_some());
+        byte_count
+    }
+
+    #[test]
+    fn a_client_that_still_sends_gets_the_whole_stream() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        let expected_count = end_with_full_send_queue(&mut peer, &mut connection);
+        let (mut peer, mut buffer, mut byte_count) = (Some(peer), [0; SEGMENT_BYTES], 0);
+        while byte_count < expected_count {
+            peer.take_if(|peer| peer.forward_data(NOW, &mut connection, &mut buffer).unwrap());
+            let _ = client.write(b"!");
+            let length = client.read(&mut buffer).unwrap();
+            assert!(length > 0, "{byte_count} of {expected_count} bytes have arrived");
+            byte_count += length;
+        }
+    }
+
+    #[test]
+    fn an_ended_session_waits_for_a_stalled_client_unless_that_sends() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        end_with_full_send_queue(&mut peer, &mut connection);
+        let mut results = (0..).map(|index| {
+            let now = NOW + index * STALL_TIMEOUT;
+            peer.forward_data(now, &mut connection, &mut [0; SEGMENT_BYTES]).ok()
+        });
+        assert!(results.by_ref().take(10).all(|result| result == Some(false)));
+        client.write_all(b"!").unwrap();
+        assert_eq!(results.find(|&result| result != Some(false)), Some(None));
+    }
+
+    #[test]
+    fn forwards_the_inputs_that_precede_a_failed_write() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        client.write_all(b"last input").unwrap();
+        SockRef::from(&client).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(client);
+        let mut buffer = [0; SEGMENT_BYTES];
+        peer.pending_bytes.push(0);
+        while peer.forward_data(NOW, &mut connection, &mut buffer).is_ok() {
+            peer.pending_bytes.push(0);
+        }
+        // The second input follows that of the client, and no end of the stream.
+        assert_eq!(connection.send_input(b"second"), Ok(2));
+    }
 
     /// Returns what a client reads after its session is dropped at the end of the match.
     fn read_after_match_end(pending_bytes: &[u8]) -> Result<usize, io::ErrorKind> {

@@ -34,6 +34,13 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// At the session limit, a TCP client waits this long for a session that is closing. It outlasts a takeover.
+const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// The time between two checks of the send queue of an ended session. No event reports its progress.
+const SEND_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The batches that the agent socket gets per iteration. It is about the capacity of the socket, so an
 /// overloaded worker does not drop the acknowledgements and updates of all its sessions.
 const MAX_AGENT_BATCH_COUNT: usize = 128;
@@ -322,7 +329,14 @@ impl Worker {
     }
 
     fn accept_connection(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
-        let listener = &self.listeners[index];
+        let listener = &mut self.listeners[index];
+        // A client that closes and connects again is faster than the commit of its leave.
+        if listener.has_session_capacity() || !self.table.has_closing_session(index) {
+            listener.accept_delayed_since = None;
+        } else if now - *listener.accept_delayed_since.get_or_insert(now) < MAX_ACCEPT_DELAY {
+            self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
+            return Ok(false);
+        }
         let ListenerSocket::Tcp(tcp_listener) = &listener.socket else { return Ok(false) };
         let (mut stream, source) = match tcp_listener.accept() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
@@ -363,10 +377,11 @@ impl Worker {
             let packet = &self.packet_buffer[..length];
             self.agent_bundler.queue_packet(destination.into(), packet, accepts_bundles);
         }
-        let deadline = match session.connection.get_next_deadline() {
+        let deadline = session.connection.get_next_deadline();
+        session.permit.take_if(|_| deadline.is_none());
+        let deadline = match deadline {
             Some(deadline) => deadline,
-            // The session continues when the local socket is writable.
-            None if !is_drained => return,
+            None if !is_drained => now + SEND_QUEUE_POLL_INTERVAL,
             None => match session.finish_session(now) {
                 deadline if deadline > now => deadline,
                 _ => return self.remove_session(key),

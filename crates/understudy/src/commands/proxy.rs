@@ -127,7 +127,10 @@ pub async fn run_command(arguments: ProxyArguments) -> Result<()> {
         Some(api_client)
     } else {
         for token in load_tokens(&arguments.token, arguments.token_file.as_deref())? {
-            tokens.insert(token.match_name.clone(), SharedToken::new(token));
+            match tokens.get(&token.match_name) {
+                Some(shared_token) => SharedToken::add_token(shared_token, token),
+                None => drop(tokens.insert(token.match_name.clone(), SharedToken::new(token))),
+            }
         }
         None
     };
@@ -180,7 +183,7 @@ fn build_forwardings(
             let names: Vec<_> = tokens.keys().collect();
             bail!("no token is for match {:?}; the tokens are for {names:?}", target.match_name);
         };
-        for port in target.select_ports(&token.get_token().ports)? {
+        for port in target.select_ports(&token.list_ports())? {
             let listen_address = target.listen_address;
             forwardings.push(Forwarding { listen_address, port, token: token.clone() });
         }
