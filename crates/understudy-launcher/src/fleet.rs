@@ -10,6 +10,9 @@ use std::str::FromStr;
 use understudy_operator::config::{
     DEFAULT_API_PORT, DEFAULT_PEER_PORT, DEFAULT_PLAYER_PORT, HostLimits, parse_etcd_endpoint,
 };
+use understudy_operator::credentials::{
+    CA_CERTIFICATE_FILE, CLUSTER_KEY_FILE, OPERATOR_TOKEN_FILE,
+};
 use understudy_operator::files::{PUBLIC_MODE, write_file};
 use understudy_operator::gateway::{
     DEFAULT_GATEWAY_METRICS_PORT, DEFAULT_GATEWAY_PORT, GATEWAY_CONFIG_FILE, GatewayConfig,
@@ -126,6 +129,9 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         )));
     }
     let authority_directory = output_directory.join("authority");
+    if !existing.hosts.is_empty() || output_directory.join("admin.toml").exists() {
+        require_secrets(&authority_directory, &existing)?;
+    }
     let credentials = ClusterCredentials::open_files(&authority_directory)?;
     let etcd_authority = is_etcd_secure(options)
         .then(|| Authority::open_files(&authority_directory, "etcd-ca"))
@@ -163,6 +169,26 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
         ca_certificate: credentials.authority.certificate,
     };
     admin_config.save_file(&output_directory.join("admin.toml"))
+}
+
+/// Fails unless `authority_directory` has the secrets of the `existing` fleet. New ones in their place
+/// would lock its operators and its further hosts out.
+fn require_secrets(authority_directory: &Path, existing: &ExistingFleet) -> Result<(), SetupError> {
+    let has_etcd_tls = existing
+        .hosts
+        .iter()
+        .any(|it| matches!(it.arbiter, ArbiterConfig::Etcd { tls: Some(_), .. }));
+    let etcd_files = ["etcd-ca.pem", "etcd-ca.key"].into_iter().filter(|_| has_etcd_tls);
+    let files = [CA_CERTIFICATE_FILE, "ca.key", CLUSTER_KEY_FILE, OPERATOR_TOKEN_FILE];
+    let mut paths = files.into_iter().chain(etcd_files).map(|name| authority_directory.join(name));
+    match paths.find(|path| !path.exists()) {
+        None => Ok(()),
+        Some(path) => Err(SetupError::InvalidOption(format!(
+            "{} is missing, although the fleet exists; restore it, or choose another output \
+             directory for a new fleet",
+            path.display()
+        ))),
+    }
 }
 
 fn list_etcd_clusters(options: &FleetOptions) -> impl Iterator<Item = &Vec<String>> {

@@ -234,6 +234,12 @@ fn init_gives_added_hosts_the_settings_of_the_fleet_and_refuses_another_arbiter(
         expect_failure(&mut create_init_command(options), expected_text);
         assert!(load_config("e").is_err());
     }
+
+    let admin_config = fs::read(directory.path().join("fleet/admin.toml")).unwrap();
+    fs::remove_file(directory.path().join("fleet/authority/operator.token")).unwrap();
+    let mut command = create_init_command(&format!("{etcd} --host e,r1,10.0.1.5"));
+    expect_failure(&mut command, "operator.token is missing");
+    assert_eq!(fs::read(directory.path().join("fleet/admin.toml")).unwrap(), admin_config);
 }
 
 #[test]
