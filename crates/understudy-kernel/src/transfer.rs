@@ -1,13 +1,19 @@
 //! `read`, `write` and their relatives, dispatched by the type of the file.
 
+use understudy_protocol::log::MachineVersion;
+
 use crate::buffers::{Buffers, Source};
 use crate::context::{Context, SCRATCH_BYTES};
 use crate::failure::*;
 use crate::fs::node::NodeKind;
+use crate::kernel::MAX_WRITE_BYTES;
 use crate::open_file::{FileId, Object};
 
 /// The largest payload of an update, and so the largest chunk that a write is split into.
 pub(crate) const MAX_CHUNK_BYTES: usize = 65_507;
+
+/// The most that Linux transfers in one call.
+const MAX_TRANSFER_BYTES: u64 = 0x7fff_f000;
 
 /// Converts the offset argument of `pread` or `pwrite`.
 pub(crate) fn decode_offset(offset: u64) -> SyscallResult<Option<u64>> {
@@ -134,21 +140,57 @@ impl Context<'_> {
             matches!(self.kernel.file_system.nodes[node].kind, NodeKind::Regular(_)),
             EINVAL,
         )?;
-        let explicit_input_offset = self.read_offset(input.1)?;
+        if self.kernel.machine_version < MachineVersion::Third {
+            return self.copy_chunk(id, input.1, output, length as usize).map(|(count, _)| count);
+        }
+        // A standard stream never blocks, so only this bounds the output of the call.
+        let output_node = self.kernel.files[self.kernel.get_file(output.0)?].node;
+        let length = match self.kernel.file_system.nodes[output_node].kind {
+            NodeKind::Device(_) => length.min(MAX_WRITE_BYTES as u64),
+            _ => length.min(MAX_TRANSFER_BYTES),
+        } as usize;
+        let mut total_count = std::mem::take(&mut self.progress.transferred_count);
+        loop {
+            let (count, is_blocked) =
+                match self.copy_chunk(id, input.1, output, length - total_count) {
+                    Ok(outcome) => outcome,
+                    Err(failure) => return self.stop_transfer(total_count, failure),
+                };
+            total_count += count;
+            if is_blocked {
+                return self.stop_transfer(total_count, Failure::Blocked);
+            }
+            if count < MAX_WRITE_BYTES || total_count == length {
+                return Ok(total_count);
+            }
+        }
+    }
+
+    /// Copies up to `length` bytes of file `id`, and at most `MAX_WRITE_BYTES`, and advances both offsets.
+    /// Returns the count, and whether the write has blocked after it.
+    fn copy_chunk(
+        &mut self,
+        id: FileId,
+        input_address: u64,
+        output: (i32, u64),
+        length: usize,
+    ) -> SyscallResult<(usize, bool)> {
+        let node = self.kernel.files[id].node;
+        let explicit_input_offset = self.read_offset(input_address)?;
         let output_offset = self.read_offset(output.1)?;
         let input_offset =
             explicit_input_offset.unwrap_or(self.kernel.files[id].get_node_file().offset);
-        let mut data = vec![0; length.min(crate::kernel::MAX_WRITE_BYTES as u64) as usize];
+        let mut data = vec![0; length.min(MAX_WRITE_BYTES)];
         let data_length =
             self.kernel.file_system.read_data(self.guest, node, input_offset, &mut data);
         let result =
             self.handle_write(output.0, Source::Bytes(&data[..data_length]), output_offset);
-        let count = self.accept_short_write(result)?;
-        self.advance_offset(id, input.1, input_offset + count as u64)?;
+        let (count, is_blocked) = self.take_written_count(result)?;
+        self.advance_offset(id, input_address, input_offset + count as u64)?;
         if let Some(offset) = output_offset {
             self.write_value(output.1, &(offset + count as u64))?;
         }
-        Ok(count)
+        Ok((count, is_blocked))
     }
 
     fn read_offset(&mut self, address: u64) -> SyscallResult<Option<u64>> {

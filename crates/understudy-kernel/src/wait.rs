@@ -25,6 +25,8 @@ pub(crate) struct Progress {
     pub deadline: Option<GuestTime>,
     /// The bytes or messages that earlier attempts transferred.
     pub transferred_count: usize,
+    /// The bytes of the last message in `transferred_count`, if `sendmmsg` has sent only a part of it.
+    pub partial_message_length: usize,
     /// Where `select` and `ppoll` store the time that is left.
     pub remaining_time_output: Option<(u64, TimeFormat)>,
     /// Whether `SA_RESTART` applies.
@@ -235,14 +237,22 @@ impl Context<'_> {
         Err(failure)
     }
 
-    /// Turns a write that has blocked after some bytes into a short one, for syscalls whose progress
-    /// is more than a byte count.
-    pub fn accept_short_write(&mut self, result: SyscallResult) -> SyscallResult {
-        if result != Err(Failure::Blocked) || self.progress.transferred_count == 0 {
-            return result;
+    /// Takes the byte count out of the progress of a write that is part of a larger call. Returns it, and
+    /// whether the write has blocked after it. Machines before the third end the call there instead.
+    pub fn take_written_count(&mut self, result: SyscallResult) -> SyscallResult<(usize, bool)> {
+        match (result, std::mem::take(&mut self.progress.transferred_count)) {
+            (Ok(count), _) => Ok((count, false)),
+            (Err(failure), 0) => Err(failure),
+            (Err(Failure::Blocked), count)
+                if self.kernel.machine_version >= MachineVersion::Third =>
+            {
+                Ok((count, true))
+            }
+            (Err(_), count) => {
+                self.kernel.end_wait(self.thread);
+                Ok((count, false))
+            }
         }
-        self.kernel.end_wait(self.thread);
-        Ok(std::mem::take(&mut self.progress.transferred_count))
     }
 
     pub fn write_remaining_time(&mut self) {

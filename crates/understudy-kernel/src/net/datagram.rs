@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::Transport;
 
@@ -19,7 +20,7 @@ use crate::open_file::{FileId, Object};
 use crate::readiness::{ERROR, READABLE, WRITABLE};
 use crate::transfer::MAX_CHUNK_BYTES;
 
-fn is_broadcast(ip: IpAddr) -> bool {
+pub(super) fn is_broadcast(ip: IpAddr) -> bool {
     matches!(ip, IpAddr::V4(ip) if ip.is_broadcast() || ip == INTERFACE_BROADCAST)
 }
 
@@ -133,6 +134,9 @@ impl Context<'_> {
 
         let socket = self.kernel.get_socket_mut(id);
         (socket.remote, socket.peer) = (remote, peer);
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.announce_receiver(id);
+        }
         Ok(())
     }
 

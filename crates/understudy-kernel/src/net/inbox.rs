@@ -1,6 +1,6 @@
 //! The received data of a socket.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,29 @@ impl Inbox {
     pub fn take_messages(&mut self) -> impl Iterator<Item = (Envelope, Vec<u8>)> + use<> {
         let Self { mut bytes, envelopes, .. } = std::mem::take(self);
         envelopes.into_iter().map(move |envelope| (envelope, bytes.take_prefix(envelope.length)))
+    }
+
+    /// Puts the inputs of each player in the order of their indexes, at the positions that they hold.
+    pub fn sort_inputs(&mut self) {
+        let local_routes = std::mem::take(&mut self.local_routes);
+        let players: Vec<_> = self.envelopes.iter().map(|envelope| envelope.player).collect();
+        let mut queues = BTreeMap::<_, VecDeque<_>>::new();
+        for (envelope, payload) in self.take_messages() {
+            queues.entry(envelope.player).or_default().push_back((envelope.input_index, payload));
+        }
+        for queue in queues.values_mut() {
+            // Indexes wrap, and those of one player are close to each other. The sort is stable.
+            let base = queue[0].0;
+            queue
+                .make_contiguous()
+                .sort_by_key(|(index, _)| index.wrapping_sub(base).cast_signed());
+        }
+        for player in players {
+            let message = queues.get_mut(&player).and_then(VecDeque::pop_front);
+            let (input_index, payload) = message.expect("each position has a message");
+            self.push_message(player, input_index, &payload);
+        }
+        self.local_routes = local_routes;
     }
 
     pub fn remove_player_messages(&mut self, player: PlayerIndex) {

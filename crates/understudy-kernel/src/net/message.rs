@@ -4,12 +4,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_SOCKET};
+use understudy_protocol::log::MachineVersion;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::address::{Address, RawAddress, convert_to_ipv6};
 use super::inbox::Route;
 use super::interfaces::get_interface_index;
-use super::socket::{Domain, Kind};
+use super::socket::{Domain, Kind, Peer};
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
 use crate::duration::TimeFormat;
@@ -101,6 +102,14 @@ impl Context<'_> {
             return self.reject_feature("urgent data (MSG_OOB)", EOPNOTSUPP);
         }
         let socket = self.kernel.get_socket(id);
+        if flags & libc::MSG_FASTOPEN != 0
+            && socket.is_tcp()
+            && socket.peer == Peer::None
+            && self.kernel.machine_version >= MachineVersion::Third
+        {
+            // Linux gives this errno where the feature is turned off.
+            return self.reject_feature("TCP Fast Open (MSG_FASTOPEN)", EOPNOTSUPP);
+        }
         match (socket.kind, socket.domain) {
             (Kind::Stream, _) => self.send_stream(id, source, flags),
             (_, Domain::Unix) => self.send_unix_datagram(id, source, destination, flags),
@@ -303,8 +312,7 @@ impl Context<'_> {
         }
     }
 
-    /// Only the first message may block. The call returns a short count once its payloads approach
-    /// the bound on the output of one syscall.
+    /// As on Linux, the call ends early only at an error, or with a message that was sent in part.
     pub fn handle_sendmmsg(
         &mut self,
         descriptor: i32,
@@ -313,25 +321,45 @@ impl Context<'_> {
         mut flags: i32,
     ) -> SyscallResult {
         let id = self.kernel.get_socket_file(descriptor)?;
-        let mut count = count.min(libc::UIO_MAXIOV as u32) as usize;
-        if self.kernel.get_socket(id).kind == Kind::Stream {
-            // A partial write must be the last one, so a stream takes one message a call.
-            count = count.min(1);
-        }
+        let socket = self.kernel.get_socket(id);
+        let is_stream = socket.kind == Kind::Stream;
+        // The send buffer of any other socket bounds the output of one attempt.
+        let has_unbounded_output = !is_stream && socket.domain != Domain::Unix;
+        // Earlier machines block only in the first message, and send one to a stream.
+        let can_resume = self.kernel.machine_version >= MachineVersion::Third;
+        let max_count = if is_stream && !can_resume { 1 } else { libc::UIO_MAXIOV as u32 };
+        let count = count.min(max_count) as usize;
+        let mut sent_length = std::mem::take(&mut self.progress.partial_message_length);
+        let first_index = self.progress.transferred_count - usize::from(sent_length > 0);
         let mut byte_count = 0;
-        for index in 0..count {
+        for index in first_index..count {
             let entry_address = address.wrapping_add(index as u64 * BATCH_ENTRY_BYTES);
+            self.progress.transferred_count = std::mem::take(&mut sent_length);
             let result = self.handle_sendmsg(descriptor, entry_address, flags);
-            let length = match self.accept_short_write(result) {
-                Ok(length) => length,
-                Err(failure) => return if index == 0 { Err(failure) } else { Ok(index) },
+            let (length, is_blocked) = match self.take_written_count(result) {
+                Ok(outcome) => outcome,
+                Err(failure) => return self.stop_transfer(index, failure),
             };
             self.write_value(entry_address + MESSAGE_LENGTH_OFFSET, &(length as u32))?;
-            byte_count += length;
-            if byte_count + MAX_CHUNK_BYTES > MAX_WRITE_BYTES {
+            if is_blocked {
+                self.progress.partial_message_length = length;
+                return self.stop_transfer(index + 1, Failure::Blocked);
+            }
+            if is_stream && length < self.read_message_header(entry_address)?.1.get_length() {
                 return Ok(index + 1);
             }
-            flags |= libc::MSG_DONTWAIT;
+            byte_count += length;
+            let is_output_full = byte_count + MAX_CHUNK_BYTES > MAX_WRITE_BYTES;
+            if !can_resume {
+                if is_output_full {
+                    return Ok(index + 1);
+                }
+                flags |= libc::MSG_DONTWAIT;
+            } else if is_output_full && has_unbounded_output && index + 1 < count {
+                // The runtime repeats the call at once, in a new step if the outputs of this one are full.
+                self.progress.deadline = Some(self.guest.get_time());
+                return self.stop_transfer(index + 1, Failure::Blocked);
+            }
         }
         Ok(count)
     }

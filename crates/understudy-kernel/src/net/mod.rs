@@ -41,6 +41,8 @@ pub(crate) struct Network {
     allocation_count: u32,
     /// The present players. A departed one is removed.
     players: IdTable<PlayerIndex, players::Player>,
+    /// The number of joins on each port, modulo 2^32.
+    join_counts: BTreeMap<Port, u32>,
     pub player_addresses: player_address::PlayerAddresses,
     /// The players whose inputs were consumed in this step.
     unreported_players: Vec<PlayerIndex>,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::gateway::GATEWAY_PORT;
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 use understudy_protocol::player::packet::SessionIdentity;
 use understudy_protocol::program::{Port, Transport};
@@ -12,6 +13,7 @@ use understudy_protocol::program::{Port, Transport};
 use super::Network;
 use super::address::Address;
 use super::connection::MAX_BACKLOG;
+use super::datagram::is_broadcast;
 use super::inbox::Envelope;
 use super::player_address::PlayerAddresses;
 use super::socket::{Domain, Peer, Socket};
@@ -24,6 +26,8 @@ use crate::readiness::{READABLE, WRITABLE};
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
     port: Port,
+    /// Selects the socket of the player in an `SO_REUSEPORT` group.
+    flow: u32,
     /// The socket of a TCP player.
     connection: Option<FileId>,
     /// The index of the next input, modulo 2^32.
@@ -101,9 +105,10 @@ impl Network {
 }
 
 impl Player {
-    fn new(port: Port, connection: Option<FileId>) -> Self {
+    fn new(port: Port, flow: u32, connection: Option<FileId>) -> Self {
         Self {
             port,
+            flow,
             connection,
             next_input_index: 0,
             consumed_input_count: 0,
@@ -136,9 +141,10 @@ impl Kernel {
     }
 
     /// Returns the socket that `player` reaches on `port`, whichever local address it is bound to. A
-    /// socket that is connected to the player comes first, then IPv4, then a non-loopback address.
-    fn find_player_socket(&self, player: PlayerIndex, port: Port) -> Option<FileId> {
-        self.select_socket(port, player.0, |socket| {
+    /// socket that is connected to the player comes first, then an address that is no broadcast address,
+    /// then IPv4, then a non-loopback address.
+    fn find_player_socket(&self, player: PlayerIndex, port: Port, flow: u32) -> Option<FileId> {
+        self.select_socket(port, flow, |socket| {
             let local_ip = socket.get_local_ip_address().ip();
             let remote = socket.get_remote_ip_address();
             let is_eligible = !local_ip.is_multicast()
@@ -148,6 +154,7 @@ impl Kernel {
                 });
             let preferences = [
                 remote.is_some(),
+                !is_broadcast(local_ip) || self.machine_version < MachineVersion::Third,
                 socket.accepts_family(false),
                 !local_ip.is_loopback(),
                 socket.domain == Domain::Ipv4,
@@ -166,10 +173,10 @@ impl Kernel {
     }
 
     fn deliver_input(&mut self, player: PlayerIndex, input_index: u32, payload: &[u8]) {
-        let Some(&Player { port, connection, .. }) = self.network.players.get(player) else {
+        let Some(&Player { port, flow, connection, .. }) = self.network.players.get(player) else {
             return;
         };
-        let Some(id) = connection.or_else(|| self.find_player_socket(player, port)) else {
+        let Some(id) = connection.or_else(|| self.find_player_socket(player, port, flow)) else {
             return self.network.undelivered_datagrams.push_input(player, input_index, payload);
         };
         self.get_socket_mut(id).inbox.push_input(player, input_index, payload);
@@ -185,9 +192,20 @@ impl Kernel {
         &mut self,
         datagrams: impl Iterator<Item = (Envelope, Vec<u8>)>,
     ) {
+        let mut has_inputs = false;
         for (envelope, payload) in datagrams {
             if let Some(player) = envelope.player {
                 self.deliver_input(player, envelope.input_index, &payload);
+                has_inputs = true;
+            }
+        }
+        // A socket may already hold later inputs of the same players.
+        if has_inputs && self.machine_version >= MachineVersion::Third {
+            let ports =
+                self.network.declared_ports.keys().filter(|it| it.transport == Transport::Udp);
+            let receivers = ports.flat_map(|&port| self.get_bound_sockets(port)).copied();
+            for id in Vec::from_iter(receivers) {
+                self.get_socket_mut(id).inbox.sort_inputs();
             }
         }
     }
@@ -218,7 +236,7 @@ impl Context<'_> {
             return;
         }
         if port == GATEWAY_PORT {
-            self.kernel.network.players.get_or_insert_with(player, || Player::new(port, None));
+            self.kernel.network.players.get_or_insert_with(player, || Player::new(port, 0, None));
             return self.apply_gateway_join(player);
         }
         if !self.kernel.is_first_release_log()
@@ -226,11 +244,17 @@ impl Context<'_> {
         {
             self.kernel.network.player_addresses.add_session(player, &identity);
         }
-        let Some(id) = self.kernel.find_player_socket(player, port) else {
+        let is_third_machine = self.kernel.machine_version >= MachineVersion::Third;
+        let join_count = self.kernel.network.join_counts.entry(port).or_default();
+        let flow = if is_third_machine { *join_count } else { player.0 };
+        *join_count = join_count.wrapping_add(1);
+        let socket = self.kernel.find_player_socket(player, port, flow);
+        // The inputs of a UDP player wait for a socket.
+        if socket.is_none() && !(is_third_machine && port.transport == Transport::Udp) {
             self.kernel.network.player_addresses.end_session(player);
             return self.guest.emit_output(&Output::Closed { player });
-        };
-        let connection = (port.transport == Transport::Tcp).then(|| {
+        }
+        let connection = socket.filter(|_| port.transport == Transport::Tcp).map(|id| {
             let [remote, local] = self
                 .kernel
                 .get_socket(id)
@@ -240,7 +264,10 @@ impl Context<'_> {
             (socket.remote, socket.peer) = (Some(Address::Ip(remote)), Peer::Player(player));
             connection
         });
-        self.kernel.network.players.get_or_insert_with(player, || Player::new(port, connection));
+        self.kernel
+            .network
+            .players
+            .get_or_insert_with(player, || Player::new(port, flow, connection));
     }
 
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue

@@ -1,5 +1,6 @@
 //! Data transfer on TCP and Unix stream sockets.
 
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 
 use super::socket::{Kind, Peer, Socket};
@@ -182,6 +183,9 @@ impl Context<'_> {
                 }
                 Peer::Backend(request) => context.send_segments(request, payload),
                 Peer::Closed => context.kernel.reset_connection(id),
+                Peer::Departed if context.kernel.machine_version >= MachineVersion::Third => {
+                    context.kernel.reset_connection(id)
+                }
                 _ => {}
             }
             Ok(())

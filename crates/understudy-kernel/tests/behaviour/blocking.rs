@@ -126,7 +126,8 @@ fn waits_for_all_bytes_until_the_receive_timeout() {
 
 #[test]
 fn counts_messages_when_a_batch_fills_a_stream() {
-    let mut machine = create_machine();
+    // A later machine blocks instead, as Linux does.
+    let mut machine = Machine::with_version(&create_program(), MachineVersion::Second);
     let connection = machine.accept_player(0);
     let data = vec![0u8; 1 << 20];
     let vector = [data.as_ptr() as u64, data.len() as u64];

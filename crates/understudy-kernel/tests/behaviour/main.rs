@@ -5,12 +5,14 @@
 #[macro_use]
 mod support;
 mod arbitrary;
+mod batches;
 mod blocking;
 mod closed_descriptors;
 mod files;
 mod outbound;
 mod players;
 mod resources;
+mod routing;
 
 use std::net::SocketAddr;
 

@@ -79,7 +79,13 @@ fn spreads_players_over_a_port_group_and_prefers_a_connected_socket() {
 
 #[test]
 fn acknowledges_only_a_read_prefix_of_datagrams_that_two_sockets_hold() {
-    let mut machine = create_machine();
+    for version in [MachineVersion::Second, MachineVersion::CURRENT] {
+        check_prefix_acknowledgement(version);
+    }
+}
+
+fn check_prefix_acknowledgement(version: MachineVersion) {
+    let mut machine = Machine::with_version(&create_program(), version);
     let bind_socket = |machine: &mut Machine| {
         let socket = run_syscall!(machine, SYS_socket, AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
         machine.set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -102,9 +108,15 @@ fn acknowledges_only_a_read_prefix_of_datagrams_that_two_sockets_hold() {
     assert_eq!(machine.receive_from(listener, 1, 0).1, b"0");
     machine.assert_outputs(&[describe_consumption(1)]);
     run_syscall!(machine, SYS_close, listener);
-    assert_eq!(machine.receive_from(connected, 1, 0).1, b"3");
-    machine.assert_outputs(&[]);
-    assert_eq!(machine.receive_from(connected, 1, 0).1, b"1");
+    if version == MachineVersion::Second {
+        assert_eq!(machine.receive_from(connected, 1, 0).1, b"3");
+        machine.assert_outputs(&[]);
+        assert_eq!(machine.receive_from(connected, 1, 0).1, b"1");
+    } else {
+        assert_eq!(machine.receive_from(connected, 1, 0).1, b"1");
+        machine.assert_outputs(&[describe_consumption(3)]);
+        assert_eq!(machine.receive_from(connected, 1, 0).1, b"3");
+    }
     machine.assert_outputs(&[describe_consumption(4)]);
 }
 
