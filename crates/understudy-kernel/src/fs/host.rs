@@ -27,7 +27,7 @@ const MAX_MISSING_PATH_COUNT: usize = 256;
 pub(super) struct HostCache {
     /// The declared paths. The user of the match owns them, so the overlay accepts writes there.
     owned_paths: BTreeSet<ByteBuf>,
-    declared_paths: DeclaredPaths,
+    pub declared_paths: DeclaredPaths,
     missing_paths: BTreeSet<ByteBuf>,
     /// The unanswered request, with the node that it lists, fills or looks in.
     pending: Option<(FileRequest, NodeId)>,
