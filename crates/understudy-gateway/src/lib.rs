@@ -3,6 +3,7 @@
 //!
 //! [`run_gateway`] is the process. A [`Relay`] serves the frames of one match, whatever carries them.
 
+mod lookups;
 mod metrics;
 mod relay;
 mod resources;

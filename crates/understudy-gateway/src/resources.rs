@@ -7,10 +7,12 @@ use tokio_util::task::TaskTracker;
 use understudy_operator::gateway::GatewayLimits;
 use understudy_protocol::destination::FailureCause;
 
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 
-/// The memory of a queued segment or datagram beyond its payload.
-const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// A match may hold at most this multiple of the free buffer space. So those whose backends have stalled
+/// reach their share while there is room for the others.
+const BUFFER_SHARE_FACTOR: usize = 3;
 
 /// The limits, the tasks and the metrics of one gateway.
 #[derive(Debug)]
@@ -20,6 +22,7 @@ pub struct Resources {
     buffer_permits: Arc<Semaphore>,
     /// The sessions and the connections. A connection outlives its session while it has data to write.
     pub(crate) tasks: TaskTracker,
+    pub(crate) lookups: Lookups,
     pub(crate) metrics: Metrics,
 }
 
@@ -33,6 +36,7 @@ impl Resources {
             connection_permits: create_permits(limits.connection_capacity.get().into()),
             buffer_permits: create_permits(limits.buffer_capacity.as_u64()),
             tasks: TaskTracker::new(),
+            lookups: Lookups::default(),
             metrics: Metrics::new(limits),
         })
     }
@@ -48,9 +52,15 @@ impl Resources {
         permit.map_err(|_| FailureCause::ConnectionLimit)
     }
 
-    /// Reserves the memory in which a message with `payload` waits for a backend.
-    pub(crate) fn reserve_buffer(&self, payload: &[u8]) -> Option<OwnedSemaphorePermit> {
-        let byte_count = (payload.len() + MESSAGE_OVERHEAD_BYTES) as u32;
+    /// Reserves `byte_count` bytes of buffer space for a match that holds `held_bytes`.
+    pub(crate) fn reserve_buffer(
+        &self,
+        byte_count: u32,
+        held_bytes: usize,
+    ) -> Option<OwnedSemaphorePermit> {
+        if held_bytes / BUFFER_SHARE_FACTOR > self.buffer_permits.available_permits() {
+            return None;
+        }
         self.buffer_permits.clone().try_acquire_many_owned(byte_count).ok()
     }
 

@@ -48,8 +48,11 @@ impl SessionIdentity {
 /// The largest number of TCP connections and UDP flows of one match.
 pub const MAX_CONNECTION_COUNT: usize = 512;
 
-/// The largest number of unanswered name lookups of one match.
+/// The largest number of unanswered name lookups of one match, apart from the reserved ones.
 pub const MAX_LOOKUP_COUNT: usize = 256;
+
+/// The unanswered lookups that each name may have, whatever the other names have.
+pub const RESERVED_LOOKUP_COUNT: usize = 8;
 
 /// The largest number of addresses of each family in the answer to a lookup. With the longest name, a
 /// DNS response then fits in 512 bytes.
@@ -57,6 +60,10 @@ pub const MAX_ADDRESS_COUNT: usize = 8;
 
 /// The sender of a connection stays within this many bytes of those that the receiver has credited.
 pub const CONNECTION_WINDOW_BYTES: usize = 256 << 10;
+
+/// Once a write has failed, the gateway forwards the receive queue of its socket without credit, up to
+/// this many bytes. The program would otherwise learn of the failure only by reading.
+pub const MAX_FINAL_BYTES: usize = 32 << 20;
 
 /// A receiver sends a credit once it has consumed this many bytes.
 pub const CREDIT_BYTES: usize = 16 << 10;
@@ -122,6 +129,8 @@ pub enum GatewayFrame<'a> {
     Failed(RequestId, FailureCause),
     /// The answer to [`MatchFrame::Resolve`].
     Resolved(RequestId, Vec<IpAddr>),
+    /// Has no effect. Its acknowledgement proves that the match had not replaced the gateway.
+    Probe,
 }
 
 /// The request of a primary's agent that a gateway join its match.

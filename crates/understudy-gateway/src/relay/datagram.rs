@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::{self, Read};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -11,42 +11,42 @@ use understudy_protocol::codec::encode_value;
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{GatewayFrame, MAX_PAYLOAD_BYTES};
 
-use super::connection::{Command, CommandQueue, Endpoint};
+use super::connection::{Command, Endpoint};
+use crate::lookups::get_wildcard_address;
 
-pub(super) async fn relay_datagrams(
-    endpoint: &Endpoint,
-    queue: &mut CommandQueue,
-) -> Result<(), FailureCause> {
-    let addresses = endpoint.shared.destinations.list_addresses(&endpoint.target).await?;
+pub(super) async fn relay_datagrams(endpoint: &Endpoint) -> Result<(), FailureCause> {
+    let address = endpoint.check_target().await?;
     let exchange_datagrams = async {
-        let socket = connect_socket(addresses[0]).await?;
+        let socket = connect_socket(address).await?;
         tokio::select! {
-            result = send_datagrams(endpoint, queue, &socket) => result,
+            result = send_datagrams(endpoint, &socket) => result,
             Err(error) = receive_datagrams(endpoint, &socket) => Err(error),
+            never = endpoint.send_credits() => match never {},
+            () = endpoint.wait_for_discard() => Ok(()),
         }
     };
     exchange_datagrams.await.map_err(|error| FailureCause::from_error(&error))
 }
 
 async fn connect_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let wildcard_ip: IpAddr =
-        if address.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((wildcard_ip, 0)).await?;
+    let socket = UdpSocket::bind(get_wildcard_address(address.ip())).await?;
     socket.connect(address).await.map(|()| socket)
 }
 
-async fn send_datagrams(
-    endpoint: &Endpoint,
-    queue: &mut CommandQueue,
-    socket: &UdpSocket,
-) -> io::Result<()> {
-    while let Some(command) = queue.receive_command(endpoint).await {
-        if let Command::Write(payload, permits) = command {
-            socket.send(&payload).await?;
-            queue.finish_write(endpoint, &payload, permits);
+async fn send_datagrams(endpoint: &Endpoint, socket: &UdpSocket) -> io::Result<()> {
+    loop {
+        match endpoint.receive_command().await {
+            Command::Write(message) => {
+                let send_message = || socket.try_send(&message.payload);
+                while endpoint.write_when_allowed(send_message).await?.is_none() {
+                    socket.writable().await?;
+                }
+                endpoint.finish_write(message);
+            }
+            Command::End => {}
+            Command::Close | Command::Abort => return Ok(()),
         }
     }
-    Ok(())
 }
 
 /// While the session is slower than the backend, the socket drops datagrams. It returns only an error.

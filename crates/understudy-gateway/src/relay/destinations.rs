@@ -2,86 +2,113 @@
 //! the process of the program.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
-use std::sync::Mutex;
+use std::net::IpAddr;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
-use dns_lookup::{AddrInfoHints, LookupErrorKind, SockType, getaddrinfo};
-use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use understudy_protocol::destination::{Destination, DestinationHost, FailureCause};
 use understudy_protocol::gateway::{MAX_ADDRESS_COUNT, Target};
 
-/// The calls of `getaddrinfo` that one match runs at once, each on a thread. Further ones wait.
-const MAX_RUNNING_LOOKUP_COUNT: usize = 4;
+use crate::lookups::Lookups;
+
+/// For this long, an answer allows its addresses without another lookup. It is twice the time to live that
+/// the program gets, since a freeze delays its requests.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The time of the latest answer with each name and address. Expired entries are removed at each answer.
+type AnswerTimes = HashMap<(String, IpAddr), Instant>;
 
 #[derive(Debug)]
 pub(super) struct Destinations {
     destinations: Vec<Destination>,
-    /// The latest successful answer for each name.
-    answers: Mutex<HashMap<String, Vec<IpAddr>>>,
-    lookup_permits: Semaphore,
-}
-
-/// Resolves `name` as any program on this host would.
-fn look_up_name(name: &str) -> Result<Vec<IpAddr>, FailureCause> {
-    let hints = AddrInfoHints { socktype: SockType::Stream.into(), ..AddrInfoHints::default() };
-    let entries =
-        getaddrinfo(Some(name), None, Some(hints)).map_err(|error| match error.kind() {
-            LookupErrorKind::NoName | LookupErrorKind::NoData => FailureCause::UnknownName,
-            _ => FailureCause::ResolverFailed,
-        })?;
-    let mut addresses: Vec<IpAddr> = Vec::new();
-    for ip in entries.flatten().map(|entry| entry.sockaddr.ip().to_canonical()) {
-        let family_count = addresses.iter().filter(|other| other.is_ipv6() == ip.is_ipv6()).count();
-        if family_count < MAX_ADDRESS_COUNT && !addresses.contains(&ip) {
-            addresses.push(ip);
-        }
-    }
-    if addresses.is_empty() { Err(FailureCause::UnknownName) } else { Ok(addresses) }
+    answer_times: Mutex<AnswerTimes>,
 }
 
 impl Destinations {
     pub fn new(destinations: Vec<Destination>) -> Self {
-        let lookup_permits = Semaphore::new(MAX_RUNNING_LOOKUP_COUNT);
-        Self { destinations, answers: Mutex::default(), lookup_permits }
+        Self { destinations, answer_times: Mutex::default() }
     }
 
     fn get_destination(&self, index: u8) -> Result<&Destination, FailureCause> {
         self.destinations.get(usize::from(index)).ok_or(FailureCause::NotAllowed)
     }
 
-    /// Returns the current addresses of the destination `index`, which must have a name.
-    pub async fn resolve_destination(&self, index: u8) -> Result<Vec<IpAddr>, FailureCause> {
+    /// Returns the answer for the destination `index`, which must have a name.
+    pub async fn resolve_destination(
+        &self,
+        lookups: &Lookups,
+        index: u8,
+    ) -> Result<Vec<IpAddr>, FailureCause> {
         let name = self.get_destination(index)?.get_name().ok_or(FailureCause::NotAllowed)?;
-        let _permit = self.lookup_permits.acquire().await;
-        let owned_name = name.to_owned();
-        let lookup = tokio::task::spawn_blocking(move || look_up_name(&owned_name));
-        let addresses = lookup.await.map_err(|_| FailureCause::ResolverFailed)??;
-        self.lock_answers().insert(name.to_owned(), addresses.clone());
+        let (mut addresses, mut family_counts) = (lookups.resolve_name(name).await?, [0, 0]);
+        addresses.retain(|ip| {
+            family_counts[usize::from(ip.is_ipv6())] += 1;
+            family_counts[usize::from(ip.is_ipv6())] <= MAX_ADDRESS_COUNT
+        });
+        self.remember_answer(name, &addresses);
         Ok(addresses)
     }
 
-    /// Returns at least one address for `target`, in the order in which to try them. If the name no
-    /// longer has the address that the program chose, these are the addresses that it has now.
-    pub async fn list_addresses(&self, target: &Target) -> Result<Vec<SocketAddr>, FailureCause> {
+    /// Returns the IP address of `target`, if its destination has it.
+    pub async fn check_target(
+        &self,
+        lookups: &Lookups,
+        target: &Target,
+    ) -> Result<IpAddr, FailureCause> {
         let Destination { host, port } = self.get_destination(target.destination_index)?;
-        let chosen_ip = target.address.ip();
-        let ips = match host {
+        let ip = target.address.ip();
+        let name = match host {
             _ if *port != target.address.port() => return Err(FailureCause::NotAllowed),
-            DestinationHost::Ip(ip) if *ip != chosen_ip => return Err(FailureCause::NotAllowed),
-            DestinationHost::Name(name) if !self.has_answer(name, chosen_ip) => {
-                self.resolve_destination(target.destination_index).await?
-            }
-            _ => vec![chosen_ip],
+            DestinationHost::Ip(allowed_ip) if *allowed_ip == ip => return Ok(ip),
+            DestinationHost::Ip(_) => return Err(FailureCause::NotAllowed),
+            DestinationHost::Name(name) => name,
         };
-        let ips = if ips.contains(&chosen_ip) { vec![chosen_ip] } else { ips };
-        Ok(ips.into_iter().map(|ip| SocketAddr::new(ip, *port)).collect())
+        let answered_at = self.lock_answer_times().get(&(name.clone(), ip)).copied();
+        if answered_at.is_some_and(|time| time.elapsed() < ANSWER_LIFETIME) {
+            return Ok(ip);
+        }
+        let addresses = lookups.resolve_name(name).await?;
+        if addresses.contains(&ip) {
+            self.remember_answer(name, &[ip]);
+            return Ok(ip);
+        }
+        // The `/etc/hosts` of a match gives `localhost` both families, whichever this host has.
+        let is_localhost = name == "localhost" && ip.is_loopback();
+        let lacks_family = addresses.iter().all(|other| other.is_ipv6() != ip.is_ipv6());
+        if is_localhost && lacks_family { Ok(addresses[0]) } else { Err(FailureCause::NotAllowed) }
     }
 
-    fn has_answer(&self, name: &str, ip: IpAddr) -> bool {
-        self.lock_answers().get(name).is_some_and(|addresses| addresses.contains(&ip))
+    fn remember_answer(&self, name: &str, addresses: &[IpAddr]) {
+        let (mut answer_times, now) = (self.lock_answer_times(), Instant::now());
+        answer_times.retain(|_, answered_at| now - *answered_at < ANSWER_LIFETIME);
+        answer_times.extend(addresses.iter().map(|&ip| ((name.to_owned(), ip), now)));
     }
 
-    fn lock_answers(&self) -> std::sync::MutexGuard<'_, HashMap<String, Vec<IpAddr>>> {
-        self.answers.lock().expect("no code panics while it holds the lock")
+    fn lock_answer_times(&self) -> MutexGuard<'_, AnswerTimes> {
+        self.answer_times.lock().expect("no code panics while it holds the lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_protocol::program::Transport;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn allows_the_addresses_of_every_answer_until_it_expires() {
+        let destinations = Destinations::new(vec!["localhost:80".parse().unwrap()]);
+        let (lookups, ips) =
+            (Lookups::default(), [[192, 0, 2, 1], [192, 0, 2, 2]].map(IpAddr::from));
+        ips.iter().for_each(|&ip| destinations.remember_answer("localhost", &[ip]));
+        let check_ip = async |ip| {
+            let address = (ip, 80).into();
+            let target = Target { transport: Transport::Tcp, destination_index: 0, address };
+            destinations.check_target(&lookups, &target).await
+        };
+        assert_eq!([check_ip(ips[0]).await, check_ip(ips[1]).await], ips.map(Ok));
+        tokio::time::advance(ANSWER_LIFETIME).await;
+        assert_eq!(check_ip(ips[0]).await, Err(FailureCause::NotAllowed));
     }
 }

@@ -125,6 +125,15 @@ async fn reports_the_errno_of_a_refusal_and_of_a_reset() {
 }
 
 #[tokio::test]
+async fn reports_a_reset_that_follows_the_end_of_the_stream() {
+    let mut fixture = Fixture::new().await;
+    drop(fixture.open_stream(FIRST).await);
+    fixture.expect_frame(GatewayFrame::End(FIRST)).await;
+    fixture.send_frame(MatchFrame::Data(FIRST, b"result"));
+    fixture.expect_frame(GatewayFrame::Failed(FIRST, FailureCause::Errno(libc::EPIPE))).await;
+}
+
+#[tokio::test]
 async fn connects_only_to_the_destinations() {
     let mut fixture = Fixture::new().await;
     let other_port = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -135,6 +144,7 @@ async fn connects_only_to_the_destinations() {
         (0, other_port_address),
         (1, other_port_address),
         (0, other_host_address),
+        (1, other_host_address),
         (2, fixture.address),
     ];
     for (request, (destination_index, address)) in (1..).map(RequestId).zip(cases) {
@@ -146,8 +156,7 @@ async fn connects_only_to_the_destinations() {
         fixture.expect_frame(GatewayFrame::Failed(RequestId(5), FailureCause::NotAllowed)).await;
     }
 
-    // An address that the name does not have is replaced by those that it has.
-    fixture.request_stream(RequestId(6), 1, other_host_address);
+    fixture.request_stream(RequestId(6), 1, fixture.address);
     fixture.expect_frame(GatewayFrame::Connected(RequestId(6))).await;
     fixture.listener.accept().await.unwrap();
     for listener in [other_port, other_host] {
@@ -217,6 +226,160 @@ async fn fails_connections_beyond_the_capacity_of_the_gateway() {
     assert_eq!(read_to_end(&mut backend).await, expected);
     fixture.relay.shared.resources.wait_for_tasks().await;
     fixture.open_stream(RequestId(3)).await;
+}
+
+impl Fixture {
+    /// Writes to a backend that reads nothing, until the socket accepts no more. Returns the byte count.
+    async fn fill_socket(&mut self, request: RequestId) -> usize {
+        let window = self.relay.connections[&request].write_window.clone();
+        let mut byte_count = 0;
+        while window.available_permits() >= CREDIT_BYTES {
+            self.send_frame(MatchFrame::Data(request, &[0; CREDIT_BYTES]));
+            byte_count += CREDIT_BYTES;
+            tokio::task::yield_now().await;
+        }
+        byte_count
+    }
+}
+
+/// Lets the timers of `duration` fire at once.
+async fn skip_time(duration: Duration) {
+    tokio::time::pause();
+    tokio::time::sleep(duration).await;
+    tokio::time::resume();
+}
+
+/// No credit is taken, as in a freeze.
+#[tokio::test]
+async fn a_stalled_backend_gets_all_bytes_of_a_closed_or_aborted_connection() {
+    let cases = [
+        (MatchFrame::Close(FIRST), None),
+        (MatchFrame::Abort(FIRST), Some(ErrorKind::ConnectionReset)),
+    ];
+    for (frame, expected_error) in cases {
+        let mut fixture = Fixture::new().await;
+        let mut backend = fixture.open_stream(FIRST).await;
+        let expected_count = fixture.fill_socket(FIRST).await;
+        assert!(
+            expected_count > CONNECTION_WINDOW_BYTES + (MAX_QUEUED_FRAME_COUNT + 1) * CREDIT_BYTES
+        );
+        fixture.send_frame(frame);
+        skip_time(2 * connection::LINGER_TIMEOUT).await;
+        let (bytes, error) = read_to_end(&mut backend).await;
+        assert_eq!((bytes.len(), error), (expected_count, expected_error));
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_backend_is_reset_some_time_after_the_session() {
+    let mut fixture = Fixture::new().await;
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.fill_socket(FIRST).await;
+    fixture.send_frame(MatchFrame::Close(FIRST));
+    drop(fixture);
+    skip_time(2 * connection::LINGER_TIMEOUT).await;
+    assert_eq!(read_to_end(&mut backend).await.1, Some(ErrorKind::ConnectionReset));
+}
+
+#[tokio::test]
+async fn a_backend_may_reply_to_the_last_bytes_after_the_session() {
+    let mut fixture = Fixture::new().await;
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.send_frame(MatchFrame::Data(FIRST, b"result"));
+    fixture.send_frame(MatchFrame::Close(FIRST));
+    drop(fixture);
+    backend.readable().await.unwrap();
+    for _ in b"result" {
+        skip_time(Duration::from_secs(2)).await;
+        backend.read_u8().await.unwrap();
+        backend.write_all(b"!").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn forwards_the_receive_queue_beyond_the_window_after_a_failed_write() {
+    let mut fixture = Fixture::new().await;
+    let mut backend = fixture.open_stream(FIRST).await;
+    let expected_count = CONNECTION_WINDOW_BYTES + 1000;
+    let mut byte_count = 0;
+    let receive_window = async {
+        while byte_count < CONNECTION_WINDOW_BYTES {
+            match decode_value(&fixture.receive_frame().await).unwrap() {
+                GatewayFrame::Data(FIRST, payload) => byte_count += payload.len(),
+                frame => panic!("unexpected frame {frame:?}"),
+            }
+        }
+    };
+    let response = vec![0; expected_count];
+    tokio::join!(backend.write_all(&response), receive_window).0.unwrap();
+    while understudy_network::send_queue::count_unacknowledged_bytes(&backend).unwrap() > 0 {
+        tokio::task::yield_now().await;
+    }
+    socket2::SockRef::from(&backend).set_linger(Some(Duration::ZERO)).unwrap();
+    drop(backend);
+    fixture.send_frame(MatchFrame::Data(FIRST, b"heartbeat"));
+    fixture.expect_frame(GatewayFrame::Data(FIRST, &[0; 1000])).await;
+    fixture.send_frame(MatchFrame::Credit(FIRST, expected_count as u32));
+    fixture.expect_frame(GatewayFrame::Failed(FIRST, FailureCause::Errno(libc::ECONNRESET))).await;
+}
+
+#[tokio::test]
+async fn holds_writes_after_the_deadline_and_discards_them_if_it_is_not_renewed() {
+    let mut fixture = Fixture::new().await;
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.relay.set_write_deadline(Some(Instant::now()));
+    fixture.send_frame(MatchFrame::Data(FIRST, b"held"));
+    skip_time(Duration::from_secs(1)).await;
+    assert_eq!(backend.try_read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    fixture.relay.set_write_deadline(None);
+    backend.read_exact(&mut [0; 4]).await.unwrap();
+
+    fixture.relay.set_write_deadline(Some(Instant::now()));
+    fixture.send_frame(MatchFrame::Data(FIRST, b"stale"));
+    fixture.send_frame(MatchFrame::Close(FIRST));
+    drop(fixture);
+    assert_eq!(read_to_end(&mut backend).await, (Vec::new(), Some(ErrorKind::ConnectionReset)));
+}
+
+#[tokio::test]
+async fn small_writes_take_no_more_buffer_space_than_large_ones() {
+    let buffer_capacity = "400 KiB".parse().unwrap();
+    let mut fixture =
+        Fixture::with_limits(&GatewayLimits { buffer_capacity, ..GatewayLimits::default() }).await;
+    let mut backend = fixture.open_stream(FIRST).await;
+    (0..CONNECTION_WINDOW_BYTES).for_each(|_| fixture.send_frame(MatchFrame::Data(FIRST, b"!")));
+    fixture.send_frame(MatchFrame::Close(FIRST));
+    let (bytes, error) = read_to_end(&mut backend).await;
+    assert_eq!((bytes.len(), error), (CONNECTION_WINDOW_BYTES, None));
+}
+
+#[tokio::test]
+async fn a_match_at_its_share_of_the_buffers_leaves_room_for_others() {
+    let buffer_capacity = "128 KiB".parse().unwrap();
+    let mut fixture =
+        Fixture::with_limits(&GatewayLimits { buffer_capacity, ..GatewayLimits::default() }).await;
+    let _stalled_backend = fixture.open_stream(FIRST).await;
+    fixture.relay.set_write_deadline(Some(Instant::now()));
+    (0..256).for_each(|_| fixture.send_frame(MatchFrame::Data(FIRST, &[0; 1024])));
+    fixture.expect_frame(GatewayFrame::Failed(FIRST, FailureCause::BufferLimit)).await;
+
+    let destinations = vec![fixture.address.to_string().parse().unwrap()];
+    let other_relay = Relay::new(destinations, fixture.relay.shared.resources.clone());
+    let _stalled_relay = std::mem::replace(&mut fixture.relay, other_relay);
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.send_frame(MatchFrame::Data(FIRST, &[0; CREDIT_BYTES]));
+    backend.read_exact(&mut [0; CREDIT_BYTES]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_closed_connection_that_has_delivered_its_data_holds_no_task() {
+    let mut fixture = Fixture::new().await;
+    let _backend = fixture.open_stream(FIRST).await;
+    fixture.relay.task_permits.forget_permits(MAX_TASK_COUNT);
+    fixture.send_frame(MatchFrame::Close(FIRST));
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(fixture.relay.task_permits.available_permits(), 1);
 }
 
 #[tokio::test]

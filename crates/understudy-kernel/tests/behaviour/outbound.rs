@@ -5,15 +5,16 @@ use understudy_kernel::Outcome;
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
-    CREDIT_BYTES, GATEWAY_PORT, GatewayFrame, MAX_CONNECTION_COUNT, MatchFrame, RequestId, Target,
+    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, GATEWAY_PORT, GatewayFrame, MAX_CONNECTION_COUNT,
+    MAX_LOOKUP_COUNT, MatchFrame, RequestId, Target,
 };
 use understudy_protocol::time::GuestTime;
 
 use crate::support::machine::MAIN_THREAD;
 use crate::*;
 
-const DESTINATIONS: [&str; 4] =
-    ["192.0.2.1:443", "api.test:80", "127.0.0.1:7777", "localhost:6379"];
+const DESTINATIONS: [&str; 5] =
+    ["192.0.2.1:443", "api.test:80", "127.0.0.1:7777", "localhost:6379", "standby.test:80"];
 const BACKEND: &str = "192.0.2.1:443";
 const NAME_SERVER: &str = "127.0.0.1:53";
 const FIRST: RequestId = RequestId(1);
@@ -365,6 +366,71 @@ fn datagrams_wait_for_a_gateway_even_if_their_socket_is_closed() {
     assert_eq!(fixture.machine.receive_from(socket, 16, 0), (5, b"reply".to_vec(), Some(backend)));
     fixture.send_frame(GatewayFrame::Failed(second, FailureCause::Errno(ECONNREFUSED)));
     assert_eq!(fixture.machine.read_bytes(socket, 16), Err(negate_errno(ECONNREFUSED)));
+}
+
+#[test]
+fn an_address_belongs_to_the_name_with_the_latest_answer_and_keeps_its_flow() {
+    let (mut fixture, address) = (Fixture::new(), "198.51.100.7:80");
+    let datagram_socket = fixture.open_socket(SOCK_DGRAM);
+    for (name, index, request) in [("api.test", 1, 1), ("standby.test", 4, 4), ("api.test", 1, 6)] {
+        fixture.send_query(name);
+        fixture.assert_frames(&[MatchFrame::Resolve(RequestId(request), index)]);
+        let addresses = vec![parse_address(address).ip()];
+        fixture.send_frame(GatewayFrame::Resolved(RequestId(request), addresses));
+        fixture.start_connection(address);
+        let target = create_target(Transport::Tcp, index, address);
+        fixture.assert_frames(&[MatchFrame::Connect(RequestId(request + 1), target)]);
+        fixture.machine.send_to(datagram_socket, b"!", parse_address(address));
+        let expected = encode_value(&MatchFrame::Data(RequestId(3), b"!"));
+        assert_eq!(fixture.take_frames().last(), Some(&expected));
+    }
+}
+
+#[test]
+fn the_unanswered_lookups_of_one_name_leave_room_for_another() {
+    let mut fixture = Fixture::new();
+    (0..=MAX_LOOKUP_COUNT).for_each(|_| drop(fixture.send_query("standby.test")));
+    assert_eq!(fixture.take_frames().len(), MAX_LOOKUP_COUNT);
+    fixture.send_query("api.test");
+    fixture.assert_frames(&[MatchFrame::Resolve(RequestId(MAX_LOOKUP_COUNT as u64 + 1), 1)]);
+}
+
+#[test]
+fn the_last_bytes_of_a_failed_connection_may_exceed_its_window() {
+    let mut fixture = Fixture::new();
+    let socket = fixture.establish_connection(FIRST);
+    let segment_count = CONNECTION_WINDOW_BYTES / CREDIT_BYTES + 1;
+    (0..segment_count)
+        .for_each(|_| fixture.send_frame(GatewayFrame::Data(FIRST, &[7; CREDIT_BYTES])));
+    fixture.send_frame(GatewayFrame::Failed(FIRST, FailureCause::Errno(ECONNRESET)));
+    for _ in 0..segment_count {
+        assert_eq!(fixture.machine.read_bytes(socket, CREDIT_BYTES), Ok(vec![7; CREDIT_BYTES]));
+    }
+    assert_eq!(fixture.machine.read_bytes(socket, 1), Err(negate_errno(ECONNRESET)));
+}
+
+#[test]
+fn datagrams_wait_for_the_window_of_the_session_or_for_their_close() {
+    let mut fixture = Fixture::new();
+    let streams = [1, 2, 3].map(|id| fixture.establish_connection(RequestId(id)));
+    let sockets = [(); 2].map(|()| fixture.open_socket(SOCK_DGRAM));
+    let send_datagrams = |fixture: &mut Fixture, payload: &[u8]| {
+        sockets.map(|socket| fixture.machine.send_to(socket, payload, parse_address(BACKEND)))
+    };
+    send_datagrams(&mut fixture, b"first");
+    streams.iter().for_each(|&it| _ = fixture.machine.write_bytes(it, &vec![1; 1 << 20]));
+    fixture.take_frames();
+    send_datagrams(&mut fixture, b"second");
+    fixture.assert_frames(&[]);
+
+    run_syscall!(fixture.machine, SYS_close, sockets[1]);
+    fixture.assert_frames(&[
+        MatchFrame::Data(RequestId(5), b"second"),
+        MatchFrame::Close(RequestId(5)),
+    ]);
+    let (player, byte_count) = (fixture.gateway, fixture.sent_byte_count);
+    fixture.machine.apply_event(Event::UpdatesAcknowledged { player, update_count: 0, byte_count });
+    fixture.assert_frames(&[MatchFrame::Data(RequestId(4), b"second")]);
 }
 
 #[test]

@@ -6,17 +6,21 @@ use understudy_protocol::gateway::{
 };
 use understudy_protocol::program::Transport;
 
-use super::Phase;
+use super::{Connection, Phase};
 use crate::context::Context;
 use crate::failure::*;
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
-/// The datagrams that a flow keeps while no gateway knows it.
+/// The datagrams that a flow keeps while the match has no gateway.
 const MAX_QUEUED_DATAGRAM_BYTES: usize = 64 << 10;
 
 /// The closed flows whose datagrams wait for a gateway. Those of further ones are dropped.
 const MAX_CLOSED_FLOW_COUNT: usize = 64;
+
+/// Up to this backlog of the session, a close sends the queued datagrams at once, since it may be part of the
+/// exit. Streams stay below it, and an agent ends a session whose backlog stays above 1 MiB.
+const CLOSE_WINDOW_BYTES: usize = 896 << 10;
 
 impl Kernel {
     pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
@@ -34,17 +38,25 @@ impl Context<'_> {
     ) -> SyscallResult<()> {
         check_condition(payload.len() <= MAX_PAYLOAD_BYTES, EMSGSIZE)?;
         let mut connections = self.kernel.network.outbound.connections.iter();
-        let request = match connections.find(|(_, it)| it.socket == id && it.target == target) {
+        let is_third_version = self.kernel.has_third_outbound_version();
+        // The source port of a flow stays if its address passes to another name.
+        let is_same_target =
+            |other: Target| other == target || is_third_version && other.address == target.address;
+        let request = match connections.find(|(_, it)| it.socket == id && is_same_target(it.target))
+        {
             Some((&request, _)) => request,
             None => self.add_connection(id, target, None)?,
         };
         let has_gateway_capacity = self.kernel.has_gateway_capacity();
+        let waits_for_window = is_third_version && self.kernel.network.outbound.gateway.is_some();
         let connection = (self.kernel.network.outbound.connections.get_mut(&request))
             .expect("the connection was found or added above");
         let charged_bytes =
             connection.uncredited_send_bytes + get_charged_length(Transport::Udp, payload);
-        if connection.phase == Phase::Queued {
-            if charged_bytes <= MAX_QUEUED_DATAGRAM_BYTES {
+        if connection.phase == Phase::Queued || waits_for_window && !has_gateway_capacity {
+            let max_bytes =
+                if waits_for_window { CONNECTION_WINDOW_BYTES } else { MAX_QUEUED_DATAGRAM_BYTES };
+            if charged_bytes <= max_bytes {
                 connection.uncredited_send_bytes = charged_bytes;
                 connection.queued_datagrams.push(ByteBuf::from(payload));
             }
@@ -62,13 +74,24 @@ impl Context<'_> {
         let connections = outbound.connections.iter().filter(|(_, it)| it.socket == id);
         for request in connections.map(|(&request, _)| request).collect::<Vec<_>>() {
             let connection = self.kernel.remove_connection(request).expect("it was just listed");
+            let is_sendable = connection.phase != Phase::Queued
+                && connection.queued_datagrams.is_empty()
+                || self.kernel.has_third_outbound_version()
+                    && self.kernel.is_session_backlog_below(CLOSE_WINDOW_BYTES);
             let closed_flows = &mut self.kernel.network.outbound.closed_flows;
-            if connection.phase != Phase::Queued {
-                self.send_frame(&MatchFrame::Close(request));
+            if is_sendable {
+                self.send_closed_flow(request, connection);
             } else if closed_flows.len() < MAX_CLOSED_FLOW_COUNT {
                 closed_flows.push_back((request, connection));
+            } else if connection.phase != Phase::Queued {
+                self.send_frame(&MatchFrame::Close(request));
             }
         }
+    }
+
+    fn send_closed_flow(&mut self, request: RequestId, mut flow: Connection) {
+        self.send_queued_frames(request, flow.take_queued_frames());
+        self.send_frame(&MatchFrame::Close(request));
     }
 
     /// Sends the datagrams of sockets that were closed while no gateway could take them.
@@ -76,8 +99,7 @@ impl Context<'_> {
         while self.kernel.has_gateway_capacity()
             && let Some((request, flow)) = self.kernel.network.outbound.closed_flows.pop_front()
         {
-            self.send_request(request, flow.target, &flow.queued_datagrams);
-            self.send_frame(&MatchFrame::Close(request));
+            self.send_closed_flow(request, flow);
         }
     }
 }

@@ -9,6 +9,7 @@ mod resolver;
 mod session;
 mod stream;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
@@ -53,7 +54,7 @@ struct Connection {
     uncredited_send_bytes: usize,
     /// The bytes that the program has read, and for which the gateway has no credit.
     uncredited_read_bytes: usize,
-    /// The datagrams of a queued flow. Beyond `MAX_QUEUED_DATAGRAM_BYTES` they are dropped.
+    /// The datagrams that wait for a gateway or for its window. They count as `uncredited_send_bytes`.
     queued_datagrams: Vec<ByteBuf>,
 }
 
@@ -84,20 +85,36 @@ impl Outbound {
     pub fn has_destination_port(&self, number: u16) -> bool {
         self.get_destinations().iter().any(|destination| destination.port == number)
     }
-
-    fn find_destination(&self, address: SocketAddr) -> Option<u8> {
-        let index = self.get_destinations().iter().position(|destination| {
-            destination.port == address.port()
-                && match &destination.host {
-                    DestinationHost::Ip(ip) => *ip == address.ip(),
-                    DestinationHost::Name(name) => self.resolver.has_address(name, address.ip()),
-                }
-        });
-        u8::try_from(index?).ok()
-    }
 }
 
 impl Kernel {
+    /// Returns whether connections follow the rules of [`MachineVersion::Third`].
+    fn has_third_outbound_version(&self) -> bool {
+        self.machine_version >= MachineVersion::Third
+    }
+
+    /// Returns the destination that has `address`. An address can pass from one name to another, so it is
+    /// the one that is an IP address, or else the name with the latest answer.
+    fn find_destination(&self, address: SocketAddr) -> Option<u8> {
+        let outbound = &self.network.outbound;
+        let mut candidates =
+            (0..=u8::MAX).zip(outbound.get_destinations()).filter_map(|(index, it)| {
+                let rank = match &it.host {
+                    _ if it.port != address.port() => None,
+                    DestinationHost::Ip(ip) => (*ip == address.ip()).then_some(u64::MAX),
+                    DestinationHost::Name(name) => {
+                        outbound.resolver.find_answer(name, address.ip())
+                    }
+                };
+                Some((index, rank?))
+            });
+        let candidate = match self.has_third_outbound_version() {
+            true => candidates.min_by_key(|&(_, rank)| Reverse(rank)),
+            false => candidates.next(),
+        };
+        candidate.map(|(index, _)| index)
+    }
+
     pub(crate) fn allow_destinations(&mut self, destinations: &[Destination]) {
         self.network.outbound.destinations = destinations.to_vec();
     }
@@ -116,7 +133,7 @@ impl Kernel {
     /// Returns the target of traffic to `address`, if it leaves the match. A socket of the match itself
     /// comes before a destination with the same address.
     pub(super) fn find_target(&self, transport: Transport, address: SocketAddr) -> Option<Target> {
-        let destination_index = self.network.outbound.find_destination(address)?;
+        let destination_index = self.find_destination(address)?;
         let mut sockets = self.get_bound_sockets(Port { transport, number: address.port() }).iter();
         let is_local = self.is_local_destination(transport, address)
             && sockets.any(|&id| self.get_socket(id).is_receiving());
@@ -194,9 +211,7 @@ impl Context<'_> {
     /// both addresses of `localhost` is not reported if one of them is a destination.
     pub(super) fn report_unknown_address(&mut self, transport: Transport, address: SocketAddr) {
         let other_loopback = SocketAddr::new(get_loopback_ip(!address.is_ipv6()), address.port());
-        if !address.ip().is_loopback()
-            || self.kernel.network.outbound.find_destination(other_loopback).is_none()
-        {
+        if !address.ip().is_loopback() || self.kernel.find_destination(other_loopback).is_none() {
             self.report_failure(format!("{transport}/{address}"), FailureCause::NotAllowed);
         }
     }

@@ -6,7 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::destination::FailureCause;
-use understudy_protocol::gateway::{MAX_LOOKUP_COUNT, MatchFrame, RequestId};
+use understudy_protocol::gateway::{
+    MAX_LOOKUP_COUNT, MatchFrame, RESERVED_LOOKUP_COUNT, RequestId,
+};
 use understudy_protocol::program::Transport;
 
 use super::dns::{Query, ResponseCode};
@@ -31,16 +33,19 @@ struct Lookup {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Resolver {
-    /// At most `MAX_LOOKUP_COUNT`; a further query is dropped.
+    /// At most `MAX_LOOKUP_COUNT` and the reserved ones of each name; a further query is dropped.
     lookups: BTreeMap<RequestId, Lookup>,
-    known_addresses: BTreeMap<String, VecDeque<IpAddr>>,
+    /// The addresses of each name, each with the number of the latest answer that had it.
+    known_addresses: BTreeMap<String, VecDeque<(IpAddr, u64)>>,
+    answer_count: u64,
 }
 
 impl Resolver {
-    /// Returns whether the program has been told that `name` has `ip`, by `/etc/hosts` or by an answer.
-    pub fn has_address(&self, name: &str, ip: IpAddr) -> bool {
-        name == "localhost" && ip == get_loopback_ip(ip.is_ipv6())
-            || self.known_addresses.get(name).is_some_and(|addresses| addresses.contains(&ip))
+    /// Returns the number of the latest answer by which `name` has `ip`. That of `/etc/hosts` is 0.
+    pub fn find_answer(&self, name: &str, ip: IpAddr) -> Option<u64> {
+        let mut addresses = self.known_addresses.get(name).into_iter().flatten();
+        let number = addresses.find(|(address, _)| *address == ip).map(|&(_, number)| number);
+        number.or((name == "localhost" && ip == get_loopback_ip(ip.is_ipv6())).then_some(0))
     }
 
     pub fn requeue_lookups(&mut self) {
@@ -59,8 +64,9 @@ impl Resolver {
 
     fn remember_addresses(&mut self, name: &str, addresses: &[IpAddr]) {
         let known_addresses = self.known_addresses.entry(name.to_owned()).or_default();
-        known_addresses.retain(|address| !addresses.contains(address));
-        known_addresses.extend(addresses);
+        known_addresses.retain(|(address, _)| !addresses.contains(address));
+        self.answer_count += 1;
+        known_addresses.extend(addresses.iter().map(|&address| (address, self.answer_count)));
         known_addresses.drain(..known_addresses.len().saturating_sub(MAX_KNOWN_ADDRESS_COUNT));
     }
 }
@@ -108,7 +114,12 @@ impl Context<'_> {
     }
 
     fn add_lookup(&mut self, lookup: Lookup) {
-        if self.kernel.network.outbound.resolver.lookups.len() < MAX_LOOKUP_COUNT {
+        let lookups = &self.kernel.network.outbound.resolver.lookups;
+        let is_same_name = |other: &&Lookup| other.destination_index == lookup.destination_index;
+        if lookups.len() < MAX_LOOKUP_COUNT
+            || self.kernel.has_third_outbound_version()
+                && lookups.values().filter(is_same_name).count() < RESERVED_LOOKUP_COUNT
+        {
             let request = self.allocate_request_id();
             self.kernel.network.outbound.resolver.lookups.insert(request, lookup);
             self.request_lookups();

@@ -3,12 +3,14 @@
 use serde_bytes::ByteBuf;
 use understudy_protocol::codec::{decode_value, encode_into};
 use understudy_protocol::destination::FailureCause;
-use understudy_protocol::gateway::{GatewayFrame, MatchFrame, RequestId, Target};
+use understudy_protocol::gateway::{
+    GatewayFrame, MatchFrame, RequestId, Target, get_charged_length,
+};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::Transport;
 
-use super::{Phase, get_errno};
+use super::{Connection, Phase, get_errno};
 use crate::context::Context;
 use crate::kernel::Kernel;
 use crate::readiness::{ERROR, WRITABLE};
@@ -24,14 +26,36 @@ impl Kernel {
 
     /// Returns whether a gateway is present and can take more data.
     pub(in crate::net) fn has_gateway_capacity(&self) -> bool {
+        self.is_session_backlog_below(SESSION_WINDOW_BYTES)
+    }
+
+    /// Returns whether a gateway is present, and has fewer than `byte_count` bytes to acknowledge.
+    pub(super) fn is_session_backlog_below(&self, byte_count: usize) -> bool {
         let gateway = self.network.outbound.gateway;
-        gateway.is_some_and(|gateway| {
-            self.network.count_unacknowledged_bytes(gateway) < SESSION_WINDOW_BYTES
-        })
+        gateway.is_some_and(|gateway| self.network.count_unacknowledged_bytes(gateway) < byte_count)
     }
 
     fn list_requests(&self) -> Vec<RequestId> {
         self.network.outbound.connections.keys().copied().collect()
+    }
+}
+
+impl Connection {
+    /// Returns the request for this connection if it is queued, and its queued datagrams.
+    pub(super) fn take_queued_frames(&mut self) -> (Option<Target>, Vec<ByteBuf>) {
+        let target = (self.phase == Phase::Queued).then_some(self.target);
+        self.phase = match (self.phase, self.target.transport) {
+            (Phase::Queued, Transport::Tcp) => Phase::Requested,
+            (Phase::Queued, Transport::Udp) => Phase::Established,
+            (phase, _) => phase,
+        };
+        (target, std::mem::take(&mut self.queued_datagrams))
+    }
+
+    /// Makes the connection wait for the next gateway.
+    fn requeue_request(&mut self) {
+        let lengths = self.queued_datagrams.iter().map(|it| get_charged_length(Transport::Udp, it));
+        (self.phase, self.uncredited_send_bytes) = (Phase::Queued, lengths.sum());
     }
 }
 
@@ -45,30 +69,25 @@ impl Context<'_> {
         self.kernel.network.count_sent_bytes(player, payload.len());
     }
 
-    /// Sends the request for a queued connection, and its datagrams, if the gateway can take them.
+    /// Sends the request for a queued connection, and queued datagrams, if the gateway can take them.
     pub(super) fn request_connection(&mut self, request: RequestId) {
         if self.kernel.has_gateway_capacity()
             && let Some(connection) = self.kernel.network.outbound.connections.get_mut(&request)
-            && connection.phase == Phase::Queued
         {
-            let target = connection.target;
-            let datagrams = std::mem::take(&mut connection.queued_datagrams);
-            connection.phase = match target.transport {
-                Transport::Tcp => Phase::Requested,
-                Transport::Udp => Phase::Established,
-            };
-            self.send_request(request, target, &datagrams);
+            let frames = connection.take_queued_frames();
+            self.send_queued_frames(request, frames);
         }
     }
 
-    pub(super) fn send_request(
+    pub(super) fn send_queued_frames(
         &mut self,
         request: RequestId,
-        target: Target,
-        datagrams: &[ByteBuf],
+        (target, datagrams): (Option<Target>, Vec<ByteBuf>),
     ) {
-        self.send_frame(&MatchFrame::Connect(request, target));
-        for payload in datagrams {
+        if let Some(target) = target {
+            self.send_frame(&MatchFrame::Connect(request, target));
+        }
+        for payload in &datagrams {
             self.send_frame(&MatchFrame::Data(request, payload));
         }
     }
@@ -101,9 +120,11 @@ impl Context<'_> {
             match (connection.phase, connection.target.transport) {
                 (Phase::Queued, _) => {}
                 (Phase::Established, Transport::Tcp) => lost_requests.push(request),
-                _ => (connection.phase, connection.uncredited_send_bytes) = (Phase::Queued, 0),
+                _ => connection.requeue_request(),
             }
         }
+        let closed_flows = self.kernel.network.outbound.closed_flows.iter_mut();
+        closed_flows.for_each(|(_, flow)| flow.requeue_request());
         for request in lost_requests {
             self.fail_connection(request, FailureCause::GatewayLost);
         }
@@ -141,7 +162,7 @@ impl Context<'_> {
             Ok(GatewayFrame::Resolved(request, addresses)) => {
                 self.answer_lookup(request, Ok(&addresses));
             }
-            Err(_) => {}
+            Ok(GatewayFrame::Probe) | Err(_) => {}
         }
     }
 

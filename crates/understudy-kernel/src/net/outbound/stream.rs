@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
-    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, MatchFrame, RequestId, Target,
+    CONNECTION_WINDOW_BYTES, CREDIT_BYTES, MAX_FINAL_BYTES, MatchFrame, RequestId, Target,
 };
 
 use super::{Outbound, Phase};
@@ -119,8 +119,10 @@ impl Context<'_> {
 
     pub(super) fn receive_segment(&mut self, request: RequestId, payload: &[u8]) {
         let Some(id) = self.kernel.find_stream_socket(request) else { return };
+        let final_bytes =
+            if self.kernel.has_third_outbound_version() { MAX_FINAL_BYTES } else { 0 };
         let bytes = &mut self.kernel.get_socket_mut(id).inbox.bytes;
-        if bytes.get_length() + payload.len() > CONNECTION_WINDOW_BYTES {
+        if bytes.get_length() + payload.len() > CONNECTION_WINDOW_BYTES + final_bytes {
             self.send_frame(&MatchFrame::Abort(request));
             return self.fail_connection(request, FailureCause::Errno(libc::EPROTO));
         }
