@@ -1,6 +1,7 @@
 //! Counts the replicas and spares of this host against its capacity, and holds their measured CPU.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use understudy_core::placement::{CpuMeter, CpuSample, ReplicaCpu};
@@ -19,6 +20,10 @@ pub(crate) enum Usage {
 
 pub(crate) struct LoadTracker {
     load: Mutex<HostLoad>,
+    /// The number of times that a process has become a member. It changes under the lock of `load`.
+    admission_count: AtomicU64,
+    /// Whether all reservations are refused. It changes under the lock of `load`.
+    is_closed: AtomicBool,
     cpu_meter: Mutex<CpuMeter>,
     replica_capacity: u32,
     memory_capacity_bytes: u64,
@@ -60,6 +65,8 @@ impl LoadTracker {
     ) -> Self {
         Self {
             load: Mutex::default(),
+            admission_count: AtomicU64::new(0),
+            is_closed: AtomicBool::new(false),
             cpu_meter: Mutex::new(cpu_meter),
             replica_capacity,
             memory_capacity_bytes,
@@ -75,15 +82,30 @@ impl LoadTracker {
         memory_bytes: u64,
     ) -> Option<Reservation> {
         let has_room = self.update_load(|load| {
-            let has_room = (usage == Usage::Spare || self.has_replica_room(load))
+            let has_room = !self.is_closed.load(Ordering::Relaxed)
+                && (usage == Usage::Spare || self.has_replica_room(load))
                 && load.memory_bytes.saturating_add(memory_bytes) <= self.memory_capacity_bytes;
             if has_room {
-                *get_count(load, usage) += 1;
+                self.add_share(load, usage);
                 load.memory_bytes += memory_bytes;
             }
             has_room
         });
         has_room.then(|| Reservation { tracker: self.clone(), usage, memory_bytes })
+    }
+
+    /// Returns a number that grows whenever a process becomes a primary or a backup.
+    pub fn get_admission_count(&self) -> u64 {
+        self.admission_count.load(Ordering::Relaxed)
+    }
+
+    /// Refuses all later reservations, if none exists and `expected_admission_count` is still current.
+    pub fn try_close(&self, expected_admission_count: u64) -> bool {
+        let load = self.load.lock();
+        let is_unused = load.primary_count + load.backup_count + load.spare_count == 0
+            && self.get_admission_count() == expected_admission_count;
+        self.is_closed.fetch_or(is_unused, Ordering::Relaxed);
+        is_unused
     }
 
     /// Counts a transfer to this host for as long as the result exists.
@@ -111,6 +133,11 @@ impl LoadTracker {
     /// Returns the index of the shard for a new primary.
     pub fn choose_shard(&self) -> usize {
         self.cpu_meter.lock().choose_shard()
+    }
+
+    fn add_share(&self, load: &mut HostLoad, usage: Usage) {
+        *get_count(load, usage) += 1;
+        self.admission_count.fetch_add((usage != Usage::Spare).into(), Ordering::Relaxed);
     }
 
     fn has_replica_room(&self, load: &HostLoad) -> bool {
@@ -147,7 +174,7 @@ impl Reservation {
 
     fn move_share(&mut self, load: &mut HostLoad, usage: Usage) {
         *get_count(load, std::mem::replace(&mut self.usage, usage)) -= 1;
-        *get_count(load, usage) += 1;
+        self.tracker.add_share(load, usage);
     }
 }
 

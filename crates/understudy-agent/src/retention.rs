@@ -1,25 +1,30 @@
 //! Removes ended matches, unused file content and abandoned spares once their time has passed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use understudy_arbiter::{Arbiter, ArbiterError};
+use futures_util::{StreamExt, stream};
+use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
+use understudy_operator::api::validate_name;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
-use crate::disk::{FILE_TIMEOUT, run_file_operation, start_file_operation};
+use crate::clock::read_wall_time;
+use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
 use crate::match_history::HistoryArchive;
-use crate::shard::collect_from_replicas;
+use crate::shard::{SlotView, collect_from_replicas};
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Content stays at least this long, which covers the time between its import and its log record.
 const MIN_CONTENT_AGE: Duration = Duration::from_secs(600);
+
+const REMOVAL_CONCURRENCY: usize = 8;
 
 const POOL_EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,48 +37,143 @@ pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
 }
 
 pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
+    let mut sweeper = Sweeper { host, retention, names: HashMap::new(), unresolved_ids: None };
     loop {
         tokio::time::sleep((retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL)).await;
-        if let Err(error) = remove_expired_state(&host, retention).await {
+        if let Err(error) = sweeper.remove_expired_state().await {
             tracing::warn!("cannot remove expired state: {error:#}");
         }
     }
 }
 
-async fn remove_expired_state(host: &Arc<Host>, retention: Duration) -> anyhow::Result<()> {
-    let stored_matches = host.store.list_matches().await?;
-    let mut hosted = host.spares.list_contents();
-    hosted.extend(
-        collect_from_replicas(&host.mailboxes, |slot| {
-            (slot.replica.get_descriptor().id, slot.replica.get_prerequisites().contents)
-        })
-        .await,
-    );
-    let contents: HashSet<_> = hosted
-        .iter()
-        .flat_map(|(_, contents)| contents.iter().map(|content| content.hash))
-        .collect();
-    let cache = host.content_cache.clone();
-    let min_age = retention.max(MIN_CONTENT_AGE);
-    start_file_operation(Arc::default(), move |_| cache.remove_unused(&contents, min_age)).await?;
+struct Sweeper {
+    host: Arc<Host>,
+    retention: Duration,
+    /// The names of stored matches. The directory of a lost match has no end marker with its name.
+    names: HashMap<MatchId, String>,
+    /// The matches that were stored at the first sweep, until a listing has given their names.
+    unresolved_ids: Option<HashSet<MatchId>>,
+}
 
-    let hosted_matches: HashSet<MatchId> = hosted.iter().map(|(match_id, _)| *match_id).collect();
-    for match_id in stored_matches.into_iter().filter(|match_id| !hosted_matches.contains(match_id))
-    {
-        let directory = host.store.get_directory(match_id);
-        let (path, marker_path) = (directory.clone(), host.store.get_end_marker_path(match_id));
+/// A directory without a replica, in which nothing has changed for the retention time.
+struct IdleDirectory {
+    match_id: MatchId,
+    /// The content of its end marker.
+    ended_name: Option<String>,
+}
+
+impl Sweeper {
+    async fn remove_expired_state(&mut self) -> anyhow::Result<()> {
+        let host = self.host.clone();
+        let stored_ids: HashSet<_> = host.store.list_matches().await?.into_iter().collect();
+        self.unresolved_ids.get_or_insert_with(|| stored_ids.clone());
+        self.names.retain(|match_id, _| stored_ids.contains(match_id));
+        let mut hosted = host.spares.list_contents();
+        let describe_slot = |SlotView { replica, .. }: &SlotView<'_>| {
+            let descriptor = replica.get_descriptor();
+            (descriptor.id, descriptor.name.clone(), replica.get_prerequisites().contents)
+        };
+        for (match_id, name, contents) in
+            collect_from_replicas(&host.mailboxes, describe_slot).await
+        {
+            self.names.insert(match_id, name);
+            hosted.push((match_id, contents));
+        }
+        let contents: HashSet<_> = hosted
+            .iter()
+            .flat_map(|(_, contents)| contents.iter().map(|content| content.hash))
+            .collect();
+        let (cache, min_age) = (host.content_cache.clone(), self.retention.max(MIN_CONTENT_AGE));
+        start_file_operation(Arc::default(), move |_| cache.remove_unused(&contents, min_age))
+            .await?;
+
+        let hosted_ids: HashSet<MatchId> = hosted.iter().map(|(match_id, _)| *match_id).collect();
+        let mut directories = Vec::new();
+        let mut errors = Vec::new();
+        for match_id in stored_ids.difference(&hosted_ids) {
+            match self.inspect_directory(*match_id).await {
+                Ok(directory) => directories.extend(directory),
+                Err(error) if error.is::<DiskTimeout>() => return Err(error),
+                Err(error) => errors.push(error.context(format!("match {match_id}"))),
+            }
+        }
+        if directories.iter().any(|directory| self.is_unresolved(directory)) {
+            errors.extend(self.resolve_names().await.err().map(Into::into));
+        }
+        directories.retain(|directory| !self.is_unresolved(directory));
+        // One failure, such as that of an arbiter shard, keeps no other directory.
+        let removals: Vec<_> = directories.iter().map(|it| self.remove_if_expired(it)).collect();
+        let results = stream::iter(removals).buffer_unordered(REMOVAL_CONCURRENCY);
+        errors.extend(results.collect::<Vec<_>>().await.into_iter().filter_map(Result::err));
+
+        errors.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    async fn inspect_directory(&self, match_id: MatchId) -> anyhow::Result<Option<IdleDirectory>> {
+        let store = &self.host.store;
+        let (path, marker_path) =
+            (store.get_directory(match_id), store.get_end_marker_path(match_id));
         let inspect_directory =
             move |_: &_| get_age(&path).map(|age| (age, fs::read_to_string(marker_path).ok()));
         let (age, ended_name) = run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
-        if age < retention {
-            continue;
-        }
-        if let Some(name) = ended_name {
-            delete_records(&host.arbiter, match_id, &name).await?;
-        }
-        start_file_operation(Arc::default(), |_| fs::remove_dir_all(directory)).await?;
+        // A power loss can leave any bytes in the marker.
+        let ended_name = ended_name.filter(|name| validate_name("match name", name).is_ok());
+        Ok((age >= self.retention).then_some(IdleDirectory { match_id, ended_name }))
     }
-    Ok(())
+
+    fn find_name<'a>(&'a self, directory: &'a IdleDirectory) -> Option<&'a String> {
+        directory.ended_name.as_ref().or(self.names.get(&directory.match_id))
+    }
+
+    fn is_unresolved(&self, directory: &IdleDirectory) -> bool {
+        self.find_name(directory).is_none()
+            && self.unresolved_ids.as_ref().is_some_and(|ids| ids.contains(&directory.match_id))
+    }
+
+    /// Finds the names of the matches that an earlier run of the agent has stored.
+    async fn resolve_names(&mut self) -> Result<(), ArbiterError> {
+        let match_ids = self.unresolved_ids.get_or_insert_default();
+        let arbiter = self.host.arbiter.create_advisory_client();
+        let mut pages = arbiter.start_listing::<MatchRecord>(ListOptions::default());
+        while let Some(page) = pages.receive_page().await? {
+            let names = page.records.into_iter().map(|(name, it)| (it.value.descriptor.id, name));
+            self.names.extend(names.filter(|(match_id, _)| match_ids.contains(match_id)));
+        }
+        match_ids.clear();
+        Ok(())
+    }
+
+    async fn remove_if_expired(&self, directory: &IdleDirectory) -> anyhow::Result<()> {
+        let (arbiter, match_id) = (&self.host.arbiter, directory.match_id);
+        if let Some(name) = self.find_name(directory) {
+            let record = arbiter.get_record::<MatchRecord>(name).await?;
+            match record.filter(|record| record.value.descriptor.id == match_id) {
+                Some(record) if self.is_retained(&record.value).await? => return Ok(()),
+                Some(record) if record.value.end.is_none() => {}
+                Some(record) => {
+                    delete_status(arbiter, match_id, name).await?;
+                    arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
+                }
+                None => delete_status(arbiter, match_id, name).await?,
+            }
+        }
+        let path = self.host.store.get_directory(match_id);
+        start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await
+    }
+
+    /// Returns whether the copy on this host, which has no replica, may be part of the results of `record`.
+    async fn is_retained(&self, record: &MatchRecord) -> Result<bool, ArbiterError> {
+        if let Some(end) = &record.end {
+            return Ok(read_wall_time() < end.ended_at + self.retention);
+        }
+        // A match that still names this host may be lost.
+        let own_name = &self.host.identity.name;
+        if [&record.primary, &record.backup].iter().any(|member| member.host.name == *own_name) {
+            return Ok(true);
+        }
+        let status = self.host.arbiter.get_record::<MatchStatus>(&record.descriptor.name).await?;
+        Ok(status.is_some_and(|status| status.value.spare_host.as_ref() == Some(own_name)))
+    }
 }
 
 /// Returns the time since the latest change of `directory` or of one of its entries.
@@ -83,18 +183,6 @@ fn get_age(directory: &Path) -> io::Result<Duration> {
         modified_at = modified_at.max(entry?.metadata()?.modified()?);
     }
     Ok(modified_at.elapsed().unwrap_or_default())
-}
-
-/// Deletes the records under `name`, unless they belong to another match or the match has not ended.
-async fn delete_records(arbiter: &Arbiter, match_id: MatchId, name: &str) -> anyhow::Result<()> {
-    delete_status(arbiter, match_id, name).await?;
-    if let Some(record) = arbiter.get_record::<MatchRecord>(name).await?
-        && record.value.descriptor.id == match_id
-        && record.value.end.is_some()
-    {
-        arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
-    }
-    Ok(())
 }
 
 /// Deletes the status and the history under `name`, unless they belong to another match than `match_id`.

@@ -12,12 +12,14 @@ use anyhow::{Context, Result, bail};
 use tokio::net::TcpListener;
 use understudy_arbiter::Arbiter;
 use understudy_operator::AgentConfig;
+use understudy_operator::client::transport::Transport;
 use understudy_operator::credentials::HostCredentials;
 use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
 use understudy_protocol::records::HostLiveness;
 
 use crate::api::ApiState;
 use crate::heap::configure_allocator;
+use crate::membership::host_name::HostName;
 use crate::metrics::Metrics;
 use crate::node::{Node, ReplicaRole};
 
@@ -27,9 +29,11 @@ const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+const HAND_OVER_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Runs an agent until SIGTERM or SIGINT, then drains it.
 ///
-/// Fails if the agent cannot start, or if the drain is cut short. Only a second signal ends it while
+/// Fails if the agent cannot start, or if the drain is incomplete. Only a second signal ends it while
 /// this host holds a replica, since the match could not be repaired without a host to move to.
 pub fn run_agent(config: &AgentConfig) -> Result<()> {
     configure_allocator(config.limits.get_shard_count());
@@ -49,7 +53,12 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
 async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let credentials = HostCredentials::load_files(&config.credentials_directory)?;
     let arbiter = Arbiter::connect_client(&config.arbiter).await?;
-    wait_for_predecessor(config).await;
+    let is_unoccupied = wait_for_predecessor(config).await;
+    let transport = Transport::new(&credentials.ca_certificate, &credentials.operator_token)?;
+    let host_name = HostName::new(config.name.clone(), &arbiter, transport);
+    // Before the bind, a probe of a predecessor at the same address fails at once.
+    let has_predecessor = !is_unoccupied
+        || host_name.wait_until_unused(config.get_advertised_address(config.api_address)).await?;
     let listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
@@ -65,6 +74,11 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     crate::api::start_api_server(listener, credentials.api_tls, api.clone())
         .context("cannot start the API server")?;
     tokio::spawn(crate::api::run_repairs(api.clone()));
+    tokio::spawn(crate::api::run_settlement(api.clone()));
+    if has_predecessor {
+        api.request_settlement();
+    }
+    tokio::spawn(host_name.restore_registration(node.get_membership().clone()));
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(host = config.name, rack = config.rack, %api_address, version, "agent is ready");
 
@@ -72,26 +86,61 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     let drain_timeout = config.limits.get_drain_timeout();
     tracing::info!("draining before exit; a second signal exits at once");
     api.begin_shutdown();
+    let result = tokio::select! {
+        result = drain_and_close(&node, &api, drain_timeout) => result,
+        never = node.report_drain_progress() => match never {},
+        () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
+    };
+    if !node.get_membership().is_displaced()
+        && let Err(error) = arbiter.delete_record::<HostLiveness>(&config.name, None).await
+    {
+        tracing::warn!(%error, "the liveness record remains until it expires");
+    }
+    result.inspect(|()| tracing::info!("agent is drained"))
+}
+
+/// Returns once this host has no replica, accepts none, and has synced its results. It fails if
+/// some results have not been synced, or are on no other host.
+async fn drain_and_close(node: &Node, api: &Arc<ApiState>, drain_timeout: Duration) -> Result<()> {
+    let hand_over = loop {
+        let admission_count = node.get_admission_count();
+        let result = drain_with_timeout(node, api, drain_timeout).await;
+        // A repair may have used this host during the copy.
+        if node.close_host(admission_count).await {
+            break result;
+        }
+    };
+    node.get_store().sync_all_results().await.context("cannot sync the results of matches")?;
+    hand_over.context("results remain on this host, and are served again when its agent returns")
+}
+
+/// Moves the replicas and copies the results to other hosts.
+async fn drain_with_timeout(
+    node: &Node,
+    api: &Arc<ApiState>,
+    drain_timeout: Duration,
+) -> Result<()> {
+    let mut latest_failure = String::new();
     let drain = async {
-        node.drain_host().await;
-        // They stay on this disk, and are served again when the agent returns.
-        if let Err(reason) = api.hand_over_results().await {
-            tracing::warn!(reason, "results of ended matches remain on this host");
+        loop {
+            // An uncordon can arrive just before the shutdown refuses it.
+            while node.drain_host().await.is_err() {}
+            match api.hand_over_results().await {
+                Err(error) if error.is_transient => {
+                    tracing::warn!(%error, "copying the results failed; retrying");
+                    latest_failure = format!(": {error}");
+                }
+                result => return result,
+            }
+            tokio::time::sleep(HAND_OVER_RETRY_INTERVAL).await;
         }
     };
     tokio::select! {
-        () = drain => {}
-        never = node.report_drain_progress() => match never {},
-        () = signals.receive_signal() => bail!("a second signal interrupted the drain"),
-        () = wait_until_unneeded(&node, drain_timeout) => {
-            bail!("the drain is incomplete {drain_timeout:?} after the last replica has left");
-        }
+        result = drain => Ok(result?),
+        () = wait_until_unneeded(node, drain_timeout) => bail!(
+            "the drain is incomplete {drain_timeout:?} after the last replica has left{latest_failure}"
+        ),
     }
-    if let Err(error) = arbiter.delete_record::<HostLiveness>(&config.name, None).await {
-        tracing::warn!(%error, "the liveness record remains until it expires");
-    }
-    tracing::info!("agent is drained");
-    Ok(())
 }
 
 /// Returns once this host has held nothing but spares for `duration`.
@@ -108,8 +157,8 @@ async fn wait_until_unneeded(node: &Node, duration: Duration) {
 }
 
 /// Waits until the addresses and the state directory are free, or for `PREDECESSOR_TIMEOUT`. A killed
-/// agent holds them until the kernel has released its memory.
-async fn wait_for_predecessor(config: &AgentConfig) {
+/// agent holds them until the kernel has released its memory. Returns whether they are free.
+async fn wait_for_predecessor(config: &AgentConfig) -> bool {
     let is_in_use = || {
         let tcp_errors = [config.api_address, config.peer_address]
             .map(|it| std::net::TcpListener::bind(it).err());
@@ -127,6 +176,7 @@ async fn wait_for_predecessor(config: &AgentConfig) {
     while is_in_use() && Instant::now() < deadline {
         tokio::time::sleep(PREDECESSOR_POLL_INTERVAL).await;
     }
+    !is_in_use()
 }
 
 /// Creates the directory, and excludes other agents from it until the returned file is closed.

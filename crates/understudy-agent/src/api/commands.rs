@@ -94,7 +94,7 @@ fn report_migration(view: &MatchView, request: &MigrateRequest) -> ApiResult<Jso
     }
 }
 
-/// Remove an ended or lost match, which frees its name.
+/// Remove a match whose end or loss is recorded, which frees its name.
 #[utoipa::path(
     delete, path = "/v1/matches/{name}", params(("name" = String, Path), MatchQuery),
     responses((status = NO_CONTENT, description = "The match is removed")),
@@ -105,12 +105,16 @@ pub(super) async fn remove_match(
     UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<StatusCode> {
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
-    while view.require_running().is_err() {
+    while view.get_record().end.is_some() {
         if state.delete_match(&view.stored.record).await? {
             return Ok(StatusCode::NO_CONTENT);
         }
         view = state.reread_match(&view).await?;
     }
-    let message = format!("match {name} is running; `understudy match stop {name}` ends it");
+    let problem = match view.require_running() {
+        Ok(()) => "is running",
+        Err(_) => "is listed as lost, but its hosts may only be paused or cut off",
+    };
+    let message = format!("match {name} {problem}; `understudy match stop {name}` ends it");
     Err(RequestError::new(ErrorCode::Conflict, message))
 }

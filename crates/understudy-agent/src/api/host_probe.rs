@@ -5,17 +5,16 @@
 
 use std::time::Duration;
 
-use axum::http::Method;
 use futures_util::{StreamExt, stream};
-use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
-use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::records::HostRecord;
 
 use super::ApiState;
 use super::host_table::{AgentCondition, HostEntry};
+use crate::clock::read_host_time;
+use crate::membership::probe::{confirm_absence, probe_agent};
 
-/// A listing takes up to this much longer in the first minutes after a host has failed in another cell.
+/// A listing takes up to this much longer while a host of another cell is down.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Few enough TLS handshakes for one core to complete within `PROBE_TIMEOUT`.
@@ -36,21 +35,28 @@ impl ApiState {
         stream::iter(probes).buffer_unordered(PROBE_CONCURRENCY).collect::<()>().await;
     }
 
-    /// Returns whether the agent of `host` runs. It sends no request if a second source shows the failure.
+    /// Returns whether the agent of `host` runs. It sends no request if the heartbeats have failed too.
     async fn probe_agent(&self, host: &HostRecord) -> bool {
         let (membership, agent) = (self.node.get_membership(), host.identity.agent);
         if membership.get_health(agent) == PeerHealth::Failed
-            || membership.has_earlier_expiry(agent)
             || self.probe_failures.has_failed(agent)
         {
             return false;
         }
-        let request = ApiRequest::new(Method::GET, format!("/healthz?agent_id={agent}"));
-        let response = self.transport.send_request(host.api_address, &request);
-        let is_running = matches!(timeout(PROBE_TIMEOUT, response).await, Ok(Ok(_)));
+        let is_running = probe_agent(&self.transport, host, PROBE_TIMEOUT).await;
         if !is_running {
             self.probe_failures.record_failure(agent);
         }
         is_running
+    }
+
+    /// Returns whether the agent of `host` has been absent for 10 s and does not answer now. It waits
+    /// for the part of that time which the heartbeats do not cover. An expired liveness record proves
+    /// neither, so this precedes each action that gives up such an agent.
+    pub(super) async fn confirm_absence(&self, host: &HostRecord) -> bool {
+        let get_last_heard = || self.node.get_membership().get_last_heard(host.identity.agent);
+        let heard_at = get_last_heard();
+        confirm_absence(&self.transport, host, heard_at.unwrap_or_else(read_host_time)).await
+            && get_last_heard() <= heard_at
     }
 }

@@ -1,6 +1,7 @@
 //! The handlers that list, drain, cordon and remove hosts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -175,18 +176,29 @@ pub(super) async fn drain_host(
         );
         return Err(RequestError::new(ErrorCode::NoCapacity, message));
     }
-    let task_state = state.clone();
-    let hand_over = tokio::spawn(async move {
-        task_state.node.drain_host().await;
-        task_state.hand_over_results().await
-    });
-    let hand_over = hand_over.await?;
-    if !state.node.get_membership().get_local_record().is_cordoned {
-        let message = format!("host {name} was uncordoned during its drain");
-        return Err(RequestError::new(ErrorCode::Conflict, message));
-    }
-    hand_over.map_err(|message| RequestError::new(ErrorCode::HostUnavailable, message))?;
+    tokio::spawn(empty_host(state.clone())).await??;
     state.wait_for_cordon_record().await
+}
+
+/// Returns once this host has no replica, and other hosts have its results.
+async fn empty_host(state: Arc<ApiState>) -> ApiResult<()> {
+    let create_uncordon_error = || {
+        let message = format!("host {} was uncordoned during its drain", state.host_name);
+        RequestError::new(ErrorCode::Conflict, message)
+    };
+    loop {
+        let admission_count = state.node.get_admission_count();
+        state.node.drain_host().await.map_err(|_| create_uncordon_error())?;
+        let result = state.hand_over_results().await;
+        // A repair may have used this host during the copy.
+        let is_empty = state.node.list_replicas().await.is_empty()
+            && state.node.get_admission_count() == admission_count;
+        if !state.node.get_membership().get_local_record().is_draining {
+            return Err(create_uncordon_error());
+        } else if is_empty {
+            return result.map_err(|error| RequestError::new(ErrorCode::HostUnavailable, error));
+        }
+    }
 }
 
 /// Keep new matches off a host.
@@ -244,12 +256,19 @@ pub(super) async fn remove_host(
     State(state): SharedState,
     PathName(name): PathName,
 ) -> ApiResult<StatusCode> {
-    let host = state.read_host(&name).await?;
+    let mut host = state.read_host(&name).await?;
+    if host.condition == AgentCondition::Expired {
+        let is_absent = state.confirm_absence(&host.record.value).await;
+        // The agent may have renewed its liveness record meanwhile.
+        let current_condition = state.read_host(&name).await?.condition;
+        host.condition = if is_absent { current_condition } else { AgentCondition::Live };
+    }
     let message = if host.get_state() != HostState::Down {
         format!("host {name} is running; drain it and stop its agent first")
     } else if host.condition == AgentCondition::Silent {
         format!("host {name} may only be paused; retry when its liveness record has expired")
     } else if state.arbiter.delete_record::<HostRecord>(&name, Some(host.record.revision)).await? {
+        state.request_settlement();
         return Ok(StatusCode::NO_CONTENT);
     } else {
         format!("host {name} registered again during its removal")

@@ -18,6 +18,7 @@ mod records;
 mod request_limits;
 mod routes;
 mod server;
+mod settlement;
 mod shared_sample;
 mod signals;
 mod start;
@@ -42,6 +43,7 @@ pub use self::downloads::run_repairs;
 use self::monitoring::MonitoringSamples;
 use self::probe_failures::ProbeFailures;
 pub use self::server::start_api_server;
+pub use self::settlement::run_settlement;
 use self::upgrade_gate::UpgradeGate;
 use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
@@ -65,6 +67,7 @@ pub struct ApiState {
     operator_token_hash: blake3::Hash,
     retention: Duration,
     is_shutting_down: AtomicBool,
+    settlement_request: tokio::sync::Notify,
     upgrade_gate: UpgradeGate,
     monitoring_samples: MonitoringSamples,
     /// Keeps one export of written files from replacing a directory that is being archived.
@@ -96,6 +99,7 @@ impl ApiState {
             operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
             retention: config.limits.get_retention(),
             is_shutting_down: AtomicBool::new(false),
+            settlement_request: tokio::sync::Notify::new(),
             upgrade_gate: UpgradeGate::new(),
             monitoring_samples: MonitoringSamples::default(),
             export_locks: MatchLocks::default(),

@@ -98,7 +98,8 @@ async fn signal_member(
     let create_error = || {
         RequestError::new(ErrorCode::HostUnavailable, format!("host {} does not answer", host.name))
     };
-    if view.hosts.get_condition(host) != AgentCondition::Live {
+    // Missing heartbeats may be a fault of this host.
+    if view.hosts.get_condition(host) > AgentCondition::Silent {
         return Err(create_error());
     }
     let descriptor = &view.get_record().descriptor;

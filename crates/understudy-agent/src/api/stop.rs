@@ -107,15 +107,14 @@ async fn abort_match(state: &ApiState, mut view: MatchView) -> ApiResult<MatchVi
     let deadline = Instant::now() + ABORT_TIMEOUT;
     while view.get_record().end.is_none() {
         match abort_members(state, &view).await {
-            Ok(true) if Instant::now() < deadline => {}
-            Ok(false) => {
+            Ok(false) if confirm_loss(state, &view).await? => {
                 state.record_loss(&view.stored.record, &view.hosts).await?;
                 view = state.reread_match(&view).await?;
                 // A host may have returned, and read the record, just before it changed.
                 let _ = abort_members(state, &view).await;
                 continue;
             }
-            Err(_) if Instant::now() < deadline => {}
+            _ if Instant::now() < deadline => {}
             result => {
                 let cause = result.map_or_else(
                     |error| error.0.message,
@@ -129,6 +128,22 @@ async fn abort_match(state: &ApiState, mut view: MatchView) -> ApiResult<MatchVi
         view = wait_for_end(state, view, ABORT_RETRY_INTERVAL).await?;
     }
     Ok(view)
+}
+
+/// Returns whether each member whose liveness record has expired has been absent for 10 s, and still is.
+async fn confirm_loss(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
+    let record = view.get_record();
+    let confirm_absence = async |Member { host, .. }: &Member| {
+        if view.hosts.get_condition(host) != AgentCondition::Expired {
+            return Ok(true);
+        }
+        let is_absent = state.confirm_absence(&view.hosts.0[&host.name].record.value).await;
+        let current_hosts = state.read_match_hosts(record, None).await?;
+        ApiResult::Ok(is_absent && current_hosts.get_condition(host) >= AgentCondition::Expired)
+    };
+    let results =
+        tokio::try_join!(confirm_absence(&record.primary), confirm_absence(&record.backup))?;
+    Ok(results == (true, true))
 }
 
 /// Asks the members to record the end. Returns whether one has accepted, and fails if none has but

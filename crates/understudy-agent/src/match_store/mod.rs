@@ -161,8 +161,10 @@ impl MatchStore {
         run_file_operation(FILE_TIMEOUT, move |_| {
             let names =
                 fs::read_dir(root)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-            let ids = names.filter_map(|name| u64::from_str_radix(&name, 16).ok());
-            io::Result::Ok(ids.map(MatchId).collect())
+            let parse_id = |name: String| {
+                u64::from_str_radix(&name, 16).ok().map(MatchId).filter(|id| id.to_string() == name)
+            };
+            io::Result::Ok(names.filter_map(parse_id).collect())
         })
         .await
     }

@@ -71,7 +71,6 @@ impl MatchStore {
     }
 
     /// Does the same for all matches.
-    #[allow(dead_code)]
     pub async fn sync_all_results(&self) -> anyhow::Result<()> {
         self.wait_for_writes(FILE_TIMEOUT).await?;
         let mut match_ids = self.exports.borrow().clone();

@@ -2,6 +2,8 @@
 
 mod heartbeats;
 pub(crate) mod host_check;
+pub(crate) mod host_name;
+pub(crate) mod probe;
 mod registry;
 mod shared;
 
@@ -118,6 +120,7 @@ impl Membership {
             record_changed: Notify::new(),
             registration_lost: Notify::new(),
             primary_choice_count: AtomicUsize::new(0),
+            is_displaced: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         });
         let mut work = BackgroundWork { shared: shared.clone(), tasks: JoinSet::new() };
@@ -231,6 +234,16 @@ impl Membership {
         self.work.shared.registration_lost.notified().await;
     }
 
+    /// Returns whether another agent has taken the name of this one, which then writes no record.
+    pub fn is_displaced(&self) -> bool {
+        self.work.shared.is_displaced.load(Ordering::Relaxed)
+    }
+
+    /// Writes the records of this host over those of any other agent.
+    async fn register_host(&self, arbiter: &Arbiter) -> Result<(), MembershipError> {
+        Ok(registry::register_host(&self.work.shared, arbiter).await?)
+    }
+
     /// Returns the registration of this host, with its current cordon state.
     pub fn get_local_record(&self) -> HostRecord {
         self.work.shared.lock_detector().get_local_record().clone()
@@ -294,11 +307,6 @@ impl Membership {
     /// Returns a host of this cell for a new match that an agent of another cell has admitted.
     pub fn choose_cell_primary(&self, request: &PlacementRequest) -> Option<HostIdentity> {
         self.work.shared.lock_placement().choose_cell_primary(read_host_time(), request)
-    }
-
-    /// Returns whether the liveness record of `agent` has been missing since several renewals ago.
-    pub fn has_earlier_expiry(&self, agent: AgentId) -> bool {
-        self.work.shared.lock_placement().has_earlier_expiry(read_host_time(), agent)
     }
 
     /// Returns the index of the cell of this host, and the number of cells of its compatibility class.

@@ -40,6 +40,19 @@ fn add_jitter(interval: Duration) -> Duration {
     interval.mul_f64(0.8 + 0.4 * fastrand::f64())
 }
 
+/// Repeats `call` while the arbiter is unavailable, for up to `JOIN_TIMEOUT`.
+pub(super) async fn retry_join_call<T, F: Future<Output = Result<T, ArbiterError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, ArbiterError> {
+    let mut backoff = JoinBackoff::new();
+    loop {
+        match call().await {
+            Ok(value) => return Ok(value),
+            Err(error) => backoff.needs_retry(Err(error)).await?,
+        };
+    }
+}
+
 /// The retries of the calls of a join.
 struct JoinBackoff {
     deadline: Instant,
@@ -47,6 +60,10 @@ struct JoinBackoff {
 }
 
 impl JoinBackoff {
+    fn new() -> Self {
+        Self { deadline: Instant::now() + JOIN_TIMEOUT, delay: MIN_RETRY_DELAY }
+    }
+
     /// Returns whether the call that gave `result` must be repeated, after a delay if so.
     async fn needs_retry(
         &mut self,
@@ -79,6 +96,28 @@ async fn put_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), Arbit
     arbiter.put_record(&record.identity.name, &record).await
 }
 
+pub(super) async fn register_host(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
+    put_liveness(shared, arbiter).await?;
+    put_host_record(shared, arbiter).await?;
+    // The record may have changed during the write.
+    if shared.is_displaced.swap(false, Ordering::Relaxed) {
+        shared.record_changed.notify_one();
+    }
+    Ok(())
+}
+
+/// Writes the host record, unless the stored one belongs to another agent.
+async fn update_host_record(shared: &Shared, arbiter: &Arbiter) -> Result<(), ArbiterError> {
+    let identity = shared.lock_detector().get_local_record().identity.clone();
+    match arbiter.get_record::<HostRecord>(&identity.name).await? {
+        Some(stored) if stored.value.identity.agent != identity.agent => {
+            check_local_record(shared, Some(&stored.value));
+            Ok(())
+        }
+        _ => put_host_record(shared, arbiter).await,
+    }
+}
+
 pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
     let mut renewed_at = read_host_time();
     let mut started_at = renewed_at;
@@ -87,6 +126,9 @@ pub(super) async fn renew_liveness(shared: Arc<Shared>, arbiter: Arbiter) {
         let elapsed = read_host_time() - started_at;
         sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL).saturating_sub(elapsed)).await;
         started_at = read_host_time();
+        if shared.is_displaced.load(Ordering::Relaxed) {
+            continue;
+        }
         let renewal = async {
             put_liveness(&shared, &arbiter).await?;
             // An operator can remove a host only while it has no liveness record.
@@ -111,11 +153,14 @@ fn check_local_record(shared: &Shared, stored: Option<&HostRecord>) {
     let identity = shared.lock_detector().get_local_record().identity.clone();
     match stored {
         Some(record) if record.identity.agent == identity.agent => return,
-        Some(record) => tracing::error!(
-            name = identity.name,
-            peer_address = %record.identity.peer_address,
-            "another agent has registered the name of this host; host names must be unique"
-        ),
+        Some(record) => {
+            shared.is_displaced.store(true, Ordering::Relaxed);
+            tracing::error!(
+                name = identity.name,
+                peer_address = %record.identity.peer_address,
+                "another agent has registered the name of this host; host names must be unique"
+            );
+        }
         None => {
             tracing::warn!(name = identity.name, "this host was removed; registering it again");
             shared.record_changed.notify_one();
@@ -127,7 +172,7 @@ fn check_local_record(shared: &Shared, stored: Option<&HostRecord>) {
 pub(super) async fn publish_record_changes(shared: Arc<Shared>, arbiter: Arbiter) {
     loop {
         shared.record_changed.notified().await;
-        while let Err(error) = put_host_record(&shared, &arbiter).await {
+        while let Err(error) = update_host_record(&shared, &arbiter).await {
             tracing::warn!(%error, "writing the host record failed");
             sleep(add_jitter(LIVENESS_RENEWAL_INTERVAL)).await;
         }
@@ -149,10 +194,8 @@ impl HostListFollower {
     /// Registers this host and reads the others. Of two hosts that join at once, at least one reads
     /// the other, and introduces itself by heartbeat.
     pub(super) async fn join_cluster(&mut self) -> Result<(), ArbiterError> {
-        let mut backoff =
-            JoinBackoff { deadline: Instant::now() + JOIN_TIMEOUT, delay: MIN_RETRY_DELAY };
-        while backoff.needs_retry(put_liveness(&self.shared, &self.arbiter).await).await? {}
-        while backoff.needs_retry(put_host_record(&self.shared, &self.arbiter).await).await? {}
+        let mut backoff = JoinBackoff::new();
+        while backoff.needs_retry(register_host(&self.shared, &self.arbiter).await).await? {}
         while backoff.needs_retry(self.read_host_records().await).await? {}
         while backoff.needs_retry(self.read_liveness_records().await).await? {}
         Ok(())

@@ -35,6 +35,8 @@ pub(super) struct Shared {
     pub registration_lost: Notify,
     /// The primaries chosen since the loads of the fleet were last read.
     pub primary_choice_count: AtomicUsize,
+    /// Whether the stored host record belongs to another agent.
+    pub is_displaced: AtomicBool,
     pub is_stopped: AtomicBool,
 }
 

@@ -91,6 +91,9 @@ pub enum CommandError {
     /// A repair replaced the other member during a rebalancing move, which is then withdrawn.
     #[error("the other member was replaced during the migration")]
     MigrationSuperseded,
+    /// The host was uncordoned before it was empty.
+    #[error("the host was uncordoned during its drain")]
+    DrainCancelled,
     /// The written files could not be saved, for this reason.
     #[error("cannot save the written files: {0}")]
     ExportFailed(String),

@@ -1,9 +1,13 @@
 //! Planned moves: one replica, or all replicas of the host.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
+use tokio_util::sync::CancellationToken;
 use understudy_core::replica::ReplicaEvent;
 use understudy_protocol::ids::MatchId;
 
@@ -15,7 +19,8 @@ use crate::shard::{Command, SlotView, collect_from_replicas};
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
-/// and few enough of those share a link that none delays another.
+/// and few enough of those share a link that none delays another. A move stops counting when it would
+/// delay the later ones beyond the pacing time, since it may have no target.
 const DRAIN_CONCURRENCY: usize = 6;
 
 /// The interval between the moves of a drain. Each move consumes a spare, and faster ones would
@@ -35,20 +40,33 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// they could still choose this host, which accepts their transfers for the sake of repairs.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_millis(250);
 
-fn compute_move_interval(replica_count: usize, drain_timeout: Duration) -> Duration {
-    let pacing_time = MAX_DRAIN_PACING_TIME.min(drain_timeout / 2);
-    pacing_time.div_f64(replica_count.max(1) as f64).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL)
+/// Returns the share of one move in the time within which all moves start.
+fn compute_pacing_share(replica_count: usize, drain_timeout: Duration) -> Duration {
+    MAX_DRAIN_PACING_TIME.min(drain_timeout / 2).div_f64(replica_count.max(1) as f64)
 }
 
 /// Yields `match_ids` at the pace of a drain. The time that a slow move takes is not made up.
 fn pace_moves(match_ids: Vec<MatchId>, drain_timeout: Duration) -> impl Stream<Item = MatchId> {
-    let mut interval = tokio::time::interval(compute_move_interval(match_ids.len(), drain_timeout));
+    let share = compute_pacing_share(match_ids.len(), drain_timeout);
+    let mut interval = tokio::time::interval(share.clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL));
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     stream::unfold((match_ids.into_iter(), interval), async |(mut match_ids, mut interval)| {
         let id = match_ids.next()?;
         interval.tick().await;
         Some((id, (match_ids, interval)))
     })
+}
+
+/// Spawns `create_move` for each of `match_ids`, all within the pacing time.
+async fn start_moves<F: Future<Output = ()> + Send + 'static>(
+    match_ids: Vec<MatchId>,
+    drain_timeout: Duration,
+    create_move: impl Fn(MatchId) -> F,
+) {
+    let max_wait = compute_pacing_share(match_ids.len(), drain_timeout) * DRAIN_CONCURRENCY as u32;
+    let start_move = |id| tokio::time::timeout(max_wait, tokio::spawn(create_move(id)));
+    let moves = pace_moves(match_ids, drain_timeout).map(start_move);
+    moves.buffer_unordered(DRAIN_CONCURRENCY).count().await;
 }
 
 impl Node {
@@ -103,27 +121,47 @@ impl Node {
     }
 
     /// Cordons the host, moves every replica away, and returns when it is empty. It waits for as long
-    /// as no other host has room, unless the host is uncordoned.
-    pub async fn drain_host(&self) {
+    /// as no other host has room, and fails if the host is uncordoned. A repair can still use the host.
+    pub async fn drain_host(&self) -> Result<(), CommandError> {
+        self.host.membership.start_drain();
+        let wait_for_uncordon = async {
+            while self.host.is_draining() {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = self.move_all_replicas() => Ok(()),
+            () = wait_for_uncordon => Err(CommandError::DrainCancelled),
+        }
+    }
+
+    /// Returns when the host is empty. Dropping the future withdraws its moves.
+    async fn move_all_replicas(&self) {
         let host = &self.host;
-        host.membership.start_drain();
         let announced_at = read_host_time() + ANNOUNCEMENT_TIME;
-        let is_draining = || host.is_draining();
-        while is_draining() {
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.drop_guard_ref();
+        let moving_ids = Arc::<Mutex<HashSet<MatchId>>>::default();
+        let create_move = |id| {
+            let (node, moving_ids) = (self.clone(), moving_ids.clone());
+            let cancelled = cancellation.clone().cancelled_owned();
+            let withdrawal = cancelled.map(|()| CommandError::DrainCancelled);
+            async move {
+                let result = node.migrate_until(id, None, withdrawal).await;
+                if let Err(error @ CommandError::MigrationTimeout) = result {
+                    tracing::warn!(match_id = %id, %error, "cannot drain a replica");
+                }
+                moving_ids.lock().remove(&id);
+            }
+        };
+        loop {
             let find_member = |slot: &SlotView<'_>| {
                 slot.is_member_or_candidate().then(|| slot.replica.get_descriptor().id)
             };
             let replicas = collect_from_replicas(&host.mailboxes, find_member).await;
-            pace_moves(replicas.iter().flatten().copied().collect(), host.drain_timeout)
-                .take_while(|_| std::future::ready(is_draining()))
-                .for_each_concurrent(DRAIN_CONCURRENCY, async |id| {
-                    if let Err(error @ CommandError::MigrationTimeout) =
-                        self.migrate_replica(id, None).await
-                    {
-                        tracing::warn!(match_id = %id, %error, "cannot drain a replica");
-                    }
-                })
-                .await;
+            let mut match_ids: Vec<_> = replicas.iter().flatten().copied().collect();
+            match_ids.retain(|id| moving_ids.lock().insert(*id));
+            start_moves(match_ids, host.drain_timeout, create_move).await;
             // The primaries have seen the drain in the heartbeats, and move their spares themselves.
             host.spares.remove_expired(true);
             if replicas.is_empty()
@@ -134,6 +172,40 @@ impl Node {
             }
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns a number that grows whenever this host gets a primary or a backup.
+    pub(crate) fn get_admission_count(&self) -> u64 {
+        self.host.load.get_admission_count()
+    }
+
+    /// Ends the spares of this draining host. Once it runs no match process, it refuses all replicas
+    /// for good. Returns false, and leaves it open, if it holds a member or its admission count has changed.
+    pub(crate) async fn close_host(&self, expected_admission_count: u64) -> bool {
+        let host = &self.host;
+        while self.get_admission_count() == expected_admission_count {
+            let describe_slot = |slot: &SlotView<'_>| {
+                (slot.replica.get_descriptor().id, slot.is_member_or_candidate())
+            };
+            let replicas = collect_from_replicas(&host.mailboxes, describe_slot).await;
+            if replicas.iter().any(|(_, is_member_or_candidate)| *is_member_or_candidate) {
+                return false;
+            }
+            for (id, _) in &replicas {
+                let mailbox = host.get_mailbox(*id);
+                let visit = mailbox.visit_replicas(Some(*id), |slots| {
+                    slots.for_each(|slot| slot.replica.yield_process())
+                });
+                visit.await;
+            }
+            host.spares.remove_expired(true);
+            // An incoming transfer and a final export each hold a reservation.
+            if replicas.is_empty() && host.load.try_close(expected_admission_count) {
+                return true;
+            }
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        false
     }
 }
 
@@ -151,6 +223,22 @@ mod tests {
                 pace_moves(vec![MatchId(1); replica_count], Duration::from_secs(timeout_seconds));
             assert_eq!(moves.count().await, replica_count);
             assert_eq!(started_at.elapsed().as_millis(), expected_milliseconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn moves_that_never_finish_do_not_delay_the_others_beyond_the_pacing_time() {
+        for replica_count in [7, 24, 300] {
+            let (started_at, start_times) = (tokio::time::Instant::now(), Mutex::new(Vec::new()));
+            let create_move = |_| {
+                start_times.lock().push(started_at.elapsed());
+                tokio::time::sleep(MIGRATION_TIMEOUT)
+            };
+            start_moves(vec![MatchId(1); replica_count], Duration::from_secs(60), create_move)
+                .await;
+            let start_times = start_times.into_inner();
+            assert_eq!(start_times.len(), replica_count);
+            assert!(start_times[replica_count - 1] <= MAX_DRAIN_PACING_TIME, "{start_times:?}");
         }
     }
 }

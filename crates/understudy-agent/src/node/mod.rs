@@ -16,7 +16,9 @@ use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::overload::OverloadReport;
 use understudy_protocol::program::ProgramSpec;
-use understudy_protocol::records::{MatchDescriptor, MatchRecord, MatchStatus};
+use understudy_protocol::records::{
+    HostIdentity, HostRecord, MatchDescriptor, MatchRecord, MatchStatus,
+};
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::token::generate_random_bytes;
 
@@ -35,6 +37,8 @@ const LOSS_RECORDING_DELAY: Duration = Duration::from_secs(10);
 
 /// The time between reads of the records of a host's matches. After an outage of the arbiter, all hosts read at once.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(20);
+
+const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -236,6 +240,31 @@ impl Node {
                         .send_command(Command::Event(replica, ReplicaEvent::VerifyRecord))
                         .await;
                     tokio::time::sleep(VERIFICATION_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// A member without a process waits for the other member, which cannot answer if its host has been
+    /// removed, or has a new agent at another address.
+    async fn watch_peers_of_failed_members(self) {
+        let find_peer = |SlotView { replica, .. }: &SlotView<'_>| {
+            let peer = replica.get_peer().filter(|_| replica.has_process_failed())?;
+            Some((replica.get_descriptor().id, peer.host.clone()))
+        };
+        let arbiter = self.host.arbiter.create_advisory_client();
+        loop {
+            tokio::time::sleep(PEER_CHECK_INTERVAL).await;
+            let peers = collect_from_replicas(&self.host.mailboxes, find_peer).await;
+            for (id, HostIdentity { agent, name, .. }) in peers.into_iter().flatten() {
+                if let Ok(stored) = arbiter.get_record::<HostRecord>(&name).await
+                    && stored.is_none_or(|stored| stored.value.identity.agent != agent)
+                {
+                    let visit = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                        let failed_slots = slots.filter(|slot| slot.replica.has_process_failed());
+                        failed_slots.for_each(|slot| slot.replica.record_agent_removal(agent))
+                    });
+                    visit.await;
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::peer::PeerBody;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
@@ -49,6 +49,13 @@ impl Replica {
     /// Makes this member record the end of the match, although its program may not have ended.
     pub fn request_abort(&mut self) {
         self.is_abort_requested = true;
+    }
+
+    /// Notes that `agent` has been replaced or removed, so that a member on it cannot say that it is gone.
+    pub fn record_agent_removal(&mut self, agent: AgentId) {
+        if let Some(peer) = self.role.get_peer_mut() {
+            peer.is_gone |= peer.member.host.agent == agent;
+        }
     }
 
     /// Fails a start that cannot succeed. Once the claim is sent, only its outcome decides.

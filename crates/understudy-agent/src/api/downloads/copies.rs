@@ -1,5 +1,7 @@
 //! Keeps two whole copies of the results of an ended match when a host drains.
 
+use std::collections::HashSet;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -10,7 +12,8 @@ use understudy_arbiter::ListOptions;
 use understudy_operator::api::ErrorCode;
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::records::{HostRecord, MatchRecord};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord};
 use utoipa::IntoParams;
 
 use super::chunks::wait_for_completion;
@@ -21,6 +24,7 @@ use crate::api::extract::{PathName, UrlQuery};
 use crate::api::forward::LONG_PROBE_TIMEOUT;
 use crate::api::host_table::{AgentCondition, HostTable};
 use crate::api::match_scan::MatchScan;
+use crate::api::summary::rank_members;
 use crate::api::{ApiState, SharedState};
 
 /// The number of other hosts that have the results of a match after a drain.
@@ -99,17 +103,38 @@ fn choose_targets<'a>(
     targets
 }
 
+/// The reason why results remain only on this host.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct HandOverError {
+    message: String,
+    /// Whether another attempt may succeed without an operator.
+    pub is_transient: bool,
+}
+
+/// Returns whether a host other than `own_name` accepts results, or will after a pause.
+fn has_target(hosts: &HostTable, own_name: &str) -> bool {
+    hosts.0.iter().any(|(name, host)| {
+        name != own_name
+            && host.condition <= AgentCondition::Silent
+            && !host.record.value.is_draining
+    })
+}
+
 impl ApiState {
-    /// Copies the results of the ended matches on this host to other hosts. It fails if those of some
-    /// match have reached none.
-    pub async fn hand_over_results(self: &Arc<Self>) -> Result<(), String> {
+    /// Copies the results of the ended and lost matches on this host to other hosts. It fails if those
+    /// of some match have reached none.
+    pub async fn hand_over_results(self: &Arc<Self>) -> Result<(), HandOverError> {
+        let stored_ids = self.node.get_store().list_matches().await.map(HashSet::from_iter);
+        let stored_ids: Option<HashSet<MatchId>> = stored_ids.ok();
         let hand_over = async {
             let mut errors = Vec::new();
             let mut scan = MatchScan::start_scan(self.clone(), ListOptions::default()).await?;
             while let Some(batch) = scan.read_batch().await? {
                 let hand_overs: Vec<_> = (batch.matches.iter().map(|stored| &stored.record.value))
-                    .filter(|record| record.end.is_some())
-                    .filter(|record| list_holders(record).any(|holder| *holder == self.host_name))
+                    .filter(|record| {
+                        self.needs_hand_over(record, &batch.hosts, stored_ids.as_ref())
+                    })
                     .map(|record| self.hand_over_match(record, &batch.hosts))
                     .collect();
                 let results: Vec<_> =
@@ -118,22 +143,63 @@ impl ApiState {
             }
             ApiResult::Ok(errors)
         };
-        let errors = hand_over.await.map_err(|error| {
-            format!("cannot find the ended matches of host {}: {}", self.host_name, error.0)
-        })?;
-        errors.first().map_or(Ok(()), |first| {
-            Err(format!(
-                "host {} has no replica left, but the results of {} ended matches could not be \
-                 copied from it; {first}",
-                self.host_name,
-                errors.len()
-            ))
-        })
+        let errors = match hand_over.await {
+            Ok(errors) => errors,
+            Err(_) if stored_ids.as_ref().is_some_and(HashSet::is_empty) => return Ok(()),
+            Err(RequestError(error)) => {
+                let message =
+                    format!("cannot find the ended matches of host {}: {error}", self.host_name);
+                return Err(HandOverError { message, is_transient: true });
+            }
+        };
+        let Some(first) = errors.first() else { return Ok(()) };
+        let message = format!(
+            "host {} has no replica left, but the results of {} ended matches could not be \
+             copied from it; {first}",
+            self.host_name,
+            errors.len()
+        );
+        Err(HandOverError { message, is_transient: errors.iter().any(|it| it.is_transient) })
     }
 
-    async fn hand_over_match(&self, record: &MatchRecord, hosts: &HostTable) -> Result<(), String> {
+    /// Returns whether this host may have results of `record` that no running member keeps. `stored_ids`
+    /// is absent if the disk cannot be read.
+    fn needs_hand_over(
+        &self,
+        record: &MatchRecord,
+        hosts: &HostTable,
+        stored_ids: Option<&HashSet<MatchId>>,
+    ) -> bool {
+        let is_holder = list_holders(record).any(|holder| *holder == self.host_name);
+        let is_stored = stored_ids.map_or(is_holder, |ids| ids.contains(&record.descriptor.id));
+        match record.end.as_ref().map(|end| &end.outcome) {
+            Some(MatchOutcome::Ended(_)) => is_holder,
+            // The spare or a former member can have the longest copy.
+            Some(MatchOutcome::Lost) => is_holder || is_stored,
+            None => is_stored && rank_members(record, hosts)[0] != AgentCondition::Live,
+        }
+    }
+
+    async fn hand_over_match(
+        &self,
+        record: &MatchRecord,
+        hosts: &HostTable,
+    ) -> Result<(), HandOverError> {
         let name = &record.descriptor.name;
-        let path = format_match_path(name, "/copy").map_err(|error| error.to_string())?;
+        let create_error = |reason: &dyn Display, is_transient| HandOverError {
+            message: format!("match {name}: {reason}"),
+            is_transient,
+        };
+        // Only a recorded end can name the hosts of further copies.
+        if record.end.is_none() {
+            let reason = format!(
+                "no host of a member answers, and its loss is not recorded yet; restore one, or \
+                 run `understudy match stop {name}`"
+            );
+            let may_be_paused = rank_members(record, hosts)[0] == AgentCondition::Silent;
+            return Err(create_error(&reason, may_be_paused));
+        }
+        let path = format_match_path(name, "/copy").map_err(|error| create_error(&error, false))?;
         let query = CopyQuery {
             id: Some(record.descriptor.id.to_string()),
             from_host: Some(self.host_name.clone()),
@@ -156,7 +222,7 @@ impl ApiState {
         if copy_count > 0 || is_removed().await {
             Ok(())
         } else {
-            Err(format!("match {name}: {reason}"))
+            Err(create_error(&reason, has_target(hosts, &self.host_name)))
         }
     }
 }

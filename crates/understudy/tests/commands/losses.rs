@@ -1,0 +1,99 @@
+//! When a host or a match is given up, and what remains of a lost match.
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::Signal;
+use understudy_protocol::records::{HostLiveness, MatchRecord};
+use understudy_testing::{wait_until, wait_until_async};
+
+use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
+
+const MEMBER_OPTIONS: &str = "--primary-host host-1 --backup-host host-2";
+
+fn kill_members(cluster: &TestCluster) {
+    let hosts = ["host-1", "host-2"];
+    let pids = hosts.map(|host| cluster.read_agent_pid(host));
+    for signal in [Signal::STOP, Signal::KILL] {
+        hosts.iter().for_each(|host| cluster.signal_host(host, signal));
+    }
+    wait_until(|| !pids.into_iter().any(is_process_alive), TIMEOUT);
+}
+
+#[tokio::test]
+async fn an_early_expiry_of_liveness_records_gives_up_no_host_or_match_before_10_seconds() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 1s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let (arbiter, paused_at) = (cluster.connect_arbiter().await, Instant::now());
+    for host in ["host-1", "host-2"] {
+        cluster.signal_host(host, Signal::STOP);
+    }
+    for host in ["host-1", "host-2"] {
+        arbiter.delete_record::<HostLiveness>(host, None).await.unwrap();
+    }
+    wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+    thread::scope(|scope| {
+        for arguments in ["match stop one", "host remove host-1"] {
+            scope.spawn(|| {
+                cluster.run_command(arguments);
+                // The latest heartbeat precedes the pause.
+                assert!(paused_at.elapsed() > Duration::from_secs(9));
+            });
+        }
+    });
+}
+
+#[tokio::test]
+async fn records_a_loss_without_a_request_for_the_match() {
+    for is_restarted in [true, false] {
+        let cluster = TestCluster::start_cluster("--hosts 3");
+        cluster.start_match("one", MEMBER_OPTIONS);
+        kill_members(&cluster);
+        if is_restarted {
+            cluster.restart_dead_agents();
+        } else {
+            for arguments in ["host remove host-1", "host remove host-2"] {
+                let remove_host = || cluster.create_command(arguments).output().unwrap();
+                wait_until(|| remove_host().status.success(), TIMEOUT);
+            }
+        }
+        let arbiter = cluster.connect_arbiter().await;
+        let read_record = async || arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+        wait_until_async(async || read_record().await.value.end.is_some(), TIMEOUT).await;
+    }
+}
+
+#[test]
+fn a_member_without_a_process_records_the_loss_once_the_other_host_is_removed() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.signal_host("host-1", Signal::KILL);
+    cluster.signal_process("host-2", Signal::KILL);
+    let remove_host = || cluster.create_command("host remove host-1").output().unwrap();
+    wait_until(|| remove_host().status.success(), TIMEOUT);
+    wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+}
+
+#[test]
+fn keeps_the_output_of_a_lost_match_until_its_loss_is_recorded_and_has_expired() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --retention 2s");
+    let id = get_text(&cluster.start_match("one", MEMBER_OPTIONS)["id"]).to_owned();
+    let output = cluster.run_command("match logs one");
+    kill_members(&cluster);
+    let matches_path = cluster.get_path("cluster/hosts/host-1/state/matches");
+    // The removal of this directory, which is newer than the output, shows a sweep.
+    let expired_path = matches_path.join("0123456789abcdef");
+    fs::create_dir(&expired_path).unwrap();
+    fs::create_dir(matches_path.join("20270101")).unwrap();
+    let _agent =
+        crate::shutdown::ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-1/agent.toml");
+    wait_until(|| !expired_path.exists() && cluster.get_match("one")["state"] == "lost", TIMEOUT);
+    let logs = cluster.create_command("match logs one").output().unwrap();
+    assert!(logs.stdout.starts_with(output.as_bytes()), "{logs:?}");
+    cluster.expect_failure("host drain host-1", "its loss is not recorded yet");
+
+    // The loss can expire before the command has read it.
+    cluster.create_command("match stop one").output().unwrap();
+    wait_until(|| !matches_path.join(&id).exists(), TIMEOUT);
+    assert!(matches_path.join("20270101").exists());
+}
