@@ -14,9 +14,10 @@ use tonic::{Code, Status};
 
 use super::add_jitter;
 use super::congestion::Congestion;
+use super::identity::ClusterIdentity;
 use super::loss::{Attempt, CheckResult, LossDetector};
 use super::member::Member;
-use super::messages::{Method, RangeRequest};
+use super::messages::{Method, StatusRequest};
 use super::route::Route;
 use crate::request::Rejection;
 
@@ -55,8 +56,7 @@ pub(super) enum Target {
 struct Shared {
     route: Mutex<Route>,
     congestion: Congestion,
-    /// The key that checks read. It has the key prefix, to which a role may limit the client.
-    check_key: Vec<u8>,
+    identity: ClusterIdentity,
     /// Ends the wait of each member before its next probe.
     probe_request: Notify,
     /// Shortens that wait to `REPROBE_DELAY`.
@@ -87,13 +87,14 @@ pub(super) struct Cluster {
 
 impl Cluster {
     pub(super) fn start_probes(members: Vec<Member>, check_key: Vec<u8>) -> Self {
+        let identity = ClusterIdentity::new(&members, check_key);
         let members: Vec<_> = members.into_iter().map(Arc::new).collect();
         let mut preference: Vec<_> = (0..members.len()).collect();
         fastrand::shuffle(&mut preference);
         let shared = Arc::new(Shared {
             route: Mutex::new(Route::new(preference)),
             congestion: Congestion::new(members.len()),
-            check_key,
+            identity,
             probe_request: Notify::new(),
             route_changed: Notify::new(),
             election: Notify::new(),
@@ -139,7 +140,7 @@ impl Cluster {
         congestion.record_request(Instant::now());
         let mut attempts = JoinSet::new();
         let mut loss_detector = LossDetector::new(|index: usize| {
-            check_member(self.members[index].clone(), shared.check_key.clone())
+            check_member(self.members[index].clone(), self.shared.clone())
         });
         let mut failure_count = 0;
         let mut index = first_index;
@@ -154,11 +155,12 @@ impl Cluster {
             // A call that times out meanwhile sends nothing, which sheds load.
             let send_delay =
                 congestion.get_request_delay(Instant::now()).mul_f64(2.0 * fastrand::f64());
+            let attempt_shared = self.shared.clone();
             attempts.spawn(async move {
                 if !send_delay.is_zero() {
                     sleep(send_delay).await;
                 }
-                (index, term, member.send_request(request).await)
+                (index, term, attempt_shared.identity.send_request(&member, request).await)
             });
 
             let may_be_slow = is_leader || target == Target::Follower;
@@ -235,9 +237,8 @@ impl Cluster {
     }
 }
 
-async fn check_member(member: Arc<Member>, key: Vec<u8>) -> CheckResult {
-    let request = RangeRequest { key, count_only: true, ..Default::default() };
-    match member.send_request(request).await {
+async fn check_member(member: Arc<Member>, shared: Arc<Shared>) -> CheckResult {
+    match shared.identity.send_request(&member, shared.identity.create_check()).await {
         Ok(response) => CheckResult::Serving { term: response.header.raft_term },
         Err(status) if is_leader_change(&status) => CheckResult::LeaderChanged,
         Err(_) => CheckResult::Failed,
@@ -267,12 +268,14 @@ async fn probe_periodically(member: Arc<Member>, index: usize, shared: Arc<Share
 /// Directs requests to `member` if it is the leader. Returns false if a request fails.
 async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
     let sent_at = Instant::now();
-    let Ok(status) = member.probe_status().await else {
+    // A status involves no other member and no disk.
+    let Ok(status) = shared.identity.send_request(member, StatusRequest {}).await else {
         shared.lock_route().record_failure(index);
         return false;
     };
     shared.congestion.record_probe(index, sent_at.elapsed(), status.leader != 0);
     if status.leader == 0 {
+        member.record_failure("no leader");
         return true;
     }
     shared.lock_route().record_response(index);

@@ -4,8 +4,8 @@ use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
@@ -17,7 +17,7 @@ use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 use understudy_protocol::sink::BASE_SEGMENT_BYTES;
 
-use super::messages::{Method, StatusRequest, StatusResponse};
+use super::messages::{Method, StatusRequest};
 use crate::TlsFiles;
 use crate::error::ArbiterError;
 
@@ -35,8 +35,10 @@ const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 
 /// One member of an etcd cluster. It connects at its first request.
 pub struct Member {
-    url: String,
+    pub(super) url: String,
     channel: Channel,
+    /// Whether the current connection is known to lead to the expected cluster.
+    pub(super) is_verified: Arc<AtomicBool>,
     last_failure: Mutex<Option<String>>,
     request_count: AtomicU64,
 }
@@ -64,9 +66,15 @@ pub async fn create_members(
         let endpoint = create_endpoint(url, tls_config.clone()).map_err(|cause| {
             ArbiterError::InvalidConfig(format!("etcd endpoint {url:?}: {cause}"))
         })?;
+        let is_verified = Arc::new(AtomicBool::new(false));
+        let connector = tower::service_fn({
+            let is_verified = is_verified.clone();
+            move |uri| connect_member(uri, is_verified.swap(false, Ordering::Relaxed))
+        });
         Ok(Member {
             url: url.clone(),
-            channel: endpoint.connect_with_connector_lazy(tower::service_fn(connect_member)),
+            channel: endpoint.connect_with_connector_lazy(connector),
+            is_verified,
             last_failure: Mutex::default(),
             request_count: AtomicU64::new(0),
         })
@@ -80,8 +88,12 @@ async fn read_pem(path: &Path) -> Result<Vec<u8>, ArbiterError> {
     })
 }
 
-/// Connects to the first address of the member at `uri` that answers.
-async fn connect_member(uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+/// Connects to the first address of the member at `uri` that answers. It fails if the lost connection
+/// `was_verified`, since the waiting request may be a write, and the address may have a new owner.
+async fn connect_member(uri: Uri, was_verified: bool) -> io::Result<TokioIo<TcpStream>> {
+    if was_verified {
+        return Err(io::Error::other("the connection was closed"));
+    }
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
     let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
     let mut last_error = io::Error::other(format!("host {host:?} has no address"));
@@ -136,18 +148,14 @@ impl Member {
         Ok(result?.into_inner())
     }
 
-    /// Asks the member for its status, which involves no other member and no disk.
-    pub(super) async fn probe_status(&self) -> Result<StatusResponse, Status> {
-        let status = self.send_request(StatusRequest {}).await?;
-        if status.leader == 0 {
-            *self.last_failure.lock().unwrap() = Some("no leader".into());
-        }
-        Ok(status)
+    /// Records why a response of the member is of no use.
+    pub(super) fn record_failure(&self, cause: &str) {
+        *self.last_failure.lock().unwrap() = Some(cause.into());
     }
 
     /// Returns the term of the member if it is the leader.
     pub async fn probe_leader_term(&self) -> Result<Option<u64>, Status> {
-        Ok(self.probe_status().await?.get_leader_term())
+        Ok(self.send_request(StatusRequest {}).await?.get_leader_term())
     }
 
     pub(super) fn get_request_count(&self) -> u64 {

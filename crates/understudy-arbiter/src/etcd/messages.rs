@@ -5,11 +5,17 @@ use prost::{Message, Oneof};
 /// A request message, with its method and response.
 pub(super) trait Method: Message + Clone + 'static {
     const PATH: &'static str;
+    /// Whether the request changes nothing, so that it may reach a member of an unknown cluster.
+    const IS_READ_ONLY: bool = false;
     type Response: Message + Default + 'static;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader;
 }
 
 #[derive(Clone, Copy, Message)]
 pub(super) struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
     #[prost(uint64, tag = "2")]
     pub member_id: u64,
     #[prost(int64, tag = "3")]
@@ -42,9 +48,21 @@ pub(super) struct RangeRequest {
     pub min_mod_revision: i64,
 }
 
+impl RangeRequest {
+    /// Creates a linearizable read of `key` that returns no value.
+    pub(super) fn create_check(key: Vec<u8>) -> Self {
+        Self { key, count_only: true, ..Default::default() }
+    }
+}
+
 impl Method for RangeRequest {
     const PATH: &'static str = "/etcdserverpb.KV/Range";
+    const IS_READ_ONLY: bool = true;
     type Response = RangeResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
 }
 
 #[derive(Clone, Message)]
@@ -138,6 +156,10 @@ pub(super) struct TxnRequest {
 impl Method for TxnRequest {
     const PATH: &'static str = "/etcdserverpb.KV/Txn";
     type Response = TxnResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
 }
 
 #[derive(Clone, Message)]
@@ -159,6 +181,10 @@ pub(super) struct LeaseGrantRequest {
 impl Method for LeaseGrantRequest {
     const PATH: &'static str = "/etcdserverpb.Lease/LeaseGrant";
     type Response = LeaseResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
 }
 
 #[derive(Clone, Message)]
@@ -171,11 +197,17 @@ pub(super) struct LeaseKeepAliveRequest {
 impl Method for LeaseKeepAliveRequest {
     const PATH: &'static str = "/etcdserverpb.Lease/LeaseKeepAlive";
     type Response = LeaseResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
 }
 
 /// The common fields of `LeaseGrantResponse` and `LeaseKeepAliveResponse`.
 #[derive(Clone, Message)]
 pub(super) struct LeaseResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
     #[prost(int64, tag = "2")]
     pub id: i64,
     /// 0 if the lease has expired.
@@ -184,11 +216,44 @@ pub(super) struct LeaseResponse {
 }
 
 #[derive(Clone, Message)]
+pub(super) struct MemberListRequest {}
+
+impl Method for MemberListRequest {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberList";
+    const IS_READ_ONLY: bool = true;
+    type Response = MemberListResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
+}
+
+#[derive(Clone, Message)]
+pub(super) struct MemberListResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<MemberEntry>,
+}
+
+/// `Member` upstream.
+#[derive(Clone, Message)]
+pub(super) struct MemberEntry {
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+}
+
+#[derive(Clone, Message)]
 pub(super) struct StatusRequest {}
 
 impl Method for StatusRequest {
     const PATH: &'static str = "/etcdserverpb.Maintenance/Status";
+    const IS_READ_ONLY: bool = true;
     type Response = StatusResponse;
+
+    fn get_header(response: &Self::Response) -> &ResponseHeader {
+        &response.header
+    }
 }
 
 #[derive(Clone, Message)]

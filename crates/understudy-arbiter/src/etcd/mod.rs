@@ -3,12 +3,14 @@
 mod client;
 mod cluster;
 mod congestion;
+mod identity;
 mod loss;
 mod member;
 mod messages;
 mod route;
 
 pub(crate) use client::EtcdClient;
+pub(crate) use identity::find_cluster_mismatch;
 pub use member::{Member, create_members};
 
 /// Scales `duration` by 0.9 to 1.1, so that clients that saw the same failure drift apart.

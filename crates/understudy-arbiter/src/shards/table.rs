@@ -11,6 +11,7 @@ use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::{Arbiter, Versioned, decode_entry};
 use crate::error::ArbiterError;
+use crate::etcd::{create_members, find_cluster_mismatch};
 use crate::request::{Outcome, Scan, Selection};
 use crate::store::{Call, Queue, Store};
 
@@ -99,6 +100,14 @@ impl Arbiter {
         let create_call = || Call::new(Queue::Background);
         let root = &self.shards.root;
         let store = self.shards.connect_shard(endpoints, Arc::new(Availability::new())).await?;
+        if let ArbiterConfig::Etcd { tls, .. } = &self.shards.root_config
+            && let Some([first, second]) =
+                find_cluster_mismatch(&create_members(endpoints, tls.as_ref()).await?).await
+        {
+            return Err(ArbiterError::InvalidRequest(format!(
+                "{first} and {second} belong to different etcd clusters"
+            )));
+        }
         let (root_id, store_id) = (fastrand::u64(..), fastrand::u64(..));
         let root_identity = ShardIdentity { store_id: root_id, root_id };
         let root_id = root_identity.assign_identity(root, create_call()).await?.root_id;

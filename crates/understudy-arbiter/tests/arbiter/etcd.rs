@@ -124,6 +124,48 @@ async fn separates_key_prefixes() {
     assert_eq!(retry_call(|| second.count_records::<Claim>()).await, 0);
 }
 
+#[tokio::test]
+async fn ignores_an_endpoint_of_another_cluster() {
+    let options = LocalEtcdOptions { member_count: 1, ..Default::default() };
+    let (etcd, other) = tokio::join!(start_etcd(), LocalEtcd::start_cluster(options));
+    let other = other.unwrap();
+    let endpoints = [&etcd.get_endpoints()[..2], &other.get_endpoints()].concat();
+    let config = create_config(endpoints, "", None);
+    let arbiter = connect_client(&config).await;
+    let stored = swap_claim(&arbiter, "m", ABSENT, &create_claim(1, "a")).await;
+    assert_eq!(read_claim(&connect_client(&config).await, "m").await, stored);
+
+    // Only the other cluster answers, both the running client and a new one.
+    (0..3).for_each(|index| etcd.stop_member(index).unwrap());
+    let (new_arbiter, claim) = (connect_client(&config).await, create_claim(1, "b"));
+    let assert_unavailable = async |arbiter: &Arbiter| {
+        let results = tokio::join!(
+            arbiter.get_record::<Claim>("m"),
+            arbiter.count_records::<Claim>(),
+            arbiter.compare_and_swap("n", ABSENT, &claim)
+        );
+        use ArbiterError::Unavailable;
+        assert!(
+            matches!(results, (Err(Unavailable(_)), Err(Unavailable(_)), Err(Unavailable(_)))),
+            "{results:?}"
+        );
+    };
+    tokio::join!(assert_unavailable(&arbiter), assert_unavailable(&new_arbiter));
+    assert_eq!(count_transactions(&other.get_endpoints()[0]), 0);
+
+    (0..3).for_each(|index| etcd.continue_member(index).unwrap());
+    assert_eq!(read_claim(&new_arbiter, "m").await, stored);
+}
+
+#[tokio::test]
+async fn uses_the_only_reachable_endpoint_if_its_cluster_lists_the_others() {
+    let mut etcd = start_etcd().await;
+    etcd.kill_member(0).unwrap();
+    let arbiter =
+        connect_client(&create_config(etcd.get_endpoints()[..2].to_vec(), "", None)).await;
+    assert_eq!(read_claim(&arbiter, "m").await, None);
+}
+
 /// A role in etcd may permit nothing outside the prefix.
 #[tokio::test]
 async fn checks_for_an_election_within_the_key_prefix() {

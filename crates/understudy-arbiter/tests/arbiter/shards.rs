@@ -220,6 +220,15 @@ async fn adds_each_cluster_once_and_refuses_one_in_use() {
 }
 
 #[tokio::test]
+async fn refuses_the_endpoints_of_two_clusters_as_one_shard() {
+    let (clusters, shard) = tokio::join!(start_clusters(1), start_etcd());
+    let arbiter = connect_client(&clusters[0].get_config()).await;
+    let endpoints = [shard.get_endpoints(), clusters[0].get_endpoints()].concat();
+    let error = arbiter.add_shard(&endpoints).await.unwrap_err();
+    assert!(error.to_string().contains("belong to different etcd clusters"), "{error}");
+}
+
+#[tokio::test]
 async fn refuses_creation_in_a_shard_from_before_a_removal() {
     let (_clusters, arbiter) = start_shards().await;
     assert_removal_refuses_creation(&arbiter, &Sharded { shard_index: 1, epoch: 1 }).await;
