@@ -94,12 +94,8 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
             return Ok("ok\n");
         }
-        let hosts = state.describe_hosts(state.read_all_hosts().await.map_err(hide_cause)?);
-        let local_class = state.node.get_membership().get_local_record().compatibility_class;
-        return state
-            .upgrade_gate
-            .try_open(&local_class, &hosts)
-            .map_or_else(refuse, |()| Ok("ok\n"));
+        let verdict = state.try_open_upgrade_gate().await.map_err(hide_cause)?;
+        return verdict.map_or_else(refuse, |()| Ok("ok\n"));
     }
     let registered_hosts = state.read_all_hosts().await.map_err(hide_cause)?;
     let known_hosts = state.node.get_membership().list_hosts();

@@ -8,13 +8,53 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use understudy_arbiter::ListOptions;
 use understudy_core::placement::LIVENESS_RENEWAL_INTERVAL;
 use understudy_operator::api::{HostInfo, HostState};
 use understudy_protocol::compatibility::has_same_protocols;
+use understudy_protocol::records::MatchRecord;
+
+use super::ApiState;
+use super::error::ApiResult;
 
 /// The time in which every running host publishes its load.
 const LOAD_PUBLICATION_TIME: Duration =
     LIVENESS_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
+
+/// The largest `memory_request_bytes` of the running matches on each pair of agents, given by `agent_id`.
+type MemberPairs = BTreeMap<[String; 2], u64>;
+
+impl ApiState {
+    /// Opens the gate if the hosts and the matches allow it, or returns the reason why not.
+    pub(super) async fn try_open_upgrade_gate(&self) -> ApiResult<Result<(), &'static str>> {
+        let local_class = self.node.get_membership().get_local_record().compatibility_class;
+        let mut hosts = self.describe_hosts(self.read_all_hosts().await?);
+        let mut pairs = MemberPairs::new();
+        if hosts.iter().any(|host| runs_other_release(host, &local_class)) {
+            pairs = self.read_member_pairs().await?;
+            hosts = self.describe_hosts(self.read_all_hosts().await?);
+        }
+        Ok(self.upgrade_gate.try_open(&local_class, &hosts, &pairs))
+    }
+
+    async fn read_member_pairs(&self) -> ApiResult<MemberPairs> {
+        let mut pages = self.arbiter.start_listing::<MatchRecord>(ListOptions::default());
+        let mut pairs = MemberPairs::new();
+        while let Some(page) = pages.receive_page().await? {
+            for record in page.records.iter().map(|(_, it)| &it.value).filter(|it| it.end.is_none())
+            {
+                let agents = [&record.primary, &record.backup].map(|it| it.host.agent.to_string());
+                let largest_bytes = pairs.entry(agents).or_default();
+                *largest_bytes = record.descriptor.memory_request_bytes.max(*largest_bytes);
+            }
+        }
+        Ok(pairs)
+    }
+}
+
+fn runs_other_release(host: &HostInfo, local_class: &str) -> bool {
+    host.state != HostState::Down && !has_same_protocols(&host.compatibility_class, local_class)
+}
 
 /// Stays open once it has opened, so that a load balancer keeps the hosts that were upgraded earlier.
 pub(super) struct UpgradeGate {
@@ -31,16 +71,38 @@ impl UpgradeGate {
         self.is_open.load(Ordering::Relaxed)
     }
 
-    /// Opens the gate if the state of all `hosts` allows it, or returns the reason why not.
-    pub fn try_open(&self, local_class: &str, hosts: &[HostInfo]) -> Result<(), &'static str> {
+    /// Opens the gate if the state of all `hosts` and `pairs` allows it, or returns the reason why not.
+    fn try_open(
+        &self,
+        local_class: &str,
+        hosts: &[HostInfo],
+        pairs: &MemberPairs,
+    ) -> Result<(), &'static str> {
         let mut classes = BTreeMap::<&str, Vec<_>>::new();
-        for host in hosts.iter().filter(|host| host.state != HostState::Down) {
-            if !has_same_protocols(&host.compatibility_class, local_class) {
-                classes.entry(&host.compatibility_class).or_default().push(host);
+        for host in hosts.iter().filter(|host| runs_other_release(host, local_class)) {
+            classes.entry(&host.compatibility_class).or_default().push(host);
+        }
+        let agents: BTreeMap<_, _> =
+            classes.values().flatten().map(|host| (&host.agent_id, *host)).collect();
+        let mut members = Vec::new();
+        for (agent_ids, &memory_bytes) in pairs {
+            match agent_ids.each_ref().map(|agent_id| agents.get(agent_id)) {
+                [Some(first), Some(second)] => members.extend(
+                    [(first, second), (second, first)].map(|(host, peer)| PlacedMember {
+                        host,
+                        peer,
+                        memory_bytes,
+                    }),
+                ),
+                [None, None] => {}
+                _ => {
+                    return Err("a match of another release has only one member; restart no \
+                                further host of that release until it is protected or has ended");
+                }
             }
         }
         let has_one_rack = hosts.iter().all(|host| host.rack == hosts[0].rack);
-        if classes.values().any(|hosts| has_stranded_matches(hosts, has_one_rack)) {
+        if classes.values().any(|hosts| has_stranded_matches(hosts, &members, has_one_rack)) {
             return Err("the matches of another release could not move off one more rack; \
                         restart no further host of that release until they have ended");
         }
@@ -53,15 +115,54 @@ impl UpgradeGate {
     }
 }
 
+/// The largest member on `host` whose other member is on `peer`.
+struct PlacedMember<'a> {
+    host: &'a HostInfo,
+    peer: &'a HostInfo,
+    memory_bytes: u64,
+}
+
+impl PlacedMember<'_> {
+    /// Returns whether one of `targets` has room for it, wherever the rest of `moving_bytes` goes first.
+    fn has_target(&self, targets: &[&HostInfo], moving_bytes: u128, is_peer_moving: bool) -> bool {
+        // The bytes that must arrive on a host to leave too little for this member.
+        let blocking_bytes = (targets.iter())
+            .filter(|host| host.name != self.peer.name)
+            .filter(|it| it.primary_count.saturating_add(it.backup_count) < it.replica_capacity)
+            .filter_map(|host| {
+                let free_bytes =
+                    host.memory_capacity_bytes.saturating_sub(host.memory_reserved_bytes);
+                Some(u128::from(free_bytes.checked_sub(self.memory_bytes)?) + 1)
+            });
+        // A peer that moves too may take the host with the most room.
+        let peer_bytes = blocking_bytes.clone().max().filter(|_| is_peer_moving).unwrap_or(0);
+        blocking_bytes.sum::<u128>() - peer_bytes
+            > moving_bytes.saturating_sub(self.memory_bytes.into())
+    }
+}
+
 /// Returns whether the matches on the `hosts` of one class could not move off one of their racks, or off
 /// one of them if the fleet `has_one_rack`.
-fn has_stranded_matches<'a>(hosts: &[&'a HostInfo], has_one_rack: bool) -> bool {
+fn has_stranded_matches<'a>(
+    hosts: &[&'a HostInfo],
+    members: &[PlacedMember<'a>],
+    has_one_rack: bool,
+) -> bool {
     let get_domain = |host: &'a HostInfo| if has_one_rack { &host.name } else { &host.rack };
     let domains: BTreeSet<_> = hosts.iter().map(|host| get_domain(host)).collect();
     domains.into_iter().any(|domain| {
         let is_target =
             |host: &&'a HostInfo| host.state == HostState::Up && get_domain(host) != domain;
-        !has_room(hosts, &hosts.iter().copied().filter(is_target).collect::<Vec<_>>())
+        let targets: Vec<_> = hosts.iter().copied().filter(is_target).collect();
+        let is_moving = |host: &'a HostInfo| {
+            get_domain(host) == domain && host.compatibility_class == hosts[0].compatibility_class
+        };
+        let moving_bytes = (hosts.iter().filter(|host| is_moving(host)))
+            .map(|host| u128::from(host.memory_reserved_bytes))
+            .sum();
+        !has_room(hosts, &targets)
+            || (members.iter().filter(|member| is_moving(member.host)))
+                .any(|member| !member.has_target(&targets, moving_bytes, is_moving(member.peer)))
     })
 }
 
@@ -94,7 +195,7 @@ mod tests {
         let create_host = |(index, rack): (usize, &u8)| {
             let (class, count) = if index == 0 { (LOCAL_CLASS, 0) } else { (OLD_CLASS, 1) };
             let host = serde_json::json!({
-                "name": index.to_string(), "rack": rack.to_string(), "state": "up", "agent_id": "",
+                "name": index.to_string(), "rack": rack.to_string(), "state": "up", "agent_id": index.to_string(),
                 "primary_count": count, "backup_count": count, "spare_count": 0,
                 "replica_capacity": 10, "memory_reserved_bytes": count * 2, "memory_capacity_bytes": 10,
                 "compatibility_class": class, "api_address": "127.0.0.1:1",
@@ -109,18 +210,23 @@ mod tests {
         let mut hosts = create_fleet(racks);
         hosts[1..].iter_mut().for_each(modify_host);
         let gate = UpgradeGate::new();
-        let result = gate.try_open(LOCAL_CLASS, &hosts);
+        let result = gate.try_open(LOCAL_CLASS, &hosts, &MemberPairs::new());
         assert_eq!(gate.is_open(), result.is_ok());
         result.is_err_and(|reason| reason.contains("could not move"))
     }
 
     #[tokio::test(start_paused = true)]
     async fn waits_for_current_loads_only_if_another_release_runs() {
-        assert_eq!(UpgradeGate::new().try_open(LOCAL_CLASS, &create_fleet(&[])), Ok(()));
+        let pairs = MemberPairs::new();
+        assert_eq!(UpgradeGate::new().try_open(LOCAL_CLASS, &create_fleet(&[]), &pairs), Ok(()));
         let (gate, hosts) = (UpgradeGate::new(), create_fleet(&[1, 2, 3]));
-        assert!(gate.try_open(LOCAL_CLASS, &hosts).unwrap_err().contains("published their load"));
+        assert!(
+            gate.try_open(LOCAL_CLASS, &hosts, &pairs)
+                .unwrap_err()
+                .contains("published their load")
+        );
         tokio::time::advance(LOAD_PUBLICATION_TIME).await;
-        assert_eq!(gate.try_open(LOCAL_CLASS, &hosts), Ok(()));
+        assert_eq!(gate.try_open(LOCAL_CLASS, &hosts, &pairs), Ok(()));
     }
 
     #[test]
@@ -138,6 +244,25 @@ mod tests {
         assert!(is_stranded(&[1, 2, 3], |host| host.replica_capacity = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.memory_capacity_bytes = 2));
         assert!(is_stranded(&[1, 2, 3], |host| host.state = HostState::Cordoned));
+    }
+
+    /// Returns why the gate stays closed for one match of `memory_bytes` on the agents `agent_ids`.
+    /// Each old host has 8 bytes free.
+    fn find_refusal(racks: &[u8], agent_ids: [&str; 2], memory_bytes: u64) -> &'static str {
+        let pairs = MemberPairs::from([(agent_ids.map(str::to_owned), memory_bytes)]);
+        UpgradeGate::new().try_open(LOCAL_CLASS, &create_fleet(racks), &pairs).unwrap_err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn needs_one_host_with_room_for_each_member() {
+        assert!(find_refusal(&[1, 2, 3, 4], ["1", "2"], 8).contains("published their load"));
+        assert!(find_refusal(&[1, 2, 3, 4], ["1", "2"], 9).contains("could not move"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waits_for_a_match_of_another_release_that_has_one_member() {
+        assert!(find_refusal(&[1, 2, 3], ["1", "restarted"], 1).contains("only one member"));
+        assert!(find_refusal(&[1, 2, 3], ["0", "restarted"], 1).contains("published their load"));
     }
 
     #[test]
