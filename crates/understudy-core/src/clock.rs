@@ -22,8 +22,10 @@ const INITIAL_TIME: GuestTime = GuestTime(3_600_000_000_000);
 #[derive(Debug, Clone)]
 pub struct MatchClock {
     latest: RecordHeader,
-    /// The host time to which `latest.time` corresponds.
+    /// The host time to which `anchor_time` corresponds.
     anchor: HostTime,
+    /// It is `latest.time` or later. A match can have been idle for longer than the host has run.
+    anchor_time: GuestTime,
 }
 
 impl MatchClock {
@@ -37,12 +39,26 @@ impl MatchClock {
 
     /// Creates clocks that continue from the record `latest`, which another replica appended.
     pub fn resume_from_header(now: HostTime, latest: RecordHeader) -> Self {
-        Self { latest, anchor: now }
+        Self { latest, anchor: now, anchor_time: latest.time }
+    }
+
+    /// Returns the monotonic time at `now`, which never passes `next_timer`.
+    pub fn get_time(&self, now: HostTime, next_timer: Option<GuestTime>) -> GuestTime {
+        let unlimited_time = self.anchor_time + (now - self.anchor);
+        next_timer.map_or(unlimited_time, |timer| timer.clamp(self.latest.time, unlimited_time))
+    }
+
+    /// Sets the clocks forward, if necessary, so that they had reached `time` at `reached_at`.
+    pub fn advance_to_time(&mut self, reached_at: HostTime, time: GuestTime) {
+        if time >= self.latest.time && self.get_due_time(time) > reached_at {
+            (self.anchor, self.anchor_time) = (reached_at, time);
+        }
     }
 
     /// Returns the host time at which `timer` is due.
     pub fn get_due_time(&self, timer: GuestTime) -> HostTime {
-        self.anchor + (timer - self.latest.time)
+        let overdue_nanoseconds = self.anchor_time.0.saturating_sub(timer.max(self.latest.time).0);
+        HostTime(self.anchor.0.saturating_sub(overdue_nanoseconds)) + (timer - self.anchor_time)
     }
 
     /// Makes all later timers due `nanoseconds` later, or earlier for a negative number.
@@ -57,12 +73,11 @@ impl MatchClock {
         wall_time: WallTime,
         next_timer: Option<GuestTime>,
     ) -> RecordHeader {
-        let unlimited_time = self.latest.time + (now - self.anchor);
-        let time = next_timer
-            .map_or(unlimited_time, |timer| timer.clamp(self.latest.time, unlimited_time));
+        let time = self.get_time(now, next_timer);
         let elapsed = time - self.latest.time;
-        let lateness = unlimited_time - time;
-        self.anchor = if lateness > MAX_RECOVERED_LATENESS { now } else { self.anchor + elapsed };
+        let lateness = self.get_time(now, None) - time;
+        self.anchor = if lateness > MAX_RECOVERED_LATENESS { now } else { self.get_due_time(time) };
+        self.anchor_time = time;
 
         let unslewed = (self.latest.wall_time + elapsed).0;
         let max_slew = (time.0 - self.latest.time.0) / WALL_SLEW_DIVISOR;
@@ -111,6 +126,18 @@ mod tests {
             header = next;
         }
         assert_eq!(header.wall_time, WALL_START + elapsed);
+    }
+
+    #[test]
+    fn adopts_an_idle_time_that_exceeds_the_uptime_of_the_host() {
+        let (idle_time, now) = (Duration::from_secs(1_000), HostTime(5));
+        let mut clock = MatchClock::new(now, WALL_START);
+        clock.advance_to_time(now, INITIAL_TIME + idle_time);
+        clock.advance_to_time(now, INITIAL_TIME + TICK);
+        assert_eq!(clock.get_due_time(INITIAL_TIME + idle_time + TICK), now + TICK);
+        let header = clock.sample_header(now, WALL_START + idle_time, None);
+        assert_eq!(header.time, INITIAL_TIME + idle_time);
+        assert_eq!(header.wall_time, WALL_START + idle_time);
     }
 
     #[test]

@@ -36,6 +36,8 @@ pub struct StepStatus {
     pub wants_clock_sample: bool,
     /// The answer to [`crate::log::Event::DigestMemory`]. It is not part of the output digest.
     pub memory_digest: Option<u64>,
+    /// With `memory_digest`, the page at which the next digest starts. It is 0 after the last page.
+    pub memory_digest_cursor: u64,
     /// Whether a thread was preempted at a point that another replica cannot reproduce.
     pub was_preempted: bool,
     /// How the process ended. Later records are accepted and produce no output.

@@ -10,13 +10,13 @@ use twox_hash::XxHash3_64;
 
 use crate::ids::{Epoch, OutputDigest, ReplicaId, Revision, Step};
 use crate::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
-use crate::time::HostTime;
+use crate::time::{GuestTime, HostTime};
 
 /// The version of the messages between agents. It is part of the compatibility class.
 pub const PEER_PROTOCOL_VERSION: u32 = 4;
 
 /// The largest `fragment` of an [`Append`].
-pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_072;
+pub const MAX_LOG_FRAGMENT_BYTES: usize = 1_056;
 
 /// The number of steps that [`Acknowledgement::recent_checks`] covers.
 pub const RECENT_CHECK_COUNT: usize = 32;
@@ -113,6 +113,8 @@ pub struct Append<'a> {
     pub role: FollowerRole,
     /// The lease that the leader asks for.
     pub lease: LeaseTerm,
+    /// The monotonic time that the match has reached on the leader. An idle match has no record with it.
+    pub match_time: GuestTime,
 }
 
 /// What waits for the records of an [`Append`].
@@ -207,7 +209,7 @@ pub struct Acknowledgement {
     /// One byte of the running digest after each of the latest steps, at the index `step % 32`. It
     /// locates the first differing step.
     pub recent_checks: [u8; RECENT_CHECK_COUNT],
-    /// The latest memory digest, and its step.
+    /// The step of the latest memory digest, and a chained hash of all memory digests up to it.
     pub memory_digest: Option<(Step, u64)>,
     /// The latest lease request, which is hereby granted.
     pub lease: LeaseTerm,

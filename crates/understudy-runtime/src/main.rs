@@ -85,6 +85,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
             if result.wants_memory_digest {
                 result.status.memory_digest = Some(replica.digest_memory()?);
+                result.status.memory_digest_cursor = replica.get_digest_cursor();
             }
             encode_into(&result.status, &mut status);
             channel.send_output(&[&status, &outputs], find_urgency(&result.status, &outputs))?;

@@ -156,6 +156,11 @@ impl World {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
                 is_lasting = false;
             }
+            (Fault::DamageMemory, Some(slot)) => {
+                self.slots[slot].process.program.damage_hash = self.random.u64(1..);
+                self.matches[match_index].history.damaged_at = now;
+                is_lasting = false;
+            }
             (Fault::PersistentDrift, _) => {
                 let drifts_until = &mut self.matches[match_index].drifts_until;
                 *drifts_until = ends_at.max(*drifts_until);
@@ -177,6 +182,7 @@ impl World {
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
                 self.slots[slot].migration = Some((ends_at, name));
+                self.slots[slot].history.first_migration_at.get_or_insert(now);
                 self.schedule_work(now, host, Work::UpdateMigration(slot));
                 self.schedule_work(ends_at, host, Work::UpdateMigration(slot));
             }

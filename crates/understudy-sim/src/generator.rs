@@ -76,6 +76,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if random.u8(..24) == 0 {
         faults.extend(generate_missed_close(random));
     }
+    if random.u8(..16) == 0 {
+        faults.extend(generate_latent_damage(random, time, host_count));
+    }
     Scenario { seed, cluster, matches, faults, defect: None }
 }
 
@@ -206,6 +209,25 @@ fn generate_missed_close(random: &mut Rng) -> [PlannedFault; 3] {
         target: Target::Primary,
         fault,
         duration: 3 * SECOND,
+    })
+}
+
+/// Returns damage that no output shows, and a migration before the periodic digests have found it.
+fn generate_latent_damage(random: &mut Rng, end: Time, host_count: usize) -> [PlannedFault; 2] {
+    let time = random.u64(..=end + SECOND);
+    let destination = random.bool().then(|| random.usize(..host_count));
+    let damaged = choose_item(random, [Target::Primary, Target::Backup, Target::Spare]);
+    let leaving = choose_item(random, [Target::Primary, Target::Primary, Target::Backup]);
+    [
+        (time, damaged, Fault::DamageMemory),
+        (time + random.u64(..SECOND), leaving, Fault::Migrate { destination }),
+    ]
+    .map(|(time, target, fault)| PlannedFault {
+        trigger: Trigger::At(time),
+        match_index: 0,
+        target,
+        fault,
+        duration: SECOND,
     })
 }
 

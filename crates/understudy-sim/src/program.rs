@@ -13,7 +13,7 @@ use understudy_protocol::program::{ExitStatus, Port, Transport};
 use understudy_protocol::time::GuestTime;
 
 use crate::checker::{Property, Violation};
-use crate::scenario::{Defect, MatchPlan};
+use crate::scenario::{Defect, MEBIBYTE, MatchPlan};
 use crate::time::Time;
 
 pub(crate) const PORT: Port = Port { transport: Transport::Udp, number: 27_960 };
@@ -29,6 +29,9 @@ pub(crate) const START_TICKS_SIGNAL: u8 = 10;
 pub(crate) const STOP_TICKS_SIGNAL: u8 = 12;
 
 const TICKS_PER_CONSOLE_LINE: u32 = 8;
+
+/// The memory that one digest covers.
+const DIGEST_SLICE_BYTES: u64 = 4 * MEBIBYTE;
 
 /// The index of the input or the update that a defect hits.
 const DEFECTIVE_INDEX: u32 = 3;
@@ -101,6 +104,9 @@ pub(crate) struct Program {
     state_hash: u64,
     /// A hash chain over all perturbations. Processes with equal values have not drifted apart.
     pub noise_hash: u64,
+    /// A hash of the damage to the last slice of the memory, on which no output depends.
+    pub damage_hash: u64,
+    digest_cursor: u64,
     tick: u32,
     next_tick_at: Option<GuestTime>,
     is_listening: bool,
@@ -251,7 +257,15 @@ impl Program {
                 let message = format!("step {} ran without content {}", self.step, content.hash);
                 return Err(Property::OrderedLog.create_violation(message));
             }
-            Event::DigestMemory => status.memory_digest = Some(self.state_hash),
+            Event::DigestMemory => {
+                let slice_count = context.plan.memory_bytes.div_ceil(DIGEST_SLICE_BYTES);
+                self.digest_cursor = (self.digest_cursor + 1) % slice_count;
+                let has_damage = self.digest_cursor == 0
+                    && context.defect != Some(Defect::IncompleteMemoryDigest);
+                let damage_hash = if has_damage { self.damage_hash } else { 0 };
+                status.memory_digest = Some(self.state_hash ^ damage_hash);
+                status.memory_digest_cursor = self.digest_cursor;
+            }
             _ => {}
         }
         Ok(())

@@ -89,6 +89,8 @@ pub struct Outcome {
     pub longest_gap: Time,
     /// The longest time for which a replica has outlived its membership.
     pub longest_retirement_delay: Time,
+    /// The largest time by which the monotonic clock of the first match was behind the true time.
+    pub clock_lag: Time,
 }
 
 /// Runs `scenario` until its faults are over and all matches have recovered.
@@ -128,6 +130,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         update_count: histories().map(|history| u64::from(history.update_count)).sum(),
         page_bytes: world.page_bytes,
         records: world.stored_records.clone(),
+        clock_lag: world.matches[0].history.clock_lag,
         spare_host: world.matches[0].latest_spare_host,
         gateway_count: world
             .players

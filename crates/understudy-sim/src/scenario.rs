@@ -301,6 +301,8 @@ pub enum Fault {
     ArbiterOutage,
     /// The state of the match process changes once, outside the log.
     Drift,
+    /// The last slice of the memory of the match process changes. No output shows it.
+    DamageMemory,
     /// Every tick of the match differs between its processes.
     PersistentDrift,
     /// Links to the host carry nothing, while its datagrams pass.
@@ -365,4 +367,6 @@ pub enum Defect {
     FalseLocateAnswer,
     /// A process has another reason for the end of a session than the one that was logged.
     AlteredCloseReason,
+    /// A memory digest omits the damaged memory.
+    IncompleteMemoryDigest,
 }

@@ -389,6 +389,7 @@ impl World {
                 self.send_datagram(host, destination, bytes);
             }
             Effect::Record(record) => {
+                self.observe_record(slot, &record);
                 let records = &mut self.slots[slot].process.records;
                 records.push_back(record);
                 if records.len() == 1 {

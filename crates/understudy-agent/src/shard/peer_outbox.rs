@@ -139,6 +139,7 @@ mod tests {
     use understudy_protocol::codec::{SequenceDecoder, encode_value};
     use understudy_protocol::ids::{Epoch, ReplicaId, Step};
     use understudy_protocol::peer::{Append, FollowerRole, LeaseTerm, MAX_LOG_FRAGMENT_BYTES};
+    use understudy_protocol::time::GuestTime;
     use understudy_protocol::time::HostTime;
     use understudy_protocol::token::ClusterKey;
 
@@ -218,6 +219,7 @@ mod tests {
             retained_step: Step(u64::MAX),
             role: FollowerRole::Backup,
             lease: LeaseTerm { requested_at: HostTime(u64::MAX), duration: Duration::MAX },
+            match_time: GuestTime(u64::MAX),
         };
         let (replica, body) = (ReplicaId(u64::MAX), PeerBody::Append(append));
         let message =

@@ -26,8 +26,13 @@ pub enum Purpose {
     /// The backup of a new match on this host. It is never on a cordoned host, and is in another
     /// rack whenever one has a live host that is neither cordoned nor excluded.
     FirstBackup,
-    /// The same for a migration, which uses a cordoned host if no other has room.
+    /// The same for a migration, which uses a cordoned host if no other has room. The rack of the
+    /// member that stays is in `avoid_racks`, since this host may be the one that leaves.
     MigratedBackup,
+    /// A backup that replaces one in the rack of this host. It is never in that rack, or on a cordoned host.
+    SeparatedBackup,
+    /// A backup that replaces the member on the host of this agent, and so needs only memory there.
+    InPlaceBackup(AgentId),
     /// The backup for a repair, which holds the output of its match until it has a host. Its last
     /// resorts are a cordoned host, then the rack of this host, then a draining host.
     Backup,
@@ -49,7 +54,8 @@ impl Purpose {
     pub(super) fn allows_host(self, host: &Host) -> bool {
         !host.is_unusable()
             && match self {
-                Self::Primary | Self::FirstBackup => !host.is_cordoned(),
+                Self::Primary | Self::FirstBackup | Self::SeparatedBackup => !host.is_cordoned(),
+                Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
                 Self::Backup => true,
             }
@@ -206,7 +212,6 @@ impl Placement {
         hosts: impl Iterator<Item = &'a Host>,
     ) -> Vec<&'a Host> {
         let PlacementRequest { purpose, memory_bytes, .. } = *request;
-        let local_rack = self.get_local_host().rack_key;
         let mut hosts = self.list_running_hosts(hosts);
         hosts.retain(|(host, _)| {
             let agent = host.record.identity.agent;
@@ -215,12 +220,13 @@ impl Placement {
                 && purpose.allows_host(host)
         });
         let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
-        if is_planned && hosts.iter().any(|(host, _)| host.rack_key != local_rack) {
-            hosts.retain(|(host, _)| host.rack_key != local_rack);
+        let is_separate = |(host, _): &(&Host, _)| !self.shares_member_rack(host, request);
+        if purpose == Purpose::SeparatedBackup || (is_planned && hosts.iter().any(is_separate)) {
+            hosts.retain(is_separate);
         }
         hosts.retain(|(host, _)| host.has_room(host.get_reported_load(), purpose, memory_bytes));
         // A suspicion ends within the failure timeout, so it does not justify a last resort.
-        let hosts = select_best_tier(hosts, |(host, _)| self.list_last_resorts(host, purpose));
+        let hosts = select_best_tier(hosts, |(host, _)| self.list_last_resorts(host, request));
         let hosts = hosts.into_iter().filter(|&(_, health)| health == PeerHealth::Alive);
         let ignores_avoidance = self.is_avoidance_general(now);
         select_best_tier(hosts.map(|(host, _)| host), |host| {
@@ -231,14 +237,22 @@ impl Placement {
     }
 
     fn is_ideal_host(&self, host: &Host, request: &PlacementRequest) -> bool {
-        self.list_last_resorts(host, request.purpose) == [false; _]
+        self.list_last_resorts(host, request) == [false; _]
             && self.list_drawbacks(host, request) == [false; _]
     }
 
     /// Returns the reasons to use `host` only if no other has room, most serious first.
-    fn list_last_resorts(&self, host: &Host, purpose: Purpose) -> [bool; 3] {
-        let shares_rack = host.rack_key == self.get_local_host().rack_key;
-        [host.is_draining(), shares_rack && purpose != Purpose::Spare, host.is_cordoned()]
+    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 3] {
+        [host.is_draining(), self.shares_member_rack(host, request), host.is_cordoned()]
+    }
+
+    /// Returns whether the choice of `host` would put both members in one rack.
+    fn shares_member_rack(&self, host: &Host, request: &PlacementRequest) -> bool {
+        match request.purpose {
+            Purpose::Spare => false,
+            Purpose::MigratedBackup => request.avoid_racks.contains(&host.record.identity.rack),
+            _ => host.rack_key == self.get_local_host().rack_key,
+        }
     }
 
     /// Returns the lesser reasons to prefer even a host outside the cell, most serious first. A repair

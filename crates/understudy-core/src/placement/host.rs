@@ -79,8 +79,10 @@ impl Purpose {
     fn select_count(self, load: &mut HostLoad) -> &mut u32 {
         match self {
             Self::Primary => &mut load.primary_count,
-            Self::FirstBackup | Self::MigratedBackup | Self::Backup => &mut load.backup_count,
-            Self::Spare => &mut load.spare_count,
+            Self::FirstBackup | Self::MigratedBackup | Self::SeparatedBackup | Self::Backup => {
+                &mut load.backup_count
+            }
+            Self::Spare | Self::InPlaceBackup(_) => &mut load.spare_count,
         }
     }
 }
@@ -274,10 +276,11 @@ impl Host {
         let load = self.expected_load;
         let count = match purpose {
             Purpose::Primary => f64::from(load.primary_count) * 2.0,
-            Purpose::FirstBackup | Purpose::MigratedBackup | Purpose::Backup => {
-                count_replicas(load) as f64
-            }
-            Purpose::Spare => count_processes(load) as f64 / 1.5,
+            Purpose::FirstBackup
+            | Purpose::MigratedBackup
+            | Purpose::SeparatedBackup
+            | Purpose::Backup => count_replicas(load) as f64,
+            Purpose::Spare | Purpose::InPlaceBackup(_) => count_processes(load) as f64 / 1.5,
         };
         let memory_share =
             load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use understudy_protocol::ids::Step;
 use understudy_protocol::peer::{Configuration, FollowerRole, PeerBody};
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -132,6 +132,7 @@ impl Replica {
     ) {
         let (sender, needs_answer) = (self.get_sender(), needs_lease || self.is_unsure_of_role());
         let min_lease_duration = self.get_min_lease_duration(context.now);
+        let match_time = self.get_match_time(context.now);
         let RoleState::Primary(state) = &mut self.role else { return };
         if self.stage.is_sealed() {
             return;
@@ -145,6 +146,7 @@ impl Replica {
             pacing: Pacing::OnOutput,
             needs_answer,
             min_lease_duration,
+            match_time,
         };
         state.progress.send_appends(context, channel, &leader);
         if !state.is_configuration_acknowledged()
@@ -164,6 +166,16 @@ impl Replica {
             channel
                 .send_body(context.environment, PeerBody::Configuration(Box::new(configuration)));
         }
+    }
+
+    /// Returns a monotonic time that no later record precedes.
+    fn get_match_time(&self, now: HostTime) -> GuestTime {
+        // A running step may set a timer that is already due.
+        let time_limit = match self.execution.is_idle() {
+            true => self.execution.metadata.status.get_time_limit(),
+            false => Some(GuestTime(0)),
+        };
+        self.clock.get_time(now, time_limit)
     }
 
     /// Returns a lease that also covers the leases which this replica must wait out. A follower that
@@ -192,6 +204,7 @@ impl Replica {
             pacing: if is_stable { Pacing::Batched } else { Pacing::Immediate },
             needs_answer: false,
             min_lease_duration: self.get_min_lease_duration(context.now),
+            match_time: self.get_match_time(context.now),
         };
         for spare in &mut self.spares.spares {
             let is_responsive = spare.is_responsive();

@@ -24,11 +24,19 @@ pub(super) struct DigestSchedule {
     digested_at: HostTime,
     /// The first step after the interval. A program that runs no step is not woken for a digest.
     due_since: Option<HostTime>,
+    /// Whether the next step has a digest, whatever its trigger is.
+    is_requested: bool,
 }
 
 impl DigestSchedule {
     pub fn new(digested_at: HostTime) -> Self {
-        Self { digested_at, due_since: None }
+        Self { digested_at, due_since: None, is_requested: false }
+    }
+
+    /// Makes the next step digest the memory, and wakes an idle program for it.
+    pub fn request_digest(&mut self, now: HostTime) {
+        self.due_since.get_or_insert(now);
+        self.is_requested = true;
     }
 
     /// Records a step that starts at `now`, and returns whether it digests the memory.
@@ -43,8 +51,9 @@ impl DigestSchedule {
         {
             self.due_since.get_or_insert(now);
         }
-        let has_digest =
-            is_own_step || self.due_since.is_some_and(|since| now - since >= MAX_DELAY);
+        let has_digest = is_own_step
+            || self.is_requested
+            || self.due_since.is_some_and(|since| now - since >= MAX_DELAY);
         if has_digest {
             *self = Self::new(now);
         }

@@ -23,6 +23,7 @@ use super::artifacts::HeldArtifacts;
 use super::byte_queue::ByteQueue;
 use super::console_quota::ConsoleQuota;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
+use super::memory_comparison::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
 use super::signals::SignalHistory;
 use crate::digest::extend_digest;
@@ -63,6 +64,7 @@ pub(super) struct ReplicatedMetadata {
     pub status: StepStatus,
     pub digest: OutputDigest,
     pub recent_checks: [u8; RECENT_CHECK_COUNT],
+    pub memory_scan: MemoryScan,
     pub committed_step: Step,
     /// Sorted by hash.
     contents: Arc<Vec<ContentReference>>,
@@ -90,6 +92,7 @@ impl ReplicatedMetadata {
             status: StepStatus::default(),
             digest: OutputDigest::default(),
             recent_checks: [0; RECENT_CHECK_COUNT],
+            memory_scan: MemoryScan::default(),
             committed_step: Step(0),
             contents: Arc::default(),
             unsupported_features: BTreeSet::new(),
@@ -171,6 +174,7 @@ pub(super) struct Execution {
     pub started_at: HostTime,
     /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
+    /// The latest values of the running memory digest, with their steps.
     pub memory_digests: VecDeque<(Step, u64)>,
 }
 
@@ -299,7 +303,9 @@ impl Execution {
             if self.memory_digests.len() == MEMORY_DIGEST_COUNT {
                 self.memory_digests.pop_front();
             }
-            self.memory_digests.push_back((step, memory_digest));
+            let cursor = output.status.memory_digest_cursor;
+            let running_digest = metadata.memory_scan.add_slice(memory_digest, cursor);
+            self.memory_digests.push_back((step, running_digest));
         }
         metadata.signals.apply_record(&record);
         metadata.header = record.header;

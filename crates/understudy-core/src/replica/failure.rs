@@ -56,13 +56,13 @@ impl Replica {
         if self.preempted_step.is_some() || backup.is_some_and(FollowerProgress::was_preempted) {
             return decide(ReconfigurationCause::Preemption);
         }
-        if backup.is_some_and(|it| it.drift_step.is_some() || self.spares.is_backup_corrupt(it))
+        if backup.is_some_and(|it| it.drift_step.is_some())
             && context.is_due(self.epoch_started_at + self.drift_backoff)
         {
             return decide(ReconfigurationCause::Drift);
         }
         if is_migration_due {
-            return decide(ReconfigurationCause::Migration);
+            return decide(self.get_migration_cause());
         }
         (context.environment.get_health(peer.member.host.agent) == PeerHealth::Suspected)
             .then_some(ReplacementReason { cause: loss_cause, is_decided: false })

@@ -8,7 +8,7 @@ use understudy_protocol::peer::{
     Acknowledgement, Append, AppendUrgency, FollowerRole, LeaseTerm, LogPosition, PeerBody,
     RECENT_CHECK_COUNT,
 };
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::advance_context::AdvanceContext;
 use super::channel::Channel;
@@ -61,6 +61,7 @@ pub(super) struct LeaderState<'a> {
     pub needs_answer: bool,
     /// The shortest lease to ask for.
     pub min_lease_duration: Duration,
+    pub match_time: GuestTime,
 }
 
 #[derive(Debug)]
@@ -83,8 +84,8 @@ pub(super) struct FollowerProgress {
     /// The first step whose digests differ.
     pub drift_step: Option<Step>,
     pub memory_drift_step: Option<Step>,
-    /// The latest step whose memory digests were compared, and whether they were equal.
-    pub memory_comparison: Option<(Step, bool)>,
+    /// The latest step up to which all memory digests were equal.
+    pub memory_verified_step: Option<Step>,
     pub lease_expiry: HostTime,
     /// When the follower last had nothing to do, ran a step, fetched content or received part of a backlog.
     progressed_at: HostTime,
@@ -125,7 +126,7 @@ impl FollowerProgress {
             is_confirmed: false,
             drift_step: None,
             memory_drift_step: None,
-            memory_comparison: None,
+            memory_verified_step: None,
             lease_expiry: HostTime(0),
             progressed_at: now,
             stepped_at: now,
@@ -341,7 +342,7 @@ impl FollowerProgress {
             && let Some(local) = execution.memory_digests.iter().find(|local| local.0 == step)
         {
             let is_equal = local.1 == remote_digest;
-            self.memory_comparison = Some((step, is_equal));
+            self.memory_verified_step = is_equal.then_some(step);
             self.memory_drift_step = self.memory_drift_step.or((!is_equal).then_some(step));
         }
     }
@@ -449,6 +450,7 @@ impl FollowerProgress {
                 requested_at: now,
                 duration: duration.max(leader.min_lease_duration),
             },
+            match_time: leader.match_time,
         };
         let mut has_sent = false;
         while let Some((offset, fragment)) = self.sender.take_fragment(leader.log) {

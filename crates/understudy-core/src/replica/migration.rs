@@ -1,6 +1,7 @@
-//! Planned moves. The primary first gets a replaying spare on the destination, while the match plays.
-//! The move itself is then a change of roles.
+//! Planned moves. The primary first gets a replaying spare on the destination and verifies its memory,
+//! while the match plays. The move itself is then a change of roles.
 
+use understudy_protocol::ids::Step;
 use understudy_protocol::peer::TransferCost;
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
@@ -8,8 +9,10 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::Environment;
+use super::memory_comparison::MemoryComparison;
 use super::role::{Role, RoleState};
-use super::timeouts::SPARE_REPLACEMENT_DELAY;
+use super::spare::Spare;
+use super::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
 use crate::detector::PeerHealth;
 use crate::placement::Purpose;
 
@@ -17,104 +20,207 @@ use crate::placement::Purpose;
 #[derive(Debug)]
 pub(super) struct MigrationRequest {
     pub target_host: Option<String>,
+    /// The latest step when the request arrived.
+    pub step: Step,
+}
+
+/// Why a member is replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum MoveReason {
+    /// The member with this role has asked for it.
+    Request(Role),
+    /// The memory of the backup differs from that of the primary.
+    MemoryDrift,
+    /// The backup is in the rack of the primary.
+    SharedRack,
 }
 
 /// The move that a primary prepares.
 #[derive(Debug)]
 pub(super) struct MigrationPlan {
-    leaving_role: Role,
+    reason: MoveReason,
     named_host: Option<String>,
     /// The host of the next backup, while one is available.
     pub target: Option<HostIdentity>,
     next_choice_at: HostTime,
+    /// The latest step when the move was requested.
+    pub start_step: Step,
+    pub comparison: Option<MemoryComparison>,
+}
+
+impl MigrationPlan {
+    pub fn get_leaving_role(&self) -> Role {
+        match self.reason {
+            MoveReason::Request(role) => role,
+            MoveReason::MemoryDrift | MoveReason::SharedRack => Role::Backup,
+        }
+    }
+
+    pub fn get_cause(&self) -> ReconfigurationCause {
+        match self.reason {
+            MoveReason::MemoryDrift => ReconfigurationCause::Drift,
+            MoveReason::Request(_) | MoveReason::SharedRack => ReconfigurationCause::Migration,
+        }
+    }
+
+    /// Returns whether the spare must replay the log for this move.
+    pub fn needs_replay(&self) -> bool {
+        self.target.is_some() || matches!(self.reason, MoveReason::Request(_))
+    }
+
+    /// Returns whether a move that no member has requested is under way.
+    pub fn is_correcting(&self) -> bool {
+        self.target.is_some() && !matches!(self.reason, MoveReason::Request(_))
+    }
 }
 
 impl Replica {
     /// Returns the role of the member that can now leave, because its successor follows the log.
     pub(super) fn get_prepared_migration(&self) -> Option<Role> {
-        let plan = self.migration_plan.as_ref()?;
-        let [spare] = &self.spares.spares[..] else { return None };
-        (spare.host.agent == plan.target.as_ref()?.agent
-            && spare.is_replaying()
-            && spare.is_available())
-        .then_some(plan.leaving_role)
+        let plan = self.migration_plan.as_ref().filter(|plan| self.is_memory_verified(plan))?;
+        Some(plan.get_leaving_role()).filter(|_| self.spares.spares.len() == 1)
     }
 
-    /// Returns whether a repair has left both members in one rack, and another rack has a spare.
-    pub(super) fn can_separate_racks(&self) -> bool {
-        let rack = &self.identity.host.rack;
-        let is_chosen_by_operator = self.get_record().is_none_or(|record| {
-            matches!(record.cause, ReconfigurationCause::Start | ReconfigurationCause::Migration)
-        });
-        !is_chosen_by_operator
-            && self.get_peer().is_some_and(|peer| peer.host.rack == *rack)
-            && self.spares.spares.iter().any(|it| it.is_responsive() && it.host.rack != *rack)
+    /// Returns the cause in the record of a planned move.
+    pub(super) fn get_migration_cause(&self) -> ReconfigurationCause {
+        self.migration_plan
+            .as_ref()
+            .map_or(ReconfigurationCause::Migration, MigrationPlan::get_cause)
+    }
+
+    /// Returns the spare on the target of `plan`, if it replays the log and is available.
+    pub(super) fn find_successor(&self, plan: &MigrationPlan) -> Option<&Spare> {
+        let agent = plan.target.as_ref()?.agent;
+        (self.spares.spares.iter())
+            .find(|spare| spare.host.agent == agent && spare.is_replaying() && spare.is_available())
+    }
+
+    /// Returns whether the backup of this primary is in its rack, although no command has put it there.
+    pub(super) fn should_separate_racks(&self) -> bool {
+        matches!(&self.role, RoleState::Primary(state)
+            if !state.is_backup_host_named && state.backup.member.host.rack == self.identity.host.rack)
     }
 
     /// Follows the requests of both members. If both ask to leave, the backup leaves first.
     pub(super) fn plan_migration<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let RoleState::Primary(state) = &self.role else { return };
-        let request = if let Some(request) = state.backup.get_replacement_request(context) {
-            Some((Role::Backup, request.target_host.as_deref()))
+        let is_running = self.execution.metadata.status.exit_status.is_none();
+        let next_move = if let Some(request) = state.backup.get_replacement_request(context) {
+            Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
+        } else if is_running && self.should_replace_drifted_backup(context.now) {
+            Some((MoveReason::MemoryDrift, None))
         } else if let Some(request) = &self.migration_request {
-            Some((Role::Primary, request.target_host.as_deref()))
+            Some((MoveReason::Request(Role::Primary), request.target_host.as_deref()))
         } else {
-            self.can_separate_racks().then_some((Role::Backup, None))
+            (is_running && self.should_separate_racks()).then_some((MoveReason::SharedRack, None))
         };
-        let planned =
-            self.migration_plan.as_ref().map(|it| (it.leaving_role, it.named_host.as_deref()));
-        if request != planned {
-            self.migration_plan = request.map(|(leaving_role, name)| MigrationPlan {
-                leaving_role,
+        if next_move != self.migration_plan.as_ref().map(|it| (it.reason, it.named_host.as_deref()))
+        {
+            self.migration_plan = next_move.map(|(reason, name)| MigrationPlan {
+                reason,
                 named_host: name.map(str::to_owned),
                 target: None,
                 next_choice_at: context.now,
+                start_step: (self.migration_request.as_ref())
+                    .filter(|_| reason == MoveReason::Request(Role::Primary))
+                    .map_or(self.execution.submitted_step, |request| request.step),
+                comparison: None,
             });
             self.spares.spares.iter_mut().for_each(|spare| spare.cost = TransferCost::default());
         }
         let Some(mut plan) = self.migration_plan.take() else { return };
-        let survivor = match plan.leaving_role {
-            Role::Primary => &state.backup.member.host,
-            _ => &self.identity.host,
-        };
-        plan.target.take_if(|host| !self.is_migration_target(context, survivor, host));
-        if plan.target.is_none() && context.is_due(plan.next_choice_at) {
-            plan.target = match &plan.named_host {
-                Some(name) => context.environment.find_host(name),
-                None => self.choose_migration_target(context, survivor),
+        let reason = plan.reason;
+        plan.target.take_if(|host| !self.is_migration_target(context, reason, host));
+        if plan.target.is_none() {
+            plan.target = match reason {
+                MoveReason::SharedRack => self.choose_separate_host(context, &mut plan),
+                _ => self.choose_migration_target(context, &mut plan),
             };
-            plan.target.take_if(|host| !self.is_migration_target(context, survivor, host));
-            plan.next_choice_at = context.now + SPARE_REPLACEMENT_DELAY;
-            context.wake_at(plan.next_choice_at);
+            plan.target.take_if(|host| !self.is_migration_target(context, reason, host));
+            // The search for another rack may have begun long ago.
+            if reason == MoveReason::SharedRack {
+                plan.start_step = self.execution.submitted_step;
+            }
         }
+        self.advance_comparison(context.now, &mut plan);
         self.migration_plan = Some(plan);
     }
 
     fn is_migration_target<E: Environment>(
         &self,
         context: &AdvanceContext<'_, E>,
-        survivor: &HostIdentity,
+        reason: MoveReason,
         host: &HostIdentity,
     ) -> bool {
+        let suits_reason = match reason {
+            MoveReason::Request(_) => self.get_peer().is_some_and(|it| it.host.name != host.name),
+            // The hand-over that follows needs the host that it names.
+            MoveReason::MemoryDrift => (self.migration_request.as_ref())
+                .is_none_or(|request| request.target_host.as_ref() != Some(&host.name)),
+            MoveReason::SharedRack => host.rack != self.identity.host.rack,
+        };
         // If the backup failed meanwhile, a spare on this host would put both members here.
-        host.name != self.identity.host.name
-            && host.agent != survivor.agent
+        suits_reason
+            && host.name != self.identity.host.name
             && context.environment.get_health(host.agent) != PeerHealth::Failed
             && !context.environment.is_draining(host.agent)
             && !self.spares.is_excluded(context.now, host.agent)
     }
 
-    /// Returns the host of the spare, unless only another host keeps the members in separate racks.
+    /// Returns a host in another rack. It is that of a spare if possible, which needs no copy.
+    fn choose_separate_host<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        plan: &mut MigrationPlan,
+    ) -> Option<HostIdentity> {
+        let spare = self.spares.spares.iter().find(|spare| {
+            spare.is_responsive() && self.is_migration_target(context, plan.reason, &spare.host)
+        });
+        // Without a spare, the search for one prefers another rack anyway.
+        if spare.is_some()
+            || !self.spares.spares.iter().any(Spare::is_available)
+            || !context.is_due(plan.next_choice_at)
+        {
+            return spare.map(|spare| spare.host.clone());
+        }
+        plan.next_choice_at = context.now + RACK_SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
+        let request = self.create_placement_request(context.now, Purpose::SeparatedBackup, &[]);
+        context.environment.choose_host(&request)
+    }
+
+    /// Returns the named host, or else that of the spare, unless only another host keeps the members in
+    /// separate racks.
     fn choose_migration_target<E: Environment>(
         &self,
         context: &mut AdvanceContext<'_, E>,
-        survivor: &HostIdentity,
+        plan: &mut MigrationPlan,
     ) -> Option<HostIdentity> {
-        let spare_host = (self.spares.find_best_spare().map(|spare| &spare.host))
-            .or(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
-            .filter(|host| self.is_migration_target(context, survivor, host));
+        if !context.is_due(plan.next_choice_at) {
+            return None;
+        }
+        plan.next_choice_at = context.now + SPARE_REPLACEMENT_DELAY;
+        context.wake_at(plan.next_choice_at);
+        if let Some(name) = &plan.named_host {
+            return context.environment.find_host(name);
+        }
+        let survivor = match plan.get_leaving_role() {
+            Role::Primary => &self.get_peer()?.host,
+            _ => &self.identity.host,
+        };
+        // Placement skips the hosts of all spares, so each of them is considered here.
+        let spare_host = (self.spares.find_best_spare().into_iter().chain(&self.spares.spares))
+            .map(|spare| &spare.host)
+            .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
+            .filter(|host| self.is_migration_target(context, plan.reason, host))
+            .min_by_key(|host| host.rack == survivor.rack);
         if spare_host.is_some_and(|host| host.rack != survivor.rack) {
             return spare_host.cloned();
+        }
+        if plan.reason == MoveReason::MemoryDrift
+            && let Some(host) = self.choose_peer_host(context)
+            && self.is_migration_target(context, plan.reason, &host)
+        {
+            return Some(host);
         }
         // The member that has just been replaced may be about to offer itself.
         if spare_host.is_none() && context.now < self.provisioning.next_attempt_at {

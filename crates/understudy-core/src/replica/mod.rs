@@ -23,6 +23,7 @@ mod file_lookup;
 mod follower;
 mod lifecycle;
 mod log_stream;
+mod memory_comparison;
 mod messages;
 mod migration;
 mod outbound;
@@ -67,6 +68,7 @@ pub use self::environment::{
 use self::execution::{Execution, ReplicatedMetadata};
 use self::follower::FollowerProgress;
 pub use self::lifecycle::LISTEN_TIMEOUT;
+use self::memory_comparison::MemoryDriftBackoff;
 pub use self::messages::answer_for_missing_replica;
 use self::migration::{MigrationPlan, MigrationRequest};
 use self::provisioning::Provisioning;
@@ -171,6 +173,7 @@ pub struct Replica {
     /// The latest preempted step that the backup did not receive in its snapshot.
     preempted_step: Option<Step>,
     drift_backoff: Duration,
+    memory_drift_backoff: MemoryDriftBackoff,
     /// The report of the primary on the current epoch, which it may not live to publish.
     inherited_report: Option<ReconfigurationReport>,
 
@@ -297,6 +300,7 @@ impl Replica {
             migration_plan: None,
             preempted_step: None,
             drift_backoff: Duration::ZERO,
+            memory_drift_backoff: MemoryDriftBackoff::default(),
             inherited_report: None,
             observing_since: now,
             next_deadline: None,
@@ -385,7 +389,8 @@ impl Replica {
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
             ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
             ReplicaEvent::RequestMigration(target_host) => {
-                self.migration_request = Some(MigrationRequest { target_host })
+                let step = self.execution.submitted_step;
+                self.migration_request = Some(MigrationRequest { target_host, step })
             }
             ReplicaEvent::VerifyRecord => self.request_record(),
             ReplicaEvent::CancelMigration => self.migration_request = None,
@@ -550,7 +555,7 @@ impl Replica {
         let is_ready = self.provisioning.published_spare.as_ref().is_some_and(|it| it.is_ready);
         (is_ready || self.provisioning.is_unplaceable)
             && state.is_configuration_acknowledged()
-            && !self.can_separate_racks()
+            && !self.migration_plan.as_ref().is_some_and(MigrationPlan::is_correcting)
     }
 
     /// Returns the spare that this member would use in a failover.

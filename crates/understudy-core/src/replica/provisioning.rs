@@ -10,6 +10,7 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
+use super::migration::MigrationPlan;
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
@@ -47,7 +48,7 @@ pub(super) struct Provisioning {
 impl Replica {
     /// Returns whether the spare should replay the log, rather than hold pages.
     fn should_spare_replay(&self) -> bool {
-        self.migration_plan.is_some()
+        self.migration_plan.as_ref().is_some_and(MigrationPlan::needs_replay)
             || match self.execution.metadata.spare_mode {
                 SpareMode::Replay => true,
                 SpareMode::Pages => false,
@@ -137,8 +138,11 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
         host: &HostIdentity,
     ) -> bool {
+        let separates_racks = self.should_separate_racks() && self.is_in_third_rack(host);
         let is_lasting = |spare: &Spare| {
-            spare.is_available() && !context.environment.is_draining(spare.host.agent)
+            spare.is_available()
+                && !context.environment.is_draining(spare.host.agent)
+                && !(separates_racks && spare.host.rack == self.identity.host.rack)
         };
         !context.environment.is_draining(host.agent)
             && self.execution.metadata.status.exit_status.is_none()
@@ -159,6 +163,17 @@ impl Replica {
         let should_replay = self.should_spare_replay();
         let kind = if should_replay { TransferKind::Background } else { TransferKind::Staging };
         let target = self.migration_plan.as_ref().and_then(|plan| plan.target.clone());
+        // A repair that was withdrawn may have left a spare on the host of the backup.
+        let backup_agent = self.get_peer().map(|peer| peer.host.agent);
+        if backup_agent != target.as_ref().map(|host| host.agent) {
+            let (sender, transfer) = (self.get_sender(), self.provisioning.transfer.as_ref());
+            if transfer.map(|transfer| transfer.target.host.agent) == backup_agent {
+                self.cancel_transfer(context.environment);
+            }
+            self.spares.dismiss_spares(context.environment, sender, |spare| {
+                Some(spare.host.agent) == backup_agent
+            });
+        }
         let environment = &*context.environment;
         let is_allowed = |agent: AgentId| {
             !environment.is_draining(agent) && target.as_ref().is_none_or(|it| it.agent == agent)
@@ -314,10 +329,24 @@ impl Replica {
         {
             Some(peer) if !self.spares.is_excluded(context.now, peer.host.agent) => {
                 request.exclude_agents.retain(|agent| *agent != peer.host.agent);
-                context.environment.choose_host(&request)
+                (context.environment.choose_host(&request))
+                    .or_else(|| self.choose_peer_host(context))
             }
             _ => target,
         }
+    }
+
+    /// Returns the host of the other member, if it has the memory for the successor of that member.
+    pub(super) fn choose_peer_host<E: Environment>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Option<HostIdentity> {
+        context.environment.choose_host(&PlacementRequest {
+            purpose: Purpose::InPlaceBackup(self.get_peer()?.host.agent),
+            memory_bytes: self.descriptor.memory_request_bytes,
+            avoid_racks: Vec::new(),
+            exclude_agents: self.spares.list_excluded_hosts(context.now).collect(),
+        })
     }
 
     /// Tells the backup, the players and the status of a primary when its best spare changes.

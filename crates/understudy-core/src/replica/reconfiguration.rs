@@ -131,6 +131,8 @@ impl Replica {
             return;
         }
         self.answer_offer(context);
+        // A primary may have prepared the successor of this backup on its host.
+        self.spares.spares.retain(|spare| spare.host.name != self.identity.host.name);
         self.spares.update_spares(context, &self.execution, &self.log, self.observing_since);
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
@@ -345,7 +347,10 @@ impl Replica {
                 .then_some(())?;
             Some(Member { replica: spare.get_replica()?, host: spare.host.clone() })
         };
-        let Some(backup) = self.spares.spares.iter().find_map(find_backup) else { return };
+        let mut candidates = self.spares.spares.iter().filter_map(find_backup);
+        let Some(backup) = candidates.find(|it| it.host.name != self.identity.host.name) else {
+            return;
+        };
         self.cancel_transfer(context.environment);
         self.stage = Stage::Claiming { timeline, step, backup: backup.replica, confirmed_at: now };
         self.sequencer.postpone_memory_digest(now);
@@ -424,7 +429,21 @@ impl Replica {
             largest_pass_bytes: self.provisioning.largest_pass_bytes,
             ..Provisioning::default()
         };
-        self.migration_plan = None;
+        if self
+            .migration_plan
+            .take()
+            .is_some_and(|plan| plan.get_cause() == ReconfigurationCause::Drift)
+        {
+            self.memory_drift_backoff.record_replacement(now);
+        }
+        let named_host = match (timeline.cause, self.role.get_peer()) {
+            (ReconfigurationCause::Start, _) => self.initial_backup_host.as_ref(),
+            (ReconfigurationCause::Migration, Some(peer)) => {
+                peer.replacement_request.as_ref().and_then(|request| request.target_host.as_ref())
+            }
+            _ => None,
+        };
+        let is_backup_host_named = named_host == Some(&host.name);
         self.epoch = epoch;
         self.epoch_started_at = now;
         self.observing_since = now;
@@ -442,6 +461,8 @@ impl Replica {
         self.role = RoleState::Primary(PrimaryState {
             backup: Peer::new(now, Member { replica: backup, host }),
             progress: *progress,
+            backup_snapshot_step: snapshot_step,
+            is_backup_host_named,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),
                 RoleState::Primary(state) => state.predecessor,

@@ -9,7 +9,7 @@ use understudy_protocol::peer::{
     Acknowledgement, Append, AppendUrgency, LeaseTerm, LogPosition, PeerBody,
 };
 use understudy_protocol::records::Member;
-use understudy_protocol::time::HostTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -50,6 +50,8 @@ pub(super) struct Replay {
     /// Whether the latest append was for a backlog.
     pub can_wait: bool,
     pub backlog: Backlog,
+    /// The arrival and the `match_time` of the latest append.
+    leader_time: Option<(HostTime, GuestTime)>,
     content_fetch: ContentFetch,
     /// The fetches without a result. One from an earlier leader may still run.
     running_fetch_count: u32,
@@ -82,6 +84,7 @@ impl Replay {
         }
         self.committed_step = self.committed_step.max(append.committed_step);
         self.retained_step = self.retained_step.max(append.retained_step);
+        self.leader_time = Some((now, append.match_time));
         self.can_wait = append.urgency == AppendUrgency::Backlog;
         upstream.is_reconfiguring = append.urgency == AppendUrgency::Reconfiguration;
         self.receiver.receive_fragment(append.offset, append.fragment);
@@ -147,6 +150,10 @@ impl Replica {
             self.execution.submit_record(context.now, encoded_record, context.environment);
             self.log.push_record(encoded_record);
             replay.receiver.queue.discard_record();
+        }
+        // The latest record or the snapshot may have arrived long after its clock sample.
+        if let Some((reached_at, time)) = self.role.get_replay().and_then(|it| it.leader_time) {
+            self.clock.advance_to_time(reached_at, time);
         }
         Ok(())
     }

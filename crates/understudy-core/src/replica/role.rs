@@ -36,6 +36,10 @@ pub(super) enum RoleState {
 pub(super) struct PrimaryState {
     pub backup: Peer,
     pub progress: FollowerProgress,
+    /// The step of the snapshot of the backup, if this replica has sent that.
+    pub backup_snapshot_step: Option<Step>,
+    /// Whether a command has named the host of the backup, which then stays even in the local rack.
+    pub is_backup_host_named: bool,
     /// The primary that this replica has replaced, which can return its lease.
     pub predecessor: Option<ReplicaId>,
     /// The end of the latest pause of the local host. The backup may have taken over during it.

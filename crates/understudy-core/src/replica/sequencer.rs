@@ -119,6 +119,10 @@ impl Sequencer {
         self.digest_schedule = DigestSchedule::new(now);
     }
 
+    pub fn request_memory_digest(&mut self, now: HostTime) {
+        self.digest_schedule.request_digest(now);
+    }
+
     pub fn free_buffer(&mut self) {
         self.buffer = Vec::new();
     }

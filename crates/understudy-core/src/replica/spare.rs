@@ -324,14 +324,6 @@ impl SpareSet {
         self.spares.iter_mut().filter(has_drifted).for_each(Spare::record_failure);
     }
 
-    /// Returns whether a spare has reproduced the memory digest that `backup` has not. That is not so
-    /// for a nondeterministic program, whose next backup would differ too.
-    pub fn is_backup_corrupt(&self, backup: &FollowerProgress) -> bool {
-        let Some((step, false)) = backup.memory_comparison else { return false };
-        (self.spares.iter().filter(|spare| spare.is_available()).filter_map(Spare::get_progress))
-            .any(|it| it.memory_drift_step.is_none() && it.memory_comparison == Some((step, true)))
-    }
-
     /// Forgets the spare on the host of `agent`, and places no other there for a while.
     pub fn exclude_host(&mut self, now: HostTime, agent: AgentId) {
         self.spares.retain(|spare| spare.host.agent != agent);

@@ -98,6 +98,14 @@ pub(super) const MAX_DRIFT_BACKOFF: Duration = Duration::from_secs(2);
 /// An epoch that lasts this long resets the drift backoff.
 pub(super) const DRIFT_BACKOFF_RESET_TIME: Duration = Duration::from_secs(30);
 
+/// The bounds of the delay before a further backup is replaced for memory that differs. It doubles each
+/// time, since a nondeterministic program makes every backup differ.
+pub(super) const MIN_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(2);
+pub(super) const MAX_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(300);
+
+/// The mean interval at which a primary whose backup and spare share its rack asks for a host in another.
+pub(super) const RACK_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The time for which the members keep records for a spare that is absent. A host that returns
 /// within it follows the log again without a copy.
 pub(super) const LOG_RETENTION: Duration = Duration::from_secs(15);

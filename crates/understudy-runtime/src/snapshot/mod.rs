@@ -78,6 +78,11 @@ impl Replica {
         Ok(digest)
     }
 
+    /// Returns the page at which the next memory digest starts.
+    pub fn get_digest_cursor(&self) -> u64 {
+        self.digest_cursor
+    }
+
     /// Reads one control request from `stream` and answers it. An error means that the agent is gone.
     pub fn serve_request(
         &mut self,

@@ -1,10 +1,12 @@
 //! The checks that run periodically: P5, and recovery once the faults stop.
 
 use understudy_core::replica::Role;
+use understudy_protocol::log::Record;
+use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
 
 use super::{Violation, check};
 use crate::network::get_address_index;
-use crate::scenario::SpareMode;
+use crate::scenario::{Fault, SpareMode};
 use crate::slot::Slot;
 use crate::time::{SECOND, Time};
 use crate::world::World;
@@ -33,6 +35,35 @@ impl World {
             (history.committed_step, history.committed_at) =
                 (replica.get_committed_step(), self.now);
         }
+    }
+
+    /// Notes the clock sample of an `encoded_record` that the replica in `slot` gives its process.
+    pub fn observe_record(&mut self, slot: usize, encoded_record: &[u8]) {
+        let slot = &self.slots[slot];
+        if slot.get_replica().get_role() != Role::Primary {
+            return;
+        }
+        let record = Record::decode_bytes(encoded_record).expect("the core submits valid records");
+        let (history, time) = (&mut self.matches[slot.match_index].history, record.header.time);
+        let (started_at, start_time) = *history.clock_origin.get_or_insert((self.now, time));
+        let lag = (self.now - started_at).saturating_sub(time.0 - start_time.0);
+        history.clock_lag = history.clock_lag.max(lag);
+    }
+
+    /// Checks that the members in `record` are in separate racks if a host allows that.
+    fn check_racks(&self, match_index: usize, record: &MatchRecord) -> Result<(), Violation> {
+        let (rack, backup) = (&record.primary.host.rack, &record.backup.host);
+        let migration =
+            Fault::Migrate { destination: Some(get_address_index(backup.peer_address)) };
+        let is_named = record.cause == ReconfigurationCause::Migration
+            && self.scenario.faults.iter().any(|planned| planned.fault == migration);
+        let mut agents = self.hosts.iter().flat_map(|host| &host.agent);
+        check!(
+            backup.rack != *rack || is_named || agents.all(|agent| agent.identity.rack == *rack),
+            Recovery,
+            "both members of match {match_index} are in {rack}"
+        );
+        Ok(())
     }
 
     fn is_host_usable(&self, host: usize) -> bool {
@@ -175,6 +206,19 @@ impl World {
             );
         }
         let spare = self.slots[members[0]].get_replica().get_spare().filter(|spare| spare.is_ready);
+        self.check_racks(match_index, record)?;
+        check!(
+            spare.is_none_or(|spare| spare.host.name != record.backup.host.name),
+            Recovery,
+            "the spare {spare:?} is on the host of the backup"
+        );
+        // A program that runs no step gets no memory digest.
+        let damage_hashes = members.map(|slot| self.slots[slot].process.program.damage_hash);
+        check!(
+            !state.plan.is_ticking || damage_hashes[0] == damage_hashes[1],
+            Recovery,
+            "the members of match {match_index} have different memory"
+        );
         let spare_slot = spare.and_then(|spare| spare.replica).map(|id| self.slots_by_replica[&id]);
         let expected_slots = || members.into_iter().chain(spare_slot);
         check!(

@@ -5,6 +5,7 @@ mod liveness;
 mod safety;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
+use understudy_protocol::time::GuestTime;
 
 use crate::time::Time;
 
@@ -31,7 +32,8 @@ pub enum Property {
     NoDisconnection,
     /// A close packet has the reason that both members have logged for the session.
     TrueCloseReason,
-    /// Once the faults stop, every match is protected and staged, and every input is acknowledged.
+    /// Once the faults stop, every match is protected and staged, and every input is acknowledged. Its
+    /// members have equal memory, and are in separate racks if possible.
     Recovery,
     /// Once the faults stop, no replica remains that is not a member.
     NoLeak,
@@ -39,6 +41,8 @@ pub enum Property {
     NoBusyLoop,
     /// The members change only after a fault or a request.
     NoFalseReconfiguration,
+    /// A migration names no member whose memory already differed from the primary's at its request.
+    VerifiedMigration,
 }
 
 impl Property {
@@ -88,6 +92,12 @@ pub(crate) struct MatchHistory {
     /// Whether the match has recovered from all faults.
     is_settled: bool,
     pub reconfiguration_count: u64,
+    /// The time of the latest `Fault::DamageMemory`.
+    pub damaged_at: Time,
+    /// The true time and the clock sample of the first record.
+    clock_origin: Option<(Time, GuestTime)>,
+    /// The largest time by which a clock sample was behind the true time.
+    pub clock_lag: Time,
     /// Whether any replica has been asked to abort the match.
     pub is_abort_requested: bool,
     /// Whether a player was sent the exit status before that.
@@ -105,6 +115,8 @@ pub(crate) struct ReplicaHistory {
     /// Whether the replica has sent a claim, and has not read its outcome.
     pub is_claiming: bool,
     pub is_abort_requested: bool,
+    /// When the replica was first asked to migrate.
+    pub first_migration_at: Option<Time>,
     /// The latest epoch in which the replica has promised to send no more.
     pub surrendered_epoch: Option<Epoch>,
     /// The true time at which the lease from each follower ends.

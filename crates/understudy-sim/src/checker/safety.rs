@@ -341,13 +341,12 @@ impl World {
         for slot in previous_members.into_iter().filter(|slot| !members.contains(slot)) {
             self.slots[slot].history.omitted_at = Some(self.now);
         }
-        let [primary_noise, backup_noise] =
-            previous_members.map(|slot| self.slots[slot].process.program.noise_hash);
+        self.check_migration(match_index, record, previous_members)?;
+        let [primary_noise, backup_noise] = previous_members
+            .map(|slot| &self.slots[slot].process.program)
+            .map(|program| (program.noise_hash, program.damage_hash));
         let is_in_one_rack = |it: &MatchRecord| it.primary.host.rack == it.backup.host.rack;
-        let separates_racks = !matches!(
-            previous.cause,
-            ReconfigurationCause::Start | ReconfigurationCause::Migration
-        ) && is_in_one_rack(previous)
+        let separates_racks = is_in_one_rack(previous)
             && !is_in_one_rack(record)
             && record.cause == ReconfigurationCause::Migration;
         let state = &mut self.matches[match_index];
@@ -365,6 +364,32 @@ impl World {
             "epoch {} of match {match_index} has the cause {:?}",
             record.epoch,
             record.cause
+        );
+        Ok(())
+    }
+
+    /// Checks that a migration in `record` keeps the memory of the first of `previous_members`.
+    fn check_migration(
+        &self,
+        match_index: usize,
+        record: &MatchRecord,
+        previous_members: [usize; 2],
+    ) -> Result<(), Violation> {
+        let members = self.find_members(record);
+        let primary = &self.slots[previous_members[0]];
+        let leaving = previous_members.into_iter().find(|slot| !members.contains(slot));
+        let requested_at = leaving.and_then(|slot| self.slots[slot].history.first_migration_at);
+        // A repair that follows the seal of a migration keeps its cause, and may copy from the backup.
+        let checked_member = members[usize::from(members[0] == previous_members[0])];
+        check!(
+            record.cause != ReconfigurationCause::Migration
+                || requested_at <= Some(self.matches[match_index].history.damaged_at)
+                || primary.process.program.exit_status.is_some()
+                || self.slots[checked_member].process.program.damage_hash
+                    == primary.process.program.damage_hash,
+            VerifiedMigration,
+            "epoch {} names slot {checked_member}, whose memory differs",
+            record.epoch
         );
         Ok(())
     }

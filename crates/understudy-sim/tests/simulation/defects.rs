@@ -99,3 +99,12 @@ fn detects_a_close_reason_that_was_not_logged() {
     let faults = [plan_fault(START, Target::Primary, Fault::Leave, 0)];
     assert_detection(Defect::AlteredCloseReason, &faults, Property::TrueCloseReason);
 }
+
+#[test]
+fn detects_a_migration_to_damaged_memory() {
+    let faults = [
+        plan_fault(START, Target::Backup, Fault::DamageMemory, 0),
+        plan_fault(START + 1, Target::Primary, Fault::Migrate { destination: None }, 2_000),
+    ];
+    assert_detection(Defect::IncompleteMemoryDigest, &faults, Property::VerifiedMigration);
+}

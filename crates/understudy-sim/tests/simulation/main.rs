@@ -4,6 +4,7 @@ mod aborts;
 mod defects;
 mod fleet;
 mod gateways;
+mod migrations;
 mod pauses;
 mod plans;
 mod scenarios;

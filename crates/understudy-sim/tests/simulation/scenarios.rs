@@ -391,7 +391,7 @@ fn reordered_log_fragments_cause_no_retransmission_storm() {
 fn sealed_member_without_a_candidate_retires_when_it_is_omitted() {
     let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
     let faults = [
-        plan_fault(START, Primary, Fault::Migrate { destination: None }, 100),
+        plan_fault(START, Primary, Fault::Migrate { destination: None }, 400),
         aim_fault(Stage::Sealed, Candidate, Fault::Crash, 0),
         aim_fault(Stage::Sealed, Seeder, partition, 4_000),
     ];

@@ -69,8 +69,13 @@ async fn memory_digests_report_drift_that_no_output_shows() {
     wait_for_play(&mut players).await;
     server.assert_no_drift().await;
     server.send_user_signal();
-    let details = server.wait_for_details(|details| details.memory_drift_step.is_some()).await;
-    assert_eq!(details.summary.drift_count, 0);
+    // Each new backup differs too, and stays for the backoff.
+    let is_reported =
+        |it: &MatchDetails| it.memory_drift_step.is_some() && !list_failovers(it, Drift).is_empty();
+    let details = server.wait_for_details(is_reported).await;
+    assert!(list_failovers(&details, Drift).iter().all(|failover| failover.drift_step.is_none()));
+    wait_for_play(&mut players).await;
+    server.run_command(&format!("match migrate {MATCH_NAME}"));
     wait_for_play(&mut players).await;
 }
 

@@ -1,0 +1,180 @@
+//! Where planned moves put the members, and which memory and clocks they keep.
+
+use understudy_protocol::records::ReconfigurationCause;
+use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
+use understudy_sim::scenario::{Fault, MEBIBYTE, PlannedFault, Scenario, SpareMode};
+use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, StoredRecord, run_scenario};
+
+use crate::plans::{START, plan_fault};
+use crate::variants::{
+    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_faults, run_variants,
+};
+
+const MIGRATION: Fault = Fault::Migrate { destination: None };
+
+/// A time at which the match of `enlarge_match` has a spare.
+const LARGE_START: u64 = 2_500;
+
+/// Makes the periodic digests take 16 s for the whole memory.
+fn enlarge_match(scenario: &mut Scenario) {
+    scenario.matches[0].memory_bytes = 64 * MEBIBYTE;
+}
+
+/// Runs `faults` on six hosts. The first primary is in the rack of the even ones.
+#[track_caller]
+fn run_in_two_racks(faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_variants(6, faults, |scenario| scenario.cluster.rack_count = 2)
+}
+
+fn is_in_one_rack(record: &StoredRecord) -> bool {
+    record.member_hosts[0] % 2 == record.member_hosts[1] % 2
+}
+
+#[test]
+fn migration_keeps_the_members_in_separate_racks() {
+    for target in [Primary, Backup] {
+        let outcomes = run_in_two_racks(&[plan_fault(START, target, MIGRATION, 1_000)]);
+        assert_reconfigurations(&outcomes, 1);
+        assert_each(&outcomes, |it| !it.records.iter().any(is_in_one_rack));
+    }
+}
+
+#[test]
+fn members_are_separated_when_the_other_rack_returns() {
+    for fault in [Fault::Pause, Fault::Restart { keeps_disk: true }, Fault::Cordon] {
+        for duration in [3_000, 20_000] {
+            let mut faults =
+                [1, 3, 5].map(|host| plan_fault(START, Host(host), fault, duration)).to_vec();
+            if fault == Fault::Cordon {
+                faults.push(plan_fault(START + 500, Backup, MIGRATION, 1_000));
+            }
+            let outcomes = run_in_two_racks(&faults);
+            assert_each(&outcomes, |it| {
+                is_in_one_rack(&it.records[1]) && !it.records.last().is_some_and(is_in_one_rack)
+            });
+        }
+    }
+}
+
+#[test]
+fn members_stay_in_the_rack_that_the_operator_has_named() {
+    let faults = [
+        plan_fault(START, Backup, Fault::Migrate { destination: Some(2) }, 1_000),
+        plan_fault(START + 15_000, Host(1), Fault::Pause, 1),
+    ];
+    let outcomes = run_in_two_racks(&faults);
+    assert_reconfigurations(&outcomes, 1);
+    assert_each(&outcomes, |it| it.records[1].member_hosts == [0, 2]);
+}
+
+/// Returns a backup that stalls while no third host runs, and recovers before the primary can seal.
+fn plan_spare_on_backup_host() -> Vec<PlannedFault> {
+    vec![
+        plan_fault(START, Spare, Fault::Restart { keeps_disk: true }, 4_000),
+        plan_fault(START + 500, Primary, Fault::ArbiterOutage, 2_500),
+        plan_fault(START + 1_500, Backup, Fault::StopProcess, 800),
+    ]
+}
+
+#[test]
+fn spare_does_not_stay_on_the_host_of_the_backup() {
+    let outcomes = run_faults(3, &plan_spare_on_backup_host());
+    assert_reconfigurations(&outcomes, 0);
+    assert_each(&outcomes, |it| {
+        it.spare_host.is_some_and(|host| !it.records[0].member_hosts.contains(&host))
+    });
+}
+
+#[test]
+fn backup_does_not_take_over_with_a_spare_on_its_own_host() {
+    let mut faults = plan_spare_on_backup_host();
+    faults.push(plan_fault(START + 2_200, Primary, Fault::Restart { keeps_disk: true }, 3_000));
+    assert_reconfigurations(&run_faults(3, &faults), 1);
+}
+
+#[test]
+fn migration_names_only_replicas_with_the_memory_of_the_primary() {
+    for damaged in [Primary, Backup, Spare] {
+        for leaving in [Primary, Backup] {
+            let faults = [
+                plan_fault(LARGE_START, leaving, MIGRATION, 4_000),
+                plan_fault(LARGE_START - 1, damaged, Fault::DamageMemory, 0),
+            ];
+            // A spare that holds pages has no process that the fault could damage.
+            let outcomes = run_variants(3, &faults, |scenario| {
+                enlarge_match(scenario);
+                if damaged == Spare {
+                    scenario.matches[0].spare_mode = SpareMode::Replay;
+                }
+            });
+            assert_each(&outcomes, |it| {
+                it.records.last().is_some_and(|last| last.cause == ReconfigurationCause::Migration)
+                    && it.page_bytes.foreground == 0
+            });
+            assert_freeze(&outcomes, 100);
+        }
+    }
+}
+
+#[test]
+fn migration_reaches_its_named_host_after_a_damaged_backup_is_replaced() {
+    for (host, outcome) in (1..3).flat_map(|host| {
+        let faults = [
+            plan_fault(LARGE_START - 1, Backup, Fault::DamageMemory, 0),
+            plan_fault(LARGE_START, Primary, Fault::Migrate { destination: Some(host) }, 4_000),
+        ];
+        run_variants(3, &faults, enlarge_match).into_iter().map(move |outcome| (host, outcome))
+    }) {
+        let [_, first_backup] = outcome.records[0].member_hosts;
+        let last_hosts = outcome.records.last().map(|record| record.member_hosts);
+        assert!(host == first_backup || last_hosts == Some([first_backup, host]), "{outcome:?}");
+    }
+}
+
+#[test]
+fn backup_whose_memory_differs_is_replaced_in_the_background() {
+    for host_count in [2, 3] {
+        let outcomes = run_faults(host_count, &[plan_fault(START, Backup, Fault::DamageMemory, 0)]);
+        assert_reconfigurations(&outcomes, 1);
+        assert_each(&outcomes, |it| {
+            it.records[1].cause == ReconfigurationCause::Drift && it.page_bytes.foreground == 0
+        });
+        assert_freeze(&outcomes, 100);
+    }
+}
+
+#[test]
+fn memory_that_keeps_differing_is_copied_with_backoff_and_can_migrate() {
+    let mut faults: Vec<_> = (0..150)
+        .map(|index| plan_fault(START + 100 * index, Primary, Fault::DamageMemory, 0))
+        .collect();
+    faults.push(plan_fault(START + 13_000, Primary, MIGRATION, 1_500));
+    let outcomes = run_faults(3, &faults);
+    assert_each(&outcomes, |it| {
+        let causes = it.records.iter().map(|record| record.cause);
+        causes.take_while(|cause| *cause != ReconfigurationCause::Migration).count() == 5
+            && it.records.len() > 5
+    });
+}
+
+#[test]
+fn copy_of_an_idle_match_keeps_its_clock() {
+    for fault in [MIGRATION, Fault::Crash] {
+        let faults = [
+            plan_fault(20_000, Spare, Fault::Crash, 0),
+            plan_fault(22_000, Primary, fault, 1_000),
+            plan_fault(24_000, Primary, fault, 1_000),
+            plan_fault(26_000, Primary, Fault::Join, 0),
+            plan_fault(27_000, Primary, Fault::Pause, 1),
+        ];
+        for seed in 0..SEED_COUNT {
+            let mut scenario = Scenario::new(seed, 6, faults.to_vec());
+            let plan = &mut scenario.matches[0];
+            (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 0);
+            let outcomes = [run_scenario(scenario).unwrap()];
+            assert_reconfigurations(&outcomes, 2);
+            assert_each(&outcomes, |it| it.clock_lag < 20 * MILLISECOND);
+        }
+    }
+}
