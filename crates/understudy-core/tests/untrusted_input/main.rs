@@ -33,6 +33,9 @@ fn create_status(record: &Record<'_>) -> StepStatus {
         step: record.header.step,
         next_timer,
         wakes_on_input: true,
+        memory_digest: (record.iterate_events().map_while(Result::ok))
+            .any(|event| matches!(event, Event::DigestMemory))
+            .then_some(0),
         ..StepStatus::default()
     }
 }
