@@ -70,6 +70,8 @@ pub struct Thread {
     pub clear_child_tid: u64,
     pub robust_list: u64,
     pub name: [u8; 16],
+    /// It can be read back, and has no effect.
+    pub nice_value: i32,
     is_runnable: bool,
     /// The key of the thread in `Scheduler::wake_times`.
     wake_time: Option<GuestTime>,
@@ -141,6 +143,7 @@ impl Scheduler {
                 clear_child_tid: 0,
                 robust_list: 0,
                 name,
+                nice_value: 0,
                 is_runnable: true,
                 wake_time: None,
             })

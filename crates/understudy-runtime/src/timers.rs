@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::time::GuestTime;
 
 use crate::clock::{Clock, ClockKind, Deadline, MIN_SLEEP_NANOSECONDS};
 use crate::executor::Executor;
-use crate::signals::SignalRecord;
+use crate::signals::{SignalRecord, get_signal_bit};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TimerId {
@@ -93,9 +94,20 @@ impl Executor<'_> {
             })
         {
             if let Some(signal) = timer.signal {
+                let receiver =
+                    timer.thread.or_else(|| self.find_profiled_thread(&timer, signal.number));
                 // A full signal queue loses the expiry, which has no caller to receive an error.
-                let _ = self.send_signal(signal.add_overruns(expiry_count - 1), timer.thread);
+                let _ = self.send_signal(signal.add_overruns(expiry_count - 1), receiver);
             }
         }
+    }
+
+    /// Linux gives the signal of a CPU timer to the thread that was running, unless that blocks it.
+    fn find_profiled_thread(&mut self, timer: &Timer, signal_number: i32) -> Option<ThreadId> {
+        if !timer.clock.counts_cpu_time() || self.task.machine_version < MachineVersion::Third {
+            return None;
+        }
+        let thread = self.task.threads.find_thread(self.task.clock.get_running_thread())?;
+        (thread.signals.mask & get_signal_bit(signal_number) == 0).then_some(thread.id)
     }
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use crate::output::print_line;
+use crate::output::{escape_controls, print_line};
 
 /// How much a finding matters.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,7 @@ impl Findings {
             Severity::Warning => "warning",
             Severity::Failure => "FAILED",
         };
+        let text = escape_controls(&text.to_string(), &[]);
         print_line(format_args!("{label:<8} {subject:<15} {text}"))
     }
 

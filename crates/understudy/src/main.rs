@@ -27,7 +27,8 @@ fn main() -> ExitCode {
         Ok(exit_code) => exit_code,
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // It may quote the output of a program.
+            eprintln!("error: {}", output::escape_controls(&format!("{error:#}"), &['\n', '\t']));
             ExitCode::FAILURE
         }
     }

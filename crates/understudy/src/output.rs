@@ -23,6 +23,19 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
     print_bytes(format!("{text}\n").as_bytes())
 }
 
+/// Returns `text` with an escape sequence in place of each control character that is not in `kept`.
+/// The text of a program could otherwise forge lines, or command the terminal.
+pub fn escape_controls(text: &str, kept: &[char]) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_control() && !kept.contains(&character) {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+    }
+    escaped
+}
+
 /// Writes `value` as indented JSON.
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string_pretty(value)?)
@@ -52,14 +65,16 @@ pub fn print_table<const COLUMN_COUNT: usize>(
 }
 
 fn format_table<const COLUMN_COUNT: usize>(rows: &[[String; COLUMN_COUNT]]) -> String {
+    let rows: Vec<_> =
+        rows.iter().map(|row| row.each_ref().map(|it| escape_controls(it, &[]))).collect();
     let mut widths = [0; COLUMN_COUNT];
-    for row in rows {
+    for row in &rows {
         for (width, cell) in widths.iter_mut().zip(row) {
             *width = (cell.chars().count() + COLUMN_PADDING).max(*width);
         }
     }
     let mut text = String::new();
-    for row in rows {
+    for row in &rows {
         for (width, cell) in widths.iter().zip(row) {
             text.push_str(cell);
             text.extend(std::iter::repeat_n(' ', width - cell.chars().count()));
@@ -97,6 +112,12 @@ mod tests {
             let expected = serde_json::to_string_pretty(&pages.concat()).unwrap() + "\n";
             assert_eq!(join_arrays(&arrays).concat(), expected.as_bytes());
         }
+    }
+
+    #[test]
+    fn a_cell_cannot_add_a_line_or_command_the_terminal() {
+        assert_eq!(format_table(&[["a\nb\x1b[2J".into()]]), "a\\nb\\u{1b}[2J\n");
+        assert_eq!(escape_controls("a\n\rb", &['\n']), "a\n\\rb");
     }
 
     #[test]

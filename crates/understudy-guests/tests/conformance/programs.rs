@@ -83,6 +83,8 @@ define_tests! {
 
     anonymous_memory: "anonymous_memory.c",
     process_calls: "process_calls.c",
+    thread_attributes: "thread_attributes.c",
+    receive_threshold: "receive_threshold.c",
     host_properties: "host_properties.c",
     execve: "execve.c" => Exited(3),
     jit_with_writable_code: "generated_code.c writable",

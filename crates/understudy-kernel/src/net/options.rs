@@ -165,6 +165,13 @@ impl Options {
         self.get_buffer_size(RECEIVE_BUFFER).min(MAX_RECEIVE_CAPACITY)
     }
 
+    /// Returns the bytes for which a read of a stream waits.
+    pub fn get_receive_threshold(&self) -> usize {
+        let value = self.values.get(&(libc::SOL_SOCKET, libc::SO_RCVLOWAT)).copied().unwrap_or(1);
+        // Linux takes a negative value for the largest.
+        usize::try_from(value).unwrap_or(usize::MAX).max(1)
+    }
+
     /// Returns whether `close` resets a connection.
     pub fn has_abortive_close(&self) -> bool {
         self.linger == [1, 0]

@@ -209,7 +209,7 @@ impl Kernel {
             return select_events(!queue.is_empty() || socket.is_read_shut, READABLE);
         }
         let is_unconnected = socket.kind != Kind::Datagram && socket.peer == Peer::None;
-        select_events(!socket.inbox.is_empty() || socket.is_read_shut, READABLE)
+        select_events(self.has_enough_input(socket) || socket.is_read_shut, READABLE)
             | select_events(socket.is_read_shut, READ_HANGUP)
             | select_events(socket.is_write_shut || self.is_socket_writable(socket), WRITABLE)
             | select_events(socket.is_read_shut && socket.is_write_shut || is_unconnected, HANGUP)

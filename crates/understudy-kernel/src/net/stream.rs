@@ -11,7 +11,30 @@ use crate::kernel::Kernel;
 use crate::open_file::FileId;
 use crate::readiness::{READABLE, WRITABLE};
 
+/// The input at which a TCP socket is readable whatever its `SO_RCVLOWAT`, as on Linux when the window
+/// is nearly closed. No sender blocks below it.
+const MAX_POLL_THRESHOLD_BYTES: usize = 32 << 10;
+
 impl Kernel {
+    fn get_receive_threshold(&self, socket: &Socket) -> usize {
+        if self.machine_version < MachineVersion::Third {
+            1
+        } else {
+            socket.options.get_receive_threshold()
+        }
+    }
+
+    /// Returns whether the input of `socket` makes it readable.
+    pub(super) fn has_enough_input(&self, socket: &Socket) -> bool {
+        match self.get_receive_threshold(socket) {
+            threshold if threshold > 1 && socket.is_tcp() => {
+                socket.inbox.bytes.get_length() >= threshold
+                    || socket.inbox.get_charged_length() >= MAX_POLL_THRESHOLD_BYTES
+            }
+            _ => !socket.inbox.is_empty(),
+        }
+    }
+
     /// Returns the bytes of `socket` that its peer has not read or acknowledged.
     pub(super) fn count_unsent_bytes(&self, socket: &Socket) -> usize {
         match socket.peer {
@@ -98,8 +121,14 @@ impl Context<'_> {
         flags: i32,
     ) -> SyscallResult {
         let is_peek = flags & libc::MSG_PEEK != 0;
-        let earlier_count =
-            if flags & libc::MSG_WAITALL == 0 { 0 } else { self.progress.transferred_count };
+        let threshold = match flags & libc::MSG_WAITALL {
+            0 => self.kernel.get_receive_threshold(self.kernel.get_socket(id)),
+            _ => usize::MAX,
+        };
+        // The progress of `recvmmsg`, which never lets one message wait, is no byte count.
+        let can_wait =
+            flags & libc::MSG_WAITALL != 0 || threshold > 1 && flags & libc::MSG_DONTWAIT == 0;
+        let earlier_count = if can_wait { self.progress.transferred_count } else { 0 };
         buffers.skip_bytes(self.guest, earlier_count)?;
         let socket = self.kernel.get_socket_mut(id);
         check_condition(
@@ -117,7 +146,7 @@ impl Context<'_> {
         }
         let total_count = earlier_count + count;
         let socket = self.kernel.get_socket_mut(id);
-        let is_complete = has_data && (count == missing_count || flags & libc::MSG_WAITALL == 0);
+        let is_complete = has_data && (count == missing_count || total_count >= threshold);
         if !is_complete && total_count > 0 && !socket.is_tcp() {
             // On Linux, a short read of a Unix stream consumes the pending error.
             socket.error = None;

@@ -4,8 +4,9 @@ use rand_chacha::rand_core::Rng;
 use serde::{Deserialize, Serialize};
 use understudy_kernel::Errno;
 use understudy_kernel::identity::{
-    CPU_COUNT, HOST_NAME, KERNEL_RELEASE, MAX_DESCRIPTOR_COUNT, PROCESS_ID,
+    CPU_COUNT, HOST_NAME, KERNEL_RELEASE, MAX_DESCRIPTOR_COUNT, PROCESS_ID, USER_ID,
 };
+use understudy_protocol::log::MachineVersion;
 
 use super::{Action, EINVAL, EPERM, ESRCH, SUCCESS, SyscallResult};
 use crate::clock::{ClockKind, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
@@ -47,7 +48,9 @@ const RESOURCES: [(&str, &str); 16] = [
 pub struct Attributes {
     /// The soft and hard limit of each resource.
     limits: [[u64; 2]; 16],
+    /// That of all threads on the machines before the third.
     nice_value: i32,
+    personality: u32,
 }
 
 impl Default for Attributes {
@@ -61,7 +64,7 @@ impl Default for Attributes {
             libc::RLIMIT_NICE | libc::RLIMIT_RTPRIO => [0; 2],
             _ => [UNLIMITED; 2],
         });
-        Self { limits, nice_value: 0 }
+        Self { limits, nice_value: 0, personality: 0 }
     }
 }
 
@@ -249,12 +252,46 @@ impl Executor<'_> {
         self.memory.write_optional(node_address, 0_u32).and(SUCCESS)
     }
 
-    pub(super) fn handle_getpriority(&mut self) -> SyscallResult {
-        Ok(Action::Return((20 - self.task.attributes.nice_value) as u64))
+    pub(super) fn handle_personality(&mut self, personality: u64) -> SyscallResult {
+        let previous = self.task.attributes.personality;
+        if personality as u32 != u32::MAX && self.task.machine_version >= MachineVersion::Third {
+            self.task.attributes.personality = personality as u32;
+        }
+        Ok(Action::Return(previous.into()))
     }
 
-    pub(super) fn handle_setpriority(&mut self, nice_value: u64) -> SyscallResult {
-        self.task.attributes.nice_value = (nice_value as i32).clamp(-20, 19);
+    /// Returns the nice values that `which` and `who` of `getpriority` select.
+    fn select_nice_values(&mut self, which: u64, who: u64) -> Result<Vec<&mut i32>, Errno> {
+        if self.task.machine_version < MachineVersion::Third {
+            return Ok(vec![&mut self.task.attributes.nice_value]);
+        }
+        let threads = &mut self.task.threads;
+        let thread = match (which as u32, who as u32) {
+            (libc::PRIO_PROCESS, 0) => threads.get_current_mut(),
+            (libc::PRIO_PROCESS, id) => threads.find_thread(id).ok_or(ESRCH)?,
+            (libc::PRIO_PGRP, 0 | PROCESS_ID) | (libc::PRIO_USER, 0 | USER_ID) => {
+                return Ok(threads.iterate_threads_mut().map(|it| &mut it.nice_value).collect());
+            }
+            (libc::PRIO_PGRP | libc::PRIO_USER, _) => return Err(ESRCH),
+            _ => return Err(EINVAL),
+        };
+        Ok(vec![&mut thread.nice_value])
+    }
+
+    pub(super) fn handle_getpriority(&mut self, which: u64, who: u64) -> SyscallResult {
+        let least_value = self.select_nice_values(which, who)?.into_iter().min().ok_or(ESRCH)?;
+        Ok(Action::Return((20 - *least_value) as u64))
+    }
+
+    pub(super) fn handle_setpriority(
+        &mut self,
+        which: u64,
+        who: u64,
+        nice_value: u64,
+    ) -> SyscallResult {
+        for value in self.select_nice_values(which, who)? {
+            *value = (nice_value as i32).clamp(-20, 19);
+        }
         SUCCESS
     }
 

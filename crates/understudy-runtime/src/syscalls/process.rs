@@ -72,7 +72,8 @@ impl Executor<'_> {
             return Err(Errno(libc::EAGAIN));
         }
         let parent = self.task.threads.get_current();
-        let (mut context, name) = (parent.context.clone(), parent.name);
+        let (mut context, name, nice_value) =
+            (parent.context.clone(), parent.name, parent.nice_value);
         context.registers.rax = 0;
         if request.stack_pointer != 0 {
             context.registers.rsp = request.stack_pointer;
@@ -82,6 +83,7 @@ impl Executor<'_> {
         }
         let signals = ThreadSignals { mask: parent.signals.mask, ..ThreadSignals::default() };
         let child = self.task.threads.create_thread(context, signals, name);
+        child.nice_value = nice_value;
         if has_flag(libc::CLONE_CHILD_CLEARTID) {
             child.clear_child_tid = request.child_id_address;
         }
