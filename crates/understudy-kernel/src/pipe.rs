@@ -1,6 +1,7 @@
 //! Pipes and FIFOs.
 
 use serde::{Deserialize, Serialize};
+use understudy_protocol::log::MachineVersion;
 
 use crate::buffers::{Buffers, Source};
 use crate::byte_queue::ByteQueue;
@@ -14,13 +15,22 @@ use crate::readiness::{ERROR, HANGUP, READABLE, STATE_CHANGE, WRITABLE, select_e
 const DEFAULT_CAPACITY: usize = 64 << 10;
 pub(crate) const MAX_CAPACITY: usize = 1 << 20;
 
-/// Opening a FIFO never blocks. Instead, blocking I/O waits for the other end to be opened.
+/// The entry of `Progress::bound_files` that holds the file of a blocked `open`. The other entry holds
+/// the directory of `openat`.
+const OPENED_FILE_INDEX: usize = 1;
+
+/// Before [`MachineVersion::Third`], opening a FIFO never blocks. Instead, blocking I/O waits for the
+/// other end to be opened.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Pipe {
     /// Holds at most `capacity` bytes. A writer blocks when it is full.
     bytes: ByteQueue,
     capacity: usize,
     ends: Vec<FileId>,
+    /// The ends for which no opposite end has been open so far.
+    unpaired_ends: Vec<FileId>,
+    /// Whether `pipe` created it. Opening it through `/proc/self/fd` never waits.
+    pub is_anonymous: bool,
     pub reader_count: u32,
     writer_count: u32,
     has_had_reader: bool,
@@ -33,6 +43,8 @@ impl Default for Pipe {
             bytes: ByteQueue::default(),
             capacity: DEFAULT_CAPACITY,
             ends: Vec::new(),
+            unpaired_ends: Vec::new(),
+            is_anonymous: false,
             reader_count: 0,
             writer_count: 0,
             has_had_reader: false,
@@ -62,9 +74,9 @@ impl Pipe {
         self.has_had_writer && self.writer_count == 0
     }
 
-    pub fn get_readiness(&self, end: &OpenFile) -> u32 {
+    pub fn get_readiness(&self, id: FileId, end: &OpenFile) -> u32 {
         let read_events = select_events(self.count_readable_bytes() > 0, READABLE)
-            | select_events(self.is_ended(), HANGUP);
+            | select_events(self.is_ended() && !self.unpaired_ends.contains(&id), HANGUP);
         let write_events =
             select_events(self.is_writable(), WRITABLE) | select_events(self.is_broken(), ERROR);
         select_events(end.is_readable(), read_events)
@@ -97,22 +109,36 @@ impl Kernel {
 
     pub(crate) fn attach_pipe_end(&mut self, id: FileId) {
         let (is_reader, is_writer) = (self.files[id].is_readable(), self.files[id].is_writable());
+        let tracks_pairing = self.machine_version >= MachineVersion::Third;
         let pipe = self.get_pipe(id);
         pipe.ends.push(id);
         pipe.reader_count += u32::from(is_reader);
         pipe.writer_count += u32::from(is_writer);
         pipe.has_had_reader |= is_reader;
         pipe.has_had_writer |= is_writer;
+        if !tracks_pairing {
+            return;
+        }
+        // I/O never waits for an end that is not open.
+        (pipe.has_had_reader, pipe.has_had_writer) = (true, true);
+        if pipe.reader_count > 0 && pipe.writer_count > 0 {
+            for end in std::mem::take(&mut pipe.unpaired_ends) {
+                self.wake_waiters(end, STATE_CHANGE);
+            }
+        } else if !pipe.is_anonymous {
+            pipe.unpaired_ends.push(id);
+        }
     }
 
     pub(crate) fn detach_pipe_end(&mut self, id: FileId) {
         let (is_reader, is_writer) = (self.files[id].is_readable(), self.files[id].is_writable());
         let pipe = self.get_pipe(id);
         pipe.ends.retain(|&end| end != id);
+        pipe.unpaired_ends.retain(|&end| end != id);
         pipe.reader_count -= u32::from(is_reader);
         pipe.writer_count -= u32::from(is_writer);
         if pipe.ends.is_empty() && pipe.has_had_reader {
-            *pipe = Pipe::default();
+            *pipe = Pipe { is_anonymous: pipe.is_anonymous, ..Pipe::default() };
         } else if pipe.reader_count == 0 || pipe.writer_count == 0 {
             self.notify_pipe_ends(id, STATE_CHANGE);
         }
@@ -126,8 +152,9 @@ impl Context<'_> {
         }
         check_condition(flags & !(libc::O_CLOEXEC | libc::O_NONBLOCK) == 0, EINVAL)?;
         let descriptors = self.reserve_descriptor_pair(address)?;
-        let node =
-            Node::new_owned(NodeKind::Pipe(Box::default()), 0o600, self.guest.get_wall_time());
+        let is_anonymous = self.kernel.machine_version >= MachineVersion::Third;
+        let kind = NodeKind::Pipe(Box::new(Pipe { is_anonymous, ..Pipe::default() }));
+        let node = Node::new_owned(kind, 0o600, self.guest.get_wall_time());
         let node = self.kernel.file_system.nodes.insert(node);
         for (descriptor, access_mode) in
             descriptors.into_iter().zip([libc::O_RDONLY, libc::O_WRONLY])
@@ -138,6 +165,28 @@ impl Context<'_> {
             self.kernel.install_descriptor(descriptor, file, flags);
         }
         Ok(0)
+    }
+
+    /// Blocks the `open` that has created file `id` while it is a blocking end of a FIFO that lacks the
+    /// opposite end. The reference of the caller then passes to the blocked syscall.
+    pub fn wait_for_opposite_end(&mut self, id: FileId) -> SyscallResult<()> {
+        let file = &mut self.kernel.files[id];
+        match &self.kernel.file_system.nodes[file.node].kind {
+            NodeKind::Pipe(pipe) if !file.is_nonblocking() && pipe.unpaired_ends.contains(&id) => {
+                // `hold_files` counts it again. No descriptor has this number.
+                file.reference_count -= 1;
+                self.progress.bound_files[OPENED_FILE_INDEX] = Some((i32::MIN, id));
+                Err(self.block_on_file(id, 0))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns a new reference to the file that an earlier attempt of this `open` has created.
+    pub fn take_opened_file(&mut self) -> Option<FileId> {
+        let (_, id) = self.progress.bound_files[OPENED_FILE_INDEX].take()?;
+        self.kernel.files[id].reference_count += 1;
+        Some(id)
     }
 
     /// Sets the capacity to at least `requested_capacity`, if given, and returns the capacity.

@@ -32,7 +32,7 @@ impl Kernel {
             }
             Object::Inotify(inotify) => select_events(inotify.count_readable_bytes() > 0, READABLE),
             Object::Node(_) => match &self.file_system.nodes[file.node].kind {
-                NodeKind::Pipe(pipe) => pipe.get_readiness(file),
+                NodeKind::Pipe(pipe) => pipe.get_readiness(id, file),
                 NodeKind::Device(device) => device.get_readiness(),
                 _ => READABLE | WRITABLE,
             },

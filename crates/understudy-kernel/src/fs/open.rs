@@ -25,7 +25,24 @@ const CREATION_FLAGS: i32 = O_CREAT | O_EXCL | libc::O_NOCTTY | O_TRUNC | libc::
 const MAX_MEMFD_NAME_BYTES: usize = 249;
 
 impl Context<'_> {
-    pub fn handle_open(&mut self, path: PathArgument, mut flags: i32, mode: u32) -> SyscallResult {
+    pub fn handle_open(&mut self, path: PathArgument, flags: i32, mode: u32) -> SyscallResult {
+        let file = match self.take_opened_file() {
+            Some(file) => file,
+            None => self.open_path(path, flags, mode)?,
+        };
+        self.wait_for_opposite_end(file)?;
+        // Other threads can take the last descriptors during the wait.
+        let descriptor =
+            self.kernel.find_free_descriptor(0).inspect_err(|_| self.release_file(file))?;
+        Ok(self.kernel.install_descriptor(descriptor, file, flags))
+    }
+
+    fn open_path(
+        &mut self,
+        path: PathArgument,
+        mut flags: i32,
+        mode: u32,
+    ) -> SyscallResult<FileId> {
         if flags & O_PATH == 0 {
             flags |= LARGE_FILE_FLAG;
         } else {
@@ -38,7 +55,7 @@ impl Context<'_> {
                 || has_flags(O_DIRECTORY) && flags & O_ACCMODE != O_RDONLY,
             EINVAL,
         )?;
-        let descriptor = self.kernel.find_free_descriptor(0)?;
+        self.kernel.find_free_descriptor(0)?;
         let last_component =
             match (has_flags(O_CREAT), has_flags(O_NOFOLLOW) || has_flags(O_CREAT | O_EXCL)) {
                 (true, true) => LastComponent::Entry,
@@ -72,7 +89,7 @@ impl Context<'_> {
         {
             self.resize_open_file(file, 0);
         }
-        Ok(self.kernel.install_descriptor(descriptor, file, flags))
+        Ok(file)
     }
 
     /// Checks that node `id` can be opened with `flags`, and loads its content.
@@ -93,7 +110,10 @@ impl Context<'_> {
                 NodeKind::Symlink(_) | NodeKind::DescriptorLink(_) => return Err(ELOOP),
                 NodeKind::Socket(_) | NodeKind::Anonymous => return Err(ENXIO),
                 NodeKind::Pipe(pipe)
-                    if !is_read && flags & libc::O_NONBLOCK != 0 && pipe.reader_count == 0 =>
+                    if !is_read
+                        && flags & libc::O_NONBLOCK != 0
+                        && pipe.reader_count == 0
+                        && !pipe.is_anonymous =>
                 {
                     return Err(ENXIO);
                 }

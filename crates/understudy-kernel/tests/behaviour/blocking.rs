@@ -222,7 +222,7 @@ fn grants_a_lock_when_its_holder_is_closed() {
 
 #[test]
 fn blocks_a_fifo_reader_until_a_writer_has_opened_it() {
-    let mut machine = create_machine();
+    let mut machine = create_first_machine();
     assert_eq!(run_syscall!(machine, SYS_mknod, c"fifo".as_ptr(), S_IFIFO | 0o600), 0);
     assert_eq!(machine.open_path("fifo", O_WRONLY | O_NONBLOCK), negate_errno(ENXIO));
     let (reader, mut byte) = (machine.open_path("fifo", O_RDONLY), 0u8);

@@ -1,5 +1,7 @@
 //! The overlay over host files, mappings, and the virtual directories.
 
+mod fifos;
+
 use libc::*;
 use understudy_kernel::{Errno, FileError, WrittenKind};
 use understudy_protocol::files::FileKind;
