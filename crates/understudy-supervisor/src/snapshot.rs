@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use understudy_channel::control::{
-    ControlRequest, PAGE_BYTES, Reply, StagingCursor, StagingPurpose, count_pages,
+    ChunkHeader, ControlRequest, PAGE_BYTES, Reply, StagingCursor, StagingPurpose, count_pages,
 };
-use understudy_channel::manifest::Manifest;
+use understudy_channel::manifest::{Manifest, hash_page};
 use understudy_protocol::ids::Step;
 
-use crate::chunk::RawChunk;
+use crate::chunk::{RawChunk, decode_chunk};
 use crate::snapshot_port::create_unexpected_reply_error;
 use crate::{ChunkBuffer, SnapshotError, SnapshotPort};
 
@@ -82,6 +82,21 @@ impl Snapshot {
     /// Returns the next chunk, or `None` after the last one.
     pub fn read_chunk(&mut self) -> Result<Option<ChunkBuffer>, SnapshotError> {
         Ok(self.read_raw_chunk()?.map(RawChunk::compress_chunk))
+    }
+
+    /// Reads all chunks, and returns a digest of the addresses and contents of their pages.
+    pub fn digest_pages(mut self) -> Result<u64, SnapshotError> {
+        let mut digest = 0_u64;
+        while let Some(chunk) = self.read_raw_chunk()? {
+            if let (ChunkHeader::Pages { stored, .. }, payload) = decode_chunk(chunk.get_bytes())? {
+                for (index, page) in
+                    stored.into_iter().flatten().zip(payload.as_chunks::<PAGE_BYTES>().0)
+                {
+                    digest = digest.wrapping_add(hash_page(page).wrapping_mul(2 * index + 1));
+                }
+            }
+        }
+        Ok(digest)
     }
 
     pub(crate) fn read_raw_chunk(&mut self) -> Result<Option<RawChunk>, SnapshotError> {

@@ -158,6 +158,17 @@ fn check_rejects_drift_in_outputs_and_in_memory() {
 }
 
 #[test]
+fn check_compares_all_memory_of_a_run_with_few_steps() {
+    let directory = compile_server(
+        "static unsigned long long heap[8 << 20];
+        for (int index = 0; index < 8 << 20; index += 512) heap[index] = 1;
+        _rdrand64_step(&heap[6 << 20]);
+        pause();",
+    );
+    run_understudy(&directory, "check -- ./server").assert_result(false, &["FAILED   memory"]);
+}
+
+#[test]
 fn replay_reproduces_a_crash_and_finds_moved_files() {
     let directory = compile_server(CRASHING_SERVER);
     run_understudy(&directory, "check --record recording -- ./server")

@@ -2,6 +2,7 @@
 
 mod gateway;
 mod instructions;
+mod memory;
 mod play;
 
 use std::io::Read;
@@ -26,6 +27,7 @@ use understudy_supervisor::runner::{
 
 use self::gateway::{EXCHANGE_INTERVAL, LocalGateway};
 use self::instructions::find_untrappable_instructions;
+use self::memory::MemorySamples;
 use self::play::{Player, report_load, report_traffic};
 use crate::findings::{Findings, Severity};
 use crate::output::print_bytes;
@@ -112,8 +114,10 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     };
     let mut runner = LocalRunner::new(program.clone(), options)?;
     runner.push_event(&Event::Destinations(destinations.clone()));
+    let mut samples = MemorySamples::new();
     let result = run_program(
         &mut runner,
+        &mut samples,
         &program.ports,
         destinations,
         input.as_deref(),
@@ -128,7 +132,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
     let mut findings = Findings::default();
     report_run(&mut findings, &runner, &program.ports, &players)?;
     report_load(&mut findings, &mut runner)?;
-    let contents = compare_replay(&mut findings, &runner, checkpoint, host.clone())?;
+    let contents = compare_replay(&mut findings, &runner, &samples, checkpoint, host.clone())?;
     report_instructions(&mut findings, &host, &contents)?;
     findings.report_verdict(&program.program)
 }
@@ -152,6 +156,7 @@ fn create_checkpoint(runner: &LocalRunner) -> Result<Checkpoint, RunnerError> {
 /// and the checkpoint of the last preemption.
 fn run_program(
     runner: &mut LocalRunner,
+    samples: &mut MemorySamples,
     ports: &[Port],
     destinations: &[Destination],
     input: Option<&[u8]>,
@@ -178,6 +183,9 @@ fn run_program(
             Ok(()) | Err(RunnerError::Ended { .. }) => break,
             Err(error) => return Err(error.into()),
         }
+        if samples.is_sample_due() {
+            samples.take_sample(runner)?;
+        }
         if let Some(gateway) = &mut gateway {
             gateway.exchange_frames(runner)?;
             if runner.get_elapsed_time() < next_input_time {
@@ -203,6 +211,7 @@ fn run_program(
         gateway.exchange_frames(runner)?;
         gateway.flush_connections();
     }
+    samples.take_sample(runner)?;
     Ok((players, checkpoint))
 }
 
@@ -276,6 +285,7 @@ fn report_run(
 fn compare_replay(
     findings: &mut Findings,
     runner: &LocalRunner,
+    samples: &MemorySamples,
     checkpoint: Option<Checkpoint>,
     host: Arc<LocalHost>,
 ) -> Result<Vec<ContentReference>> {
@@ -298,7 +308,9 @@ fn compare_replay(
             Err(ReplayError::Diverged(step)) => break Some(step),
             Err(error) => return Err(error.into()),
         };
-        if status.memory_digest.is_some_and(|digest| expected_digests.next() != Some(&digest)) {
+        if status.memory_digest.is_some_and(|digest| expected_digests.next() != Some(&digest))
+            || samples.has_drift(status.step, replayer.get_process())?
+        {
             memory_drift_step.get_or_insert(status.step);
         }
         if status.step.0.is_multiple_of(restore_interval) && restore_time < RESTORE_TIMEOUT {
