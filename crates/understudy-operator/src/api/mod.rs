@@ -30,6 +30,8 @@ pub const PAGE_STREAM_MEDIA_TYPE: &str = "application/x-ndjson";
 pub const PAGE_ENCODING: &str = "zstd";
 /// The request header with which an agent tells another to serve a request on its own host.
 pub const FORWARDED_HEADER: &str = "understudy-forwarded";
+/// The value of [`FORWARDED_HEADER`] from an agent that asks further hosts for a gap in the output.
+pub const FORWARDED_SEARCH_VALUE: &str = "search";
 /// The request header whose value is the same in all retries of one signal.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The largest length of the name of a match, host, rack or label.

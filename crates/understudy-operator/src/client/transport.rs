@@ -21,8 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use super::ClientError;
 use crate::api::{
-    ARTIFACT_LENGTH_HEADER, ApiError, ErrorCode, FORWARDED_HEADER, IDEMPOTENCY_KEY_HEADER,
-    PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE,
+    ApiError, ErrorCode, FORWARDED_HEADER, FORWARDED_SEARCH_VALUE, IDEMPOTENCY_KEY_HEADER,
+    PAGE_ENCODING, PAGE_STREAM_MEDIA_TYPE, STORED_OFFSET_HEADER,
 };
 use crate::credentials::{SERVER_NAME, create_crypto_provider};
 
@@ -145,7 +145,7 @@ impl Transport {
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, key);
         }
         if request.is_forwarded {
-            builder = builder.header(FORWARDED_HEADER, "true");
+            builder = builder.header(FORWARDED_HEADER, FORWARDED_SEARCH_VALUE);
         }
         if request.accepts_page_stream {
             builder = builder.header(ACCEPT, PAGE_STREAM_MEDIA_TYPE);
@@ -198,10 +198,10 @@ pub fn parse_header(headers: &HeaderMap, name: &str) -> Option<u64> {
     headers.get(name)?.to_str().ok()?.parse().ok()
 }
 
-/// Fails unless the response with `headers` has the recording from `offset` on. An agent that ignores
-/// the offset reports no length.
+/// Fails unless the response with `headers` has the recording from `offset` on. An agent of release 0.1.0
+/// ignores the offset, also when it forwards the request.
 pub fn require_offset_support(headers: &HeaderMap, offset: u64) -> Result<(), ClientError> {
-    if offset == 0 || headers.contains_key(ARTIFACT_LENGTH_HEADER) {
+    if parse_header(headers, STORED_OFFSET_HEADER).unwrap_or(0) >= offset {
         return Ok(());
     }
     let message = format!("an agent of an earlier release cannot resume at offset {offset}");

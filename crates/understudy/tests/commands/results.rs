@@ -352,3 +352,17 @@ for tick in range(1, 1 << 30):
     assert_eq!(first[..8], second);
     assert_eq!(fs::read_dir(directory).unwrap().count(), 5002);
 }
+
+#[test]
+fn writes_a_recording_through_a_link_and_into_a_pipe() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    std::os::unix::fs::symlink("target", cluster.get_path("link")).unwrap();
+    cluster.run_command("match recording one --output link");
+    let recording = fs::read(cluster.get_path("target")).unwrap();
+    assert!(recording.starts_with(b"UNDRSTDY") && cluster.get_path("link").is_symlink());
+    let output =
+        cluster.create_command("match recording one --output /proc/self/fd/1").output().unwrap();
+    assert!(output.status.success() && output.stdout == recording);
+}

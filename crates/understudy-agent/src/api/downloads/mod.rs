@@ -12,11 +12,14 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use understudy_core::replica::ArtifactKind;
-use understudy_operator::api::{ErrorCode, LOG_COMPLETE_HEADER, LogsQuery, MatchQuery};
+use understudy_operator::api::{
+    ErrorCode, FORWARDED_HEADER, FORWARDED_SEARCH_VALUE, LOG_COMPLETE_HEADER, LogsQuery, MatchQuery,
+};
 
 use self::chunks::{Chunk, ChunkRequest, read_local_chunk};
 pub(super) use self::copies::{__path_copy_results, copy_results};
@@ -40,9 +43,11 @@ use super::{ApiState, SharedState};
 pub(super) async fn read_logs(
     State(state): SharedState,
     PathName(name): PathName,
-    IsForwarded(is_forwarded): IsForwarded,
+    headers: HeaderMap,
     UrlQuery(LogsQuery { offset, wait, id }): UrlQuery<LogsQuery>,
 ) -> ApiResult<Response> {
+    // An agent of an earlier release may pass the empty answer for a gap on as the end of the output.
+    let is_forwarded = headers.get(FORWARDED_HEADER).is_some_and(|it| it == FORWARDED_SEARCH_VALUE);
     let view = state.read_match(&name, id.as_deref()).await?;
     let request = ChunkRequest { kind: ArtifactKind::Console, offset, should_wait: wait };
     let is_over = view.get_record().end.is_some();
@@ -120,7 +125,8 @@ pub(super) async fn download_recording(
         return Err(RequestError::new(ErrorCode::NotFound, message));
     }
     let request = ChunkRequest { kind: ArtifactKind::Recording, offset, should_wait: wait };
-    if is_forwarded {
+    // An agent of release 0.1.0 sends no `id`, and passes the answer on as the whole recording.
+    if is_forwarded && id.is_some() {
         return Ok(read_local_chunk(&state, &view, request).await?.into_response());
     }
     let permit =

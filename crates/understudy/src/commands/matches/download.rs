@@ -1,5 +1,6 @@
 //! `understudy match logs`, `files` and `recording`.
 
+use std::fs::File;
 use std::path::{self, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -87,8 +88,13 @@ pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Re
 }
 
 pub async fn download_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<()> {
+    let describe_error = || format!("cannot write {}", arguments.output_path.display());
     let path = path::absolute(&arguments.output_path)?;
-    let describe_error = || format!("cannot write {}", path.display());
+    // A rename would replace a link, a FIFO or a device.
+    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        let mut file = File::create(&path).with_context(describe_error)?;
+        return Ok(client.download_recording(&arguments.name, &mut file).await?);
+    }
     let directory = path.parent().with_context(describe_error)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
     if let Err(error) = client.download_recording(&arguments.name, &mut file).await {
