@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{
@@ -178,7 +178,10 @@ impl HostFiles {
         }
         let handle = open_handle(path)?;
         let read_target = || Ok(rustix::fs::readlinkat(&handle, "", Vec::new())?.into_bytes());
-        let metadata = convert_metadata(&handle.metadata()?, access, read_target)?;
+        let mut metadata = convert_metadata(&handle.metadata()?, access, read_target)?;
+        if access == Access::Full {
+            mark_unreadable_directory(path, &mut metadata);
+        }
         Ok((handle, metadata))
     }
 
@@ -191,9 +194,12 @@ impl HostFiles {
         read_directory(&handle, progress, |entry, metadata| {
             let access = self.visibility.get_access(&convert_path(path).join(entry.file_name()));
             let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
-            let Ok(metadata) = convert_metadata(&metadata, access, read_target) else {
+            let Ok(mut metadata) = convert_metadata(&metadata, access, read_target) else {
                 return Ok(());
             };
+            if access == Access::Full {
+                mark_unreadable_directory(&entry.path(), &mut metadata);
+            }
             let entry = DirectoryEntry { name: entry.file_name().into_vec(), metadata };
             encoded_bytes += encode_value(&entry).len();
             if encoded_bytes > MAX_LISTING_BYTES {
@@ -251,6 +257,17 @@ pub(crate) fn read_directory(
         }
     }
     Ok(())
+}
+
+/// Removes all permissions from a declared directory at `path` that the agent cannot list and search. The
+/// program then gets `EACCES` for it, and does not take it for an empty one.
+pub(crate) fn mark_unreadable_directory(path: &Path, metadata: &mut FileMetadata) {
+    let access = rustix::fs::Access::READ_OK | rustix::fs::Access::EXEC_OK;
+    if metadata.kind == FileKind::Directory
+        && rustix::fs::accessat(CWD, path, access, AtFlags::EACCESS) == Err(Errno::ACCESS)
+    {
+        metadata.permissions = 0;
+    }
 }
 
 pub(crate) fn convert_path(path: &[u8]) -> &Path {

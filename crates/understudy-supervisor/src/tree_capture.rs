@@ -12,7 +12,9 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
 use crate::content_cache::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
-use crate::host_files::{convert_metadata, get_path_errno, open_handle, read_directory};
+use crate::host_files::{
+    convert_metadata, get_path_errno, mark_unreadable_directory, open_handle, read_directory,
+};
 use crate::visibility::Visibility;
 use crate::{ContentCache, Progress};
 
@@ -135,7 +137,8 @@ fn list_children(
         let path = directory.join(entry.file_name());
         let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
         let access = visibility.get_child_access(&path, directory_access);
-        if let Ok(metadata) = convert_metadata(&host_metadata, access, read_target) {
+        if let Ok(mut metadata) = convert_metadata(&host_metadata, access, read_target) {
+            mark_unreadable_directory(&entry.path(), &mut metadata);
             children.push((path, metadata, host_metadata));
         }
         if preceding_entry_count + children.len() > MAX_TREE_ENTRY_COUNT {

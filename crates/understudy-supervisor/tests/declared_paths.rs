@@ -5,9 +5,11 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::thread::CapabilitySet;
 use tempfile::TempDir;
 use understudy_protocol::files::{ContentReference, FileResult, PathSource};
 use understudy_protocol::log::Record;
@@ -329,4 +331,124 @@ fn only_a_recording_limits_the_length_of_an_index() {
     files.capture_declared_paths(false, &Progress::default()).unwrap();
     let error = files.capture_declared_paths(true, &Progress::default()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::InvalidInput, "{error}");
+}
+
+#[test]
+fn an_export_has_all_of_a_moved_directory_and_each_changed_declared_file() {
+    const SCRIPT: &str = r#"
+import os, sys
+os.chdir(sys.argv[1])
+os.stat("game/maps/0")
+os.remove("game/deep/copy")
+os.rename("game", "backup")
+os.mkdir("game")
+open("backup/maps/1", "a").write("appended")
+os.chmod("settings", 0o600)
+"#;
+    // Files that only `/` covers come from the host on request.
+    for is_captured in [true, false] {
+        let fixture = Fixture::new(3);
+        let mut program = fixture.create_program(&["/usr/bin/python3", "-c", SCRIPT]);
+        let paths = match is_captured {
+            true => vec![fixture.0.path().to_owned()],
+            false => vec!["/".into(), fixture.get_path("undeclared")],
+        };
+        program.read_paths = paths.iter().map(|path| path.display().to_string()).collect();
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        assert_eq!(runner.run_to_exit(TIMEOUT).unwrap(), ExitStatus::Exited(0));
+        let output = TempDir::new().unwrap();
+        runner.get_process().snapshots.export_files(output.path()).unwrap();
+
+        let mut command = Command::new("/usr/bin/python3");
+        assert!(command.args(["-c", SCRIPT]).arg(fixture.0.path()).status().unwrap().success());
+        let exported_root = output.path().join(fixture.0.path().strip_prefix("/").unwrap());
+        for name in ["backup", "game", "settings"] {
+            let paths = [fixture.get_path(name), exported_root.join(name)];
+            let status =
+                Command::new("diff").args(["--recursive", "--no-dereference"]).args(paths).status();
+            assert!(status.unwrap().success(), "{name}, is_captured={is_captured}");
+        }
+        let read_mode =
+            |name| exported_root.join(name).metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!(["settings", "backup/empty"].map(read_mode), [0o600, 0o700]);
+        assert!(!exported_root.join("undeclared").exists());
+    }
+}
+
+#[test]
+fn a_declared_directory_that_the_host_cannot_read_gives_an_error() {
+    const SCRIPT: &str = r#"
+import os, sys
+for name in ["game/deep", "game/maps", "private"]:
+    for access in [os.listdir, lambda path: os.stat(path + "/0")]:
+        try:
+            sys.exit(f"{name}: {access(f'{sys.argv[1]}/{name}')}")
+        except PermissionError:
+            pass
+"#;
+    let fixture = Fixture::new(1);
+    fixture.write_file("private/0", "");
+    // Each has some permissions for its owner, which is the user of the match.
+    let modes = [("game/deep", 0o300), ("game/maps", 0o600), ("private", 0o300)];
+    let set_mode = |name, mode| {
+        fs::set_permissions(fixture.get_path(name), fs::Permissions::from_mode(mode)).unwrap()
+    };
+    modes.iter().for_each(|(name, mode)| set_mode(name, *mode));
+    let mut program = fixture.create_program(&["/usr/bin/python3", "-c", SCRIPT]);
+    program.read_paths =
+        ["game", "private"].map(|name| fixture.get_path(name).display().to_string()).into();
+    let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+    // Capabilities belong to a thread, and this one answers the file requests.
+    let mut capabilities = rustix::thread::capabilities(None).unwrap();
+    capabilities.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+    rustix::thread::set_capabilities(None, capabilities).unwrap();
+    let status = runner.run_to_exit(TIMEOUT).unwrap();
+    modes.iter().for_each(|(name, _)| set_mode(name, 0o700));
+    assert_eq!(status, ExitStatus::Exited(0), "{}", runner.get_transcript().stderr.escape_ascii());
+}
+
+#[test]
+fn a_change_through_a_mapping_reaches_the_next_match() {
+    const SCRIPT: &str = r#"
+import mmap, sys, time
+files = [open(path, "r+b") for path in sys.argv[1:]]
+mappings = [mmap.mmap(file.fileno(), 0) for file in files]
+for version in b"12":
+    for mapping in mappings:
+        mapping[0] = version
+    # The cache does not remember a file that has changed within 2 s.
+    time.sleep(2.2 if version == ord("1") else 0)
+    print(flush=True)
+    sys.stdin.readline()
+"#;
+    let fixtures =
+        [std::env::temp_dir(), "/dev/shm".into()].map(|it| Fixture(TempDir::new_in(it).unwrap()));
+    let mut command = Command::new("/usr/bin/python3");
+    command.args(["-c", SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    for (fixture, name) in fixtures.iter().flat_map(|it| [(it, "settings"), (it, "game/maps/0")]) {
+        fixture.write_file(name, "0");
+        command.arg(fixture.get_path(name));
+    }
+    let (mut writer, (cache, _directory)) = (command.spawn().unwrap(), create_cache());
+    let [first_hashes, second_hashes] = [(); 2].map(|()| {
+        writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let mut hashes = Vec::new();
+        for fixture in &fixtures {
+            let files = HostFiles::new(&fixture.create_shell(""), cache.clone(), &[]);
+            let results = files.capture_declared_paths(false, &Progress::default()).unwrap();
+            for content in results.iter().filter_map(FileResult::get_content) {
+                if content.is_tree() {
+                    hashes.push(cache.list_tree_parts(content).unwrap()[0].content.hash);
+                } else if content.path.ends_with(b"settings") {
+                    hashes.push(content.hash);
+                }
+            }
+        }
+        writer.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        hashes
+    });
+    writer.wait().unwrap();
+    let changes: Vec<_> =
+        first_hashes.iter().zip(&second_hashes).map(|(old, new)| old != new).collect();
+    assert_eq!(changes, [true; 4]);
 }

@@ -29,6 +29,9 @@ impl Context<'_> {
 
     pub fn handle_chmod(&mut self, target: Target, mode: u32) -> SyscallResult {
         let (id, location) = self.resolve_owned_target(target)?;
+        if self.kernel.file_system.nodes[id].permissions != mode as u16 & 0o7777 {
+            self.prepare_attribute_change(&location, id)?;
+        }
         self.kernel.file_system.nodes[id].permissions = mode as u16 & 0o7777;
         self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
         Ok(0)
@@ -69,10 +72,14 @@ impl Context<'_> {
             0..1_000_000_000 => Ok(requested),
             _ => Err(EINVAL),
         };
-        let node = &mut self.kernel.file_system.nodes[id];
+        let node = &self.kernel.file_system.nodes[id];
         let accessed = select_time(times[0], node.accessed.unwrap_or(node.modified))?;
-        node.modified = select_time(times[1], node.modified)?;
-        node.accessed = Some(accessed);
+        let modified = select_time(times[1], node.modified)?;
+        if modified != node.modified {
+            self.prepare_attribute_change(&location, id)?;
+        }
+        let node = &mut self.kernel.file_system.nodes[id];
+        (node.accessed, node.modified) = (Some(accessed), modified);
         self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
         Ok(0)
     }

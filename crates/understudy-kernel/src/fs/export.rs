@@ -1,8 +1,15 @@
 //! The listing of written files.
 
+use understudy_protocol::files::ContentReference;
+use understudy_protocol::log::MachineVersion;
+
+use super::data::{Base, FileData};
 use super::mapping::FileHandle;
-use super::node::NodeKind;
+use super::node::{NodeId, NodeKind};
+use super::resolve::Location;
 use super::tree::{ROOT_NODE, join_path};
+use crate::context::Context;
+use crate::failure::*;
 use crate::kernel::Kernel;
 
 /// The type of a [`WrittenEntry`].
@@ -19,9 +26,17 @@ pub enum WrittenKind {
     },
     /// A symbolic link with this target, which the program chose.
     Symlink(Vec<u8>),
+    /// A regular file or a directory that the program has not opened or listed. Such a directory also has
+    /// those entries of the index whose paths are not among the written ones.
+    Declared {
+        /// The index of a declared tree.
+        index: Box<ContentReference>,
+        /// The path of the entry in that index.
+        relative_path: Vec<u8>,
+    },
 }
 
-/// A file that the program created or changed.
+/// A file that the program created, changed or moved, by itself or with a directory.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WrittenEntry {
     /// The absolute path, without `.`, `..` or symbolic links.
@@ -35,31 +50,43 @@ pub struct WrittenEntry {
 }
 
 impl Kernel {
-    /// Returns what the program created or changed, parents before children. Unchanged ancestors
-    /// are omitted.
+    /// Returns what the program created, changed or moved, parents before children. Unchanged ancestors
+    /// are omitted, and so are host files that the program cannot read.
     pub fn list_written_files(&self) -> Vec<WrittenEntry> {
+        let file_system = &self.file_system;
+        let find_declared = |host_path: &[u8]| {
+            let (index, relative_path) = file_system.host.declared_paths.find_tree(host_path)?;
+            let (index, relative_path) = (Box::new(index.clone()), relative_path.to_vec());
+            Some(WrittenKind::Declared { index, relative_path })
+        };
         let mut entries = Vec::new();
-        let mut stack = vec![(Vec::new(), ROOT_NODE)];
-        while let Some((path, id)) = stack.pop() {
-            let node = &self.file_system.nodes[id];
+        // The path and the node, its name and the host path of its parent, and whether that has moved.
+        let mut stack = vec![(Vec::new(), ROOT_NODE, &[][..], None, false)];
+        while let Some((path, id, name, parent_host_path, has_parent_moved)) = stack.pop() {
+            let node = &file_system.nodes[id];
+            let is_exported = node.is_written || has_parent_moved || file_system.is_mapped(id);
             let kind = match &node.kind {
                 NodeKind::Directory(directory) => {
-                    stack.extend(
-                        directory
-                            .entries
-                            .iter()
-                            .rev()
-                            .map(|(name, &child)| (join_path(&path, name), child)),
-                    );
-                    WrittenKind::Directory
+                    let host_path = directory.host_path.as_ref().map(|path| path.as_slice());
+                    let has_moved = id != ROOT_NODE && host_path.is_some_and(|it| it != path);
+                    stack.extend(directory.entries.iter().rev().map(|(name, &child)| {
+                        (join_path(&path, name), child, name.as_slice(), host_path, has_moved)
+                    }));
+                    let unlisted_path = host_path.filter(|_| has_moved && !directory.is_complete);
+                    Some(unlisted_path.and_then(find_declared).unwrap_or(WrittenKind::Directory))
                 }
+                _ if !is_exported => None,
+                NodeKind::Regular(FileData { base: Base::Unknown, .. }) => {
+                    parent_host_path.and_then(|parent| find_declared(&join_path(parent, name)))
+                }
+                NodeKind::Regular(FileData { base: Base::Unreadable(_), .. }) => None,
                 NodeKind::Regular(data) => {
-                    WrittenKind::Regular { handle: FileHandle(id), size: data.size }
+                    Some(WrittenKind::Regular { handle: FileHandle(id), size: data.size })
                 }
-                NodeKind::Symlink(target) => WrittenKind::Symlink(target.to_vec()),
-                _ => continue,
+                NodeKind::Symlink(target) => Some(WrittenKind::Symlink(target.to_vec())),
+                _ => None,
             };
-            if node.is_written || self.file_system.is_mapped(id) {
+            if let Some(kind) = kind.filter(|_| is_exported && id != ROOT_NODE) {
                 let (permissions, modified) = (node.permissions, node.modified);
                 entries.push(WrittenEntry { path, permissions, modified, kind });
             }
@@ -74,5 +101,60 @@ impl Kernel {
         let offsets =
             [data.find_data_offset(offset), self.file_system.find_mapped_offset(file.0, offset)];
         offsets.into_iter().flatten().min().filter(|offset| *offset < data.size)
+    }
+}
+
+impl Context<'_> {
+    /// Asks the host for the content of `id`, the entry `name` of `parent`, since an export cannot.
+    fn load_exported_file(&mut self, parent: NodeId, name: &[u8], id: NodeId) -> SyscallResult<()> {
+        match self.kernel.file_system.load_content(self.guest, parent, name, id) {
+            Err(Failure::Errno(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Makes `id`, whose permissions or times are about to change, part of an export.
+    pub(super) fn prepare_attribute_change(
+        &mut self,
+        location: &Location,
+        id: NodeId,
+    ) -> SyscallResult<()> {
+        if self.kernel.machine_version >= MachineVersion::Third && location.has_ordinary_name() {
+            self.load_exported_file(location.parent, &location.name, id)?;
+        }
+        self.kernel.file_system.nodes[id].is_written = true;
+        Ok(())
+    }
+
+    /// Asks the host for all that an export needs of `id` after it has moved. A declared tree needs
+    /// nothing, since an export reads its index.
+    pub(super) fn load_moved_directory(&mut self, id: NodeId) -> SyscallResult<()> {
+        let mut directories = vec![id];
+        while self.kernel.machine_version >= MachineVersion::Third
+            && let Some(id) = directories.pop()
+        {
+            let file_system = &mut self.kernel.file_system;
+            let host_path = file_system.get_directory(id).ok().and_then(|it| it.host_path.as_ref());
+            if host_path
+                .is_none_or(|path| file_system.host.declared_paths.find_tree(path).is_some())
+            {
+                continue;
+            }
+            file_system.load_listing(self.guest, id)?;
+            let mut unknown_files = Vec::new();
+            for (name, &child) in &file_system.get_directory(id)?.entries {
+                match file_system.nodes[child].kind {
+                    NodeKind::Directory(_) => directories.push(child),
+                    NodeKind::Regular(FileData { base: Base::Unknown, .. }) => {
+                        unknown_files.push((name.clone(), child))
+                    }
+                    _ => {}
+                }
+            }
+            for (name, child) in unknown_files {
+                self.load_exported_file(id, &name, child)?;
+            }
+        }
+        Ok(())
     }
 }

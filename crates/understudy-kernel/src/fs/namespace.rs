@@ -202,6 +202,9 @@ impl Context<'_> {
         if let Some(other) = new.node.filter(|_| !is_exchange) {
             self.check_no_children(other)?;
         }
+        for moved in new.node.filter(|_| is_exchange).into_iter().chain([id]) {
+            self.load_moved_directory(moved)?;
+        }
         let file_system = &mut self.kernel.file_system;
         file_system.load_content(self.guest, old.parent, &old.name, id)?;
 

@@ -139,6 +139,7 @@ impl Node {
 
     pub fn mark_modified(&mut self, now: WallTime) {
         self.modified = convert_wall_time(now);
-        self.is_written |= self.is_owned;
+        // The shared directories, such as `/tmp`, belong to root.
+        self.is_written |= self.is_owned || !self.is_directory();
     }
 }

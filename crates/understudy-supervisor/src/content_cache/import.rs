@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -22,6 +23,7 @@ use crate::host_files::{convert_path, get_path_errno};
 pub(crate) const MAX_PACKED_FILE_BYTES: u64 = 4 << 20;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
+const WRITE_BACK_BYTES: usize = 4 << 20;
 
 /// A file that changed more recently than this can change again without a new timestamp, so its
 /// hash is not remembered.
@@ -103,6 +105,27 @@ fn find_version(reference: &ContentReference) -> Option<FileVersion> {
     (metadata.is_file() && metadata.len() == reference.size).then(|| FileVersion::new(&metadata))
 }
 
+/// Makes each later write to `file` through a shared mapping change its ctime, and returns whether that is
+/// possible. Linux updates the ctime only at the first write to a clean page, so this starts the write-back
+/// of dirty ones. Unlike `fdatasync`, that costs nothing for a clean file.
+fn protect_mapped_pages(file: &File, size: u64, progress: &Progress) -> bool {
+    const RAMFS_MAGIC: i64 = 0x8584_58f6;
+    match rustix::fs::fstatfs(file).map(|status| status.f_type) {
+        // These have no write-back.
+        Ok(libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | RAMFS_MAGIC) | Err(_) => false,
+        // `sync_file_range` does not reach the underlying file.
+        Ok(libc::OVERLAYFS_SUPER_MAGIC) => file.sync_data().is_ok(),
+        Ok(_) => (0..size as i64).step_by(WRITE_BACK_BYTES).all(|offset| {
+            progress.record_advance();
+            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+            // SAFETY: The call takes only an open descriptor and integers.
+            unsafe {
+                libc::sync_file_range(file.as_raw_fd(), offset, WRITE_BACK_BYTES as i64, flags) == 0
+            }
+        }),
+    }
+}
+
 fn copy_bytes(
     mut source: impl Read,
     target: &mut impl Write,
@@ -170,7 +193,8 @@ impl ContentCache {
             progress,
             |entry, progress| {
                 self.check_free_space(version.size)?;
-                let is_settled = version.is_settled();
+                let is_settled =
+                    version.is_settled() && protect_mapped_pages(file, version.size, progress);
                 copy_bytes(file.take(version.size), entry, progress)?;
                 Ok((Vec::new(), is_settled && FileVersion::new(&file.metadata()?) == version))
             },
@@ -203,6 +227,8 @@ impl ContentCache {
                             continue;
                         }
                     };
+                    is_repeatable =
+                        is_repeatable && protect_mapped_pages(&file, source.version.size, progress);
                     let mut bytes = Vec::with_capacity(source.version.size as usize + 1);
                     (&file).take(2 * MAX_PACKED_FILE_BYTES).read_to_end(&mut bytes)?;
                     if bytes.len() as u64 == 2 * MAX_PACKED_FILE_BYTES {

@@ -136,8 +136,9 @@ impl ContentCache {
     }
 
     /// Removes the entries that were last used more than `age` ago, unless they are in `in_use` or are
-    /// parts of a tree that stays.
+    /// parts of a tree that stays. The call counts as a use of `in_use`.
     pub fn remove_unused(&self, in_use: &HashSet<ContentHash>, age: Duration) -> io::Result<()> {
+        in_use.iter().for_each(|hash| _ = self.contains_hash(hash));
         let is_unused = |hash: &ContentHash, last_used: Instant| {
             !in_use.contains(hash) && last_used.elapsed() >= age
         };
