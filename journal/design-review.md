@@ -81,8 +81,6 @@ from `Process`: the only skipped fields are the access cache and the scratch buf
 
 | Left as it is | Reason |
 |---|---|
-| `MADV_DONTNEED` keeps the program's own changes to a private mapping of a written file | Reverting them needs the file to stay referenced |
-| A shared mapping through a read-only descriptor of a host file does not see later writes through another descriptor | It maps the cache directly. A copy would cost the size of the file for every asset |
 | An absolute `timerfd` on the wall clock ignores later slewing | The error is at most 2% of the interval |
 | `mprotect` to executable turns both hardware traps on, although the pages could be scanned then | It would save about 28 µs a step for a JIT that toggles protection. Not built |
 | A guest that sets the alignment check flag and then enters the call gate can crash its own process | No compiler or C library sets it |

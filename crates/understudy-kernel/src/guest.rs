@@ -1,5 +1,7 @@
 //! The services that the kernel needs from the runtime.
 
+use std::ops::Range;
+
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
@@ -58,6 +60,15 @@ pub enum ProcessFile {
     Processor,
 }
 
+/// Whether a reservation may exceed the memory limit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overcommit {
+    /// It fails at the limit.
+    Refuse,
+    /// It cannot fail.
+    Allow,
+}
+
 /// The guest process and its surroundings. Every answer must be a function of the log alone.
 pub trait Guest {
     /// Fills `buffer` from `address`, or returns `EFAULT`. An empty `buffer` always succeeds.
@@ -66,19 +77,40 @@ pub trait Guest {
     /// Copies `bytes` to `address`, or returns `EFAULT`. Empty `bytes` always succeed.
     fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno>;
 
-    /// Fills `buffer` from a store allocation or a shared file mapping, whatever its protection.
+    /// Fills `buffer` from a store allocation or a file mapping, whatever its protection.
     fn read_mapping(&mut self, address: u64, buffer: &mut [u8]);
 
-    /// Copies `bytes` into a store allocation or a shared file mapping, whatever its protection.
+    /// Copies `bytes` into a store allocation or a file mapping, whatever its protection.
     fn write_mapping(&mut self, address: u64, bytes: &[u8]);
+
+    /// Replaces the pages of a file mapping with zeros, or with cached content from an offset on.
+    /// They keep their protection.
+    fn reset_mapping(&mut self, addresses: Range<u64>, content: Option<(&ContentReference, u64)>);
+
+    /// Drops the pages of a file mapping that are beyond the end of the file. An access to them
+    /// raises `SIGBUS`, or gives `EFAULT` in a syscall.
+    fn truncate_mapping(&mut self, addresses: Range<u64>);
+
+    /// Makes pages accessible as zeros after [`Guest::truncate_mapping`].
+    fn extend_mapping(&mut self, addresses: Range<u64>);
+
+    /// Makes the mapped pages at `target` the same memory as those of `source`, or returns `ENOMEM`.
+    fn alias_mapping(&mut self, source: Range<u64>, target: u64) -> Result<(), Errno>;
+
+    /// Counts `byte_count` against the memory limit, or returns `ENOMEM`.
+    fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno>;
+
+    /// Undoes [`Guest::reserve_memory`] for `byte_count`.
+    fn release_memory(&mut self, byte_count: u64);
 
     /// Maps `length` zero bytes for the data of a written file, and returns their address.
     ///
     /// `length` is a multiple of 4,096 and at most 4 MiB. The memory is part of the snapshot, like
-    /// an anonymous mapping, and outlives `execve`. Returns `None` at the memory limit.
+    /// an anonymous mapping, and outlives `execve`. Before machine version 3 it counts against the
+    /// memory limit. Returns `None` at that limit, or if the store has no addresses left.
     fn allocate_store(&mut self, length: u64) -> Option<u64>;
 
-    /// Unmaps one whole allocation of [`Guest::allocate_store`].
+    /// Frees one whole allocation of [`Guest::allocate_store`].
     fn free_store(&mut self, address: u64, length: u64);
 
     /// Fills `buffer` from `offset` of cached host content. The range is within `content.size`.

@@ -35,7 +35,8 @@ mod working_set;
 
 pub use fs::export::{WrittenEntry, WrittenKind};
 pub use fs::mapping::{FileHandle, MappableFile};
-pub use guest::{Guest, ProcessFile, ProcessStatistics, SignalInformation, ThreadId};
+pub use fs::views::ViewSource;
+pub use guest::{Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation, ThreadId};
 pub use id_table::{IdTable, SequentialId};
 pub use kernel::{Kernel, MAX_SYSCALL_OUTPUT_BYTES};
 pub use net::player_address::get_player_address;

@@ -8,7 +8,9 @@ use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::FileExt;
 
 use rand_chacha::rand_core::Rng;
-use understudy_kernel::{Errno, Guest, ProcessFile, ProcessStatistics, SignalInformation};
+use understudy_kernel::{
+    Errno, Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation,
+};
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::output::Output;
@@ -17,7 +19,9 @@ use understudy_protocol::time::{GuestTime, WallTime};
 use crate::clock::ClockKind;
 use crate::cpu::description::format_processor;
 use crate::executor::Executor;
-use crate::memory::{Backing, GUEST_END, Protection, Region, RegionKind, STORE_START};
+use crate::memory::{
+    Backing, GUEST_END, Protection, Region, RegionKind, STORE_START, align_down, align_up,
+};
 use crate::signals::SignalRecord;
 
 /// The column at which Linux starts the name in a line of `/proc/self/maps`.
@@ -25,11 +29,13 @@ const MAPS_NAME_COLUMN: usize = 73;
 
 impl Guest for Executor<'_> {
     fn read_memory(&mut self, address: u64, buffer: &mut [u8]) -> Result<(), Errno> {
+        self.memory.record_copy(buffer.len())?;
         buffer.copy_from_slice(self.memory.get_bytes(address, buffer.len())?);
         Ok(())
     }
 
     fn write_memory(&mut self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        self.memory.record_copy(bytes.len())?;
         self.memory.write_bytes(address, bytes)
     }
 
@@ -38,10 +44,50 @@ impl Guest for Executor<'_> {
     }
 
     fn write_mapping(&mut self, address: u64, bytes: &[u8]) {
+        if address < STORE_START && self.has_file_views() {
+            self.release_code(align_down(address)..align_up(address + bytes.len() as u64));
+        }
         self.memory.force_write(address, bytes);
     }
 
+    fn reset_mapping(&mut self, addresses: Range<u64>, content: Option<(&ContentReference, u64)>) {
+        self.remove_patches(&addresses);
+        self.memory.reset_pages(addresses.clone(), content, self.content);
+        let regions = self.memory.iterate_overlapping(addresses.clone());
+        let code = regions.filter(|region| region.protection.is_executable());
+        for region in code.map(|region| region.clip_to_range(&addresses)).collect::<Vec<_>>() {
+            self.intercept_instructions(&region);
+        }
+    }
+
+    fn truncate_mapping(&mut self, addresses: Range<u64>) {
+        self.remove_patches(&addresses);
+        self.memory.truncate_pages(addresses);
+    }
+
+    fn extend_mapping(&mut self, addresses: Range<u64>) {
+        self.memory.extend_pages(addresses.clone());
+        self.release_code(addresses);
+    }
+
+    fn alias_mapping(&mut self, source: Range<u64>, target: u64) -> Result<(), Errno> {
+        self.release_code(source.clone());
+        self.release_code(target..target + (source.end - source.start));
+        self.memory.alias_pages(source, target)
+    }
+
+    fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno> {
+        self.memory.reserve_memory(byte_count, overcommit)
+    }
+
+    fn release_memory(&mut self, byte_count: u64) {
+        self.memory.release_memory(byte_count);
+    }
+
     fn allocate_store(&mut self, length: u64) -> Option<u64> {
+        if self.has_file_views() {
+            return self.memory.allocate_store(length);
+        }
         let range = self.memory.find_free_range(length, STORE_START..GUEST_END).ok()?;
         let region = Region::new(range.clone(), Protection::READ_WRITE, RegionKind::Store);
         self.memory.map_region(region, self.content).ok()?;
@@ -49,6 +95,9 @@ impl Guest for Executor<'_> {
     }
 
     fn free_store(&mut self, address: u64, length: u64) {
+        if self.has_file_views() {
+            return self.memory.free_store(address, length);
+        }
         let range = address..address + length;
         // With a full region table the range stays mapped, but its pages are freed.
         if self.memory.unmap_range(range.clone()).is_err() {
@@ -164,7 +213,7 @@ fn format_region_details(region: &Region) -> Vec<u8> {
 /// Returns the line of `region` in `/proc/self/maps`.
 fn format_region(region: &Region) -> Vec<u8> {
     let (offset, inode, name): (u64, u32, &[u8]) = match (&region.backing, region.kind) {
-        (_, RegionKind::Store) => return Vec::new(),
+        (_, RegionKind::Store | RegionKind::SparseStore) => return Vec::new(),
         (Backing::File { content, offset }, _) => {
             let [inode, ..]: [u32; 8] = zerocopy::transmute!(content.hash.0);
             (*offset, inode, &content.path)
@@ -177,7 +226,11 @@ fn format_region(region: &Region) -> Vec<u8> {
     };
     let permissions: String =
         [(libc::PROT_READ, 'r'), (libc::PROT_WRITE, 'w'), (libc::PROT_EXEC, 'x')]
-            .map(|(bit, letter)| if region.protection.0 & bit != 0 { letter } else { '-' })
+            .map(
+                |(bit, letter)| {
+                    if region.get_guest_protection().0 & bit != 0 { letter } else { '-' }
+                },
+            )
             .into_iter()
             .chain([if region.kind == RegionKind::Shared { 's' } else { 'p' }])
             .collect();

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use understudy_kernel::{Errno, MappableFile};
+use understudy_kernel::{Errno, MappableFile, ViewSource};
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::log::MachineVersion;
 
 use crate::cpu::InstructionTraps;
 use crate::executor::Executor;
@@ -15,17 +16,51 @@ const COPY_BYTES: u64 = 64 << 10;
 impl Executor<'_> {
     /// Maps `region` over whatever its range holds.
     pub fn map_region(&mut self, region: Region) -> Result<(), Errno> {
-        // A refused mapping must leave the patches and shared files of its range in place.
-        self.memory.check_capacity(region.get_range(), region.get_committed_bytes())?;
-        self.release_range(region.get_range());
-        self.memory.map_region(region.clone(), self.content)?;
+        self.replace_range(region.clone())?;
         if region.protection.is_executable() {
             self.intercept_instructions(&region);
         }
         Ok(())
     }
 
-    /// Maps `file` from `offset` as the anonymous `region`. Pages after the end of the file are zero.
+    fn replace_range(&mut self, region: Region) -> Result<(), Errno> {
+        // A refused mapping must leave the patches and shared files of its range in place.
+        self.memory.check_capacity(region.get_range(), region.get_committed_bytes())?;
+        self.release_range(region.get_range());
+        if self.has_file_views() {
+            // A write-back may have used the capacity, and the old pages are gone.
+            self.memory.map_region_unchecked(region, self.content);
+            return Ok(());
+        }
+        self.memory.map_region(region, self.content)
+    }
+
+    /// Returns whether the mappings of the program follow their files, and the store is sparse.
+    pub fn has_file_views(&self) -> bool {
+        self.task.machine_version >= MachineVersion::Third
+    }
+
+    /// Maps the anonymous `region` as a view of `source`.
+    pub fn map_view(&mut self, region: Region, source: ViewSource) -> Result<(), Errno> {
+        let (range, is_writable) = (region.get_range(), region.protection.is_writable());
+        self.replace_range(region)?;
+        self.call_kernel(|kernel, guest| kernel.add_view(guest, range.clone(), source, is_writable))
+            .inspect_err(|_| {
+                self.remove_patches(&range);
+                self.memory.unmap_range_unchecked(range);
+            })
+    }
+
+    /// Prepares `range` for content that no scan has seen.
+    pub fn release_code(&mut self, range: Range<u64>) {
+        self.remove_patches(&range);
+        if self.memory.iterate_overlapping(range).any(|region| region.protection.is_executable()) {
+            self.task.code.traps = InstructionTraps::ALL;
+        }
+    }
+
+    /// Maps the bytes that `file` has now from `offset` as the anonymous `region`. Pages after the end
+    /// of the file are zero.
     pub fn map_file(
         &mut self,
         mut region: Region,
@@ -81,22 +116,21 @@ impl Executor<'_> {
 
     /// Moves the mapped `range` to the free range at `destination`.
     pub fn move_range(&mut self, range: Range<u64>, destination: u64) -> Result<(), Errno> {
-        self.remove_patches(&range);
-        if self
-            .memory
-            .iterate_overlapping(range.clone())
-            .any(|region| region.protection.is_executable())
-        {
-            self.task.code.traps = InstructionTraps::ALL;
-        }
+        self.release_code(range.clone());
         self.memory.move_range(range.clone(), destination)?;
         self.get_kernel().move_shared_mappings(range, destination);
         Ok(())
     }
 
     pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
+        if !self.has_file_views() {
+            self.release_range(range.clone());
+            return self.memory.unmap_range(range);
+        }
+        self.memory.check_unmapping(range.clone())?;
         self.release_range(range.clone());
-        self.memory.unmap_range(range)
+        self.memory.unmap_range_unchecked(range);
+        Ok(())
     }
 
     pub fn protect_range(
@@ -108,14 +142,20 @@ impl Executor<'_> {
             self.task.code.traps = InstructionTraps::ALL;
         }
         self.remove_patches(&range);
-        self.memory.protect_range(range, protection)
+        if !protection.is_writable() {
+            return self.memory.protect_range(range, protection);
+        }
+        self.call_kernel(|kernel, guest| kernel.prepare_writable_views(guest, range.clone()))?;
+        self.memory.protect_range(range.clone(), protection)?;
+        self.call_kernel(|kernel, guest| kernel.mark_views_writable(guest, range));
+        Ok(())
     }
 
     /// Detaches `range` from files and patches, before it is unmapped or replaced.
     fn release_range(&mut self, range: Range<u64>) {
         self.remove_patches(&range);
         let is_shared = |region: &Region| region.kind == RegionKind::Shared;
-        if self.memory.iterate_overlapping(range.clone()).any(is_shared) {
+        if self.has_file_views() || self.memory.iterate_overlapping(range.clone()).any(is_shared) {
             self.call_kernel(|kernel, guest| {
                 kernel.remove_shared_mappings(guest, range.start, range.end - range.start);
             });

@@ -142,8 +142,8 @@ impl Process {
         else {
             return Err(ProcessError::MissingStart);
         };
-        self.memory = AddressSpace::new(program.memory_limit_bytes);
         let machine_version = record.get_machine_version();
+        self.memory = AddressSpace::new(program.memory_limit_bytes, machine_version);
         let kernel =
             Kernel::new(&program, machine_version, record.header.time, record.header.wall_time);
         let task = Task {
@@ -170,7 +170,7 @@ impl Process {
         Ok(())
     }
 
-    /// Checks that this host can continue a deserialised process whose memory is in place.
+    /// Prepares a deserialised process whose pages are in place, if this host can continue it.
     pub fn resume_after_restore(&mut self) -> Result<(), ProcessError> {
         match self.program.as_deref() {
             Some((_, task)) if task.host_cpu != *get_host_cpu() => {
@@ -179,7 +179,10 @@ impl Process {
                     actual: Box::new(get_host_cpu().clone()),
                 })
             }
-            _ => Ok(()),
+            _ => {
+                self.memory.join_aliases();
+                Ok(())
+            }
         }
     }
 

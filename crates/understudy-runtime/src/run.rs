@@ -11,6 +11,7 @@ use crate::cpu::cpuid::get_host_cpu;
 use crate::cpu::{self, Exit, Fault, Registers, TICK_INTERVAL};
 use crate::executor::Executor;
 use crate::loader::vdso;
+use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
 use crate::threads::{Wait, WaitKind};
 
@@ -32,14 +33,13 @@ const MAX_EMULATION_COUNT: u64 = 64;
 const PREEMPTION_PAUSE_NANOSECONDS: u64 = 100_000_000;
 /// The ticks between two checks of resident memory.
 const MEMORY_CHECK_TICK_COUNT: u64 = 8;
-/// The resident memory that the runtime itself may add to the limit of the match.
-const RUNTIME_MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
 
 const GENERAL_PROTECTION_TRAP: u64 = 13;
 const PAGE_FAULT_TRAP: u64 = 14;
 /// The write, user and instruction-fetch bits. The others depend on which pages are resident.
 const PAGE_FAULT_ERROR_BITS: u64 = 0b1_0110;
 const USER_WRITE_ERROR_BITS: u64 = 0b0_0110;
+const WRITE_ERROR_BIT: u64 = 0b0_0010;
 const FETCH_ERROR_BIT: u64 = 0b1_0000;
 const SEGV_MAPERR: i32 = 1;
 const SEGV_ACCERR: i32 = 2;
@@ -138,7 +138,7 @@ impl Executor<'_> {
         let mut run_time = RunTime { first_tick: None, next_probe_tick_count: 1 };
         let mut emulation_count = 0;
         loop {
-            if let Err(reason) = check_resident_memory(self.memory.get_limit_bytes()) {
+            if let Err(reason) = check_resident_memory(self.memory) {
                 return Stop::Aborted(reason);
             }
             let context = &mut self.task.threads.get_current_mut().context;
@@ -305,22 +305,30 @@ impl Executor<'_> {
         if fault.trap_number != PAGE_FAULT_TRAP {
             return fault;
         }
-        let is_mapped = self.memory.find_region(fault.address).is_some();
-        let code = if is_mapped { SEGV_ACCERR } else { SEGV_MAPERR };
         assert_eq!(fault.signal, libc::SIGSEGV, "the host failed to provide a page: {fault:x?}");
-        Fault { code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
+        // Linux checks the protection of a page before it finds that the file does not reach it.
+        let allows_access = |protection: Protection| match fault.error_code & WRITE_ERROR_BIT {
+            0 => protection.is_readable(),
+            _ => protection.is_writable(),
+        };
+        let (signal, code) = match self.memory.find_region(fault.address) {
+            None => (libc::SIGSEGV, SEGV_MAPERR),
+            Some(region) if region.deferred_protection.is_some_and(allows_access) => {
+                (libc::SIGBUS, libc::BUS_ADRERR)
+            }
+            Some(_) => (libc::SIGSEGV, SEGV_ACCERR),
+        };
+        Fault { signal, code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
     }
 }
 
 /// Bounds the memory of sparse regions, which the address space does not count.
-fn check_resident_memory(limit_bytes: u64) -> Result<(), String> {
+fn check_resident_memory(memory: &AddressSpace) -> Result<(), String> {
     static NEXT_CHECK_TICK: AtomicU64 = AtomicU64::new(MEMORY_CHECK_TICK_COUNT);
     let tick = cpu::get_tick_count();
     if tick >= NEXT_CHECK_TICK.load(Relaxed) {
         NEXT_CHECK_TICK.store(tick + MEMORY_CHECK_TICK_COUNT, Relaxed);
-        if cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES) {
-            return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));
-        }
+        memory.check_resident_memory()?;
     }
     Ok(())
 }

@@ -70,7 +70,8 @@ pub fn bind_to_agent() -> io::Result<()> {
 /// Makes every syscall that the runtime does not need fail with `EPERM`, irrevocably.
 pub fn confine_process() -> Result<(), Box<dyn Error>> {
     let private_wake = (libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG) as u64;
-    let advice = [libc::MADV_DONTNEED as u64, libc::MADV_POPULATE_WRITE as u64];
+    let advice = [libc::MADV_DONTNEED, libc::MADV_POPULATE_WRITE, libc::MADV_REMOVE]
+        .map(|advice| advice as u64);
     let restricted_syscalls: [(i64, u8, &[u64]); 6] = [
         (libc::SYS_arch_prctl, 0, &[ARCH_SET_CPUID]),
         (libc::SYS_clock_gettime, 0, &[libc::CLOCK_THREAD_CPUTIME_ID as u64]),

@@ -3,5 +3,6 @@
 mod computation;
 mod harness;
 mod instructions;
+mod mappings;
 mod programs;
 mod servers;

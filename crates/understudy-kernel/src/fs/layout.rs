@@ -138,6 +138,7 @@ impl FileSystem {
         let mut builder = Builder {
             file_system: Self {
                 umask: 0o022,
+                has_whole_extents: version < MachineVersion::Third,
                 host: HostCache::new(owned_paths()),
                 ..Self::default()
             },

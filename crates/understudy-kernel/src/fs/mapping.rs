@@ -1,8 +1,9 @@
 //! File support for `mmap` and `execve`.
 //!
-//! A shared mapping is a private copy in guest memory. Every write to the file is repeated in it, so
-//! a byte that differs from the stored one is a change by the program: reads merge such bytes in,
-//! and unmapping stores them. One mapping sees the changes of another only once they are stored.
+//! From machine version 3 on, mappings are [views](super::views). Before that version, a shared
+//! mapping is a private copy in guest memory. Every write to the file is repeated in it, so a byte
+//! that differs from the stored one is a change by the program: reads merge such bytes in, and
+//! unmapping stores them. One mapping sees the changes of another only once they are stored.
 
 use std::ops::Range;
 
@@ -16,7 +17,7 @@ use super::resolve::LastComponent;
 use super::tree::FileSystem;
 use crate::context::Context;
 use crate::failure::*;
-use crate::guest::Guest;
+use crate::guest::{Guest, Overcommit};
 use crate::kernel::Kernel;
 use crate::outcome::{Errno, FileError};
 
@@ -36,6 +37,8 @@ pub struct MappableFile {
     /// The cached host content, which can be mapped directly. If it is `None`, map anonymous
     /// memory and fill it with [`Kernel::read_file`].
     pub content: Option<ContentReference>,
+    /// Whether a mapping of it may be writable.
+    pub allows_writing: bool,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -104,6 +107,10 @@ impl FileSystem {
         if count > 0 {
             data.read_bytes(guest, offset, &mut buffer[..count]);
         }
+        for writer in self.iterate_writers(node, offset..offset + count as u64) {
+            let part = &mut buffer[(writer.offset - offset) as usize..][..writer.length as usize];
+            guest.read_mapping(writer.address, part);
+        }
         for (address, part) in self.find_mapped_parts(node, offset, count) {
             let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
             for (start, block) in
@@ -130,7 +137,13 @@ impl FileSystem {
         offset: u64,
         bytes: &[u8],
     ) -> SyscallResult<()> {
-        self.get_data_mut(node).write_bytes(guest, offset, bytes)?;
+        if self.has_whole_extents {
+            let data = self.get_data_mut(node);
+            data.allocate_extents(guest, offset..offset + bytes.len() as u64, true)?;
+            data.write_bytes(guest, offset, bytes);
+        } else {
+            self.store_data(guest, node, offset, bytes, Overcommit::Refuse)?;
+        }
         self.nodes[node].mark_modified(guest.get_wall_time());
         for (address, part) in self.find_mapped_parts(node, offset, bytes.len()) {
             guest.write_mapping(address, &bytes[part]);
@@ -143,7 +156,7 @@ impl FileSystem {
         for (address, part) in self.find_mapped_parts(node, size, removed_length as usize) {
             clear_memory(guest, address, part.len() as u64);
         }
-        self.get_data_mut(node).set_size(guest, size);
+        self.resize_with_views(guest, node, size);
         self.nodes[node].mark_modified(guest.get_wall_time());
     }
 
@@ -166,15 +179,16 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Returns whether regular file `node` has a shared mapping.
+    /// Returns whether regular file `node` has a mapping that may hold changes of it.
     pub(super) fn is_mapped(&self, node: NodeId) -> bool {
-        self.shared_mappings.iter().any(|mapping| mapping.node == node)
+        self.find_mapped_offset(node, 0).is_some()
     }
 
-    /// Returns the first offset of `node` from `offset` on that a shared mapping covers.
+    /// Returns the first offset of `node` from `offset` on that a mapping may have changed.
     pub(super) fn find_mapped_offset(&self, node: NodeId, offset: u64) -> Option<u64> {
         let parts = self.find_mapped_parts(node, offset, usize::MAX);
-        parts.map(|(_, part)| offset + part.start as u64).min()
+        let writers = self.iterate_writers(node, offset..u64::MAX).map(|writer| writer.offset);
+        parts.map(|(_, part)| offset + part.start as u64).chain(writers).min()
     }
 
     fn record_mapping(&mut self, mapping: SharedMapping) {
@@ -185,7 +199,13 @@ impl FileSystem {
     fn describe_file(&self, node: NodeId, path: Vec<u8>) -> MappableFile {
         let data = self.get_data(node);
         let content = data.get_unchanged_content().filter(|_| !self.is_mapped(node)).cloned();
-        MappableFile { handle: FileHandle(node), path, size: data.size, content }
+        MappableFile {
+            handle: FileHandle(node),
+            path,
+            size: data.size,
+            content,
+            allows_writing: true,
+        }
     }
 }
 
@@ -211,6 +231,7 @@ impl Kernel {
                 let path = file.get_node_file().path.to_vec();
                 let mut mappable = self.file_system.describe_file(file.node, path);
                 mappable.content.take_if(|_| can_write_through);
+                mappable.allows_writing = can_write_through || !is_shared;
                 Ok(Some(mappable))
             }
             NodeKind::Device(Device::Zero) => Ok(None),
@@ -256,11 +277,12 @@ impl Kernel {
         Ok(())
     }
 
-    /// Writes back and forgets the shared mappings in a range. Call it before the range is unmapped
-    /// or replaced.
+    /// Writes back and forgets the shared mappings and views in a range. Call it before the range is
+    /// unmapped or replaced.
     pub fn remove_shared_mappings(&mut self, guest: &mut dyn Guest, address: u64, length: u64) {
         let end = address.saturating_add(length);
         let mut context = Context::new(self, guest);
+        context.remove_views(address..end);
         loop {
             let file_system = &mut context.kernel.file_system;
             let mut mappings = file_system.shared_mappings.iter().enumerate();
@@ -297,6 +319,7 @@ impl Kernel {
 
     /// Records that the pages of `addresses` have moved to `destination`.
     pub fn move_shared_mappings(&mut self, addresses: Range<u64>, destination: u64) {
+        self.move_views(addresses.clone(), destination);
         let file_system = &mut self.file_system;
         for mapping in std::mem::take(&mut file_system.shared_mappings) {
             let moved_part = mapping.restrict_addresses(addresses.clone()).map(|part| {

@@ -22,3 +22,5 @@ pub(crate) mod resolve;
 pub(crate) mod status;
 mod system;
 pub(crate) mod tree;
+mod view_table;
+pub(crate) mod views;

@@ -7,6 +7,7 @@ use super::data::FileData;
 use super::host::HostCache;
 use super::mapping::SharedMapping;
 use super::node::{Directory, Node, NodeId, NodeKind};
+use super::view_table::ViewTable;
 use crate::context::Context;
 use crate::failure::*;
 use crate::slab::Slab;
@@ -23,6 +24,9 @@ pub(crate) struct FileSystem {
     pub umask: u16,
     pub(super) host: HostCache,
     pub(super) shared_mappings: Vec<SharedMapping>,
+    pub(super) views: ViewTable,
+    /// Whether files are stored and charged in whole extents, as they are before machine version 3.
+    pub(super) has_whole_extents: bool,
     /// `/proc/self/fd`, whose entries are created on demand.
     pub(super) descriptor_directory: NodeId,
     /// `/proc/self/task`, whose entries are created on demand.

@@ -1,8 +1,11 @@
 //! A guest whose memory is that of the test process, so that tests pass ordinary pointers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use understudy_kernel::{Errno, Guest, ProcessFile, ProcessStatistics, SignalInformation};
+use understudy_kernel::{
+    Errno, Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation,
+};
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
@@ -22,6 +25,7 @@ pub struct TestGuest {
     pub contents: BTreeMap<ContentHash, Vec<u8>>,
     pub store: BTreeMap<u64, Vec<u8>>,
     pub is_store_full: bool,
+    reserved_bytes: u64,
     /// If set, syscalls access this memory, from address 0, instead of that of the test process.
     pub private_memory: Option<Vec<u8>>,
     random_state: u8,
@@ -64,6 +68,34 @@ impl Guest for TestGuest {
     fn write_mapping(&mut self, address: u64, bytes: &[u8]) {
         // SAFETY: The range is within a live buffer that nothing else accesses during the syscall.
         unsafe { libc::memmove(address as *mut _, bytes.as_ptr().cast(), bytes.len()) };
+    }
+
+    fn reset_mapping(&mut self, _: Range<u64>, _: Option<(&ContentReference, u64)>) {
+        unreachable!("only the conformance tests of the runtime create views");
+    }
+
+    fn truncate_mapping(&mut self, _: Range<u64>) {
+        unreachable!("only the conformance tests of the runtime create views");
+    }
+
+    fn extend_mapping(&mut self, _: Range<u64>) {
+        unreachable!("only the conformance tests of the runtime create views");
+    }
+
+    fn alias_mapping(&mut self, _: Range<u64>, _: u64) -> Result<(), Errno> {
+        unreachable!("only the conformance tests of the runtime create views");
+    }
+
+    fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno> {
+        if self.is_store_full && overcommit == Overcommit::Refuse {
+            return Err(Errno(libc::ENOMEM));
+        }
+        self.reserved_bytes += byte_count;
+        Ok(())
+    }
+
+    fn release_memory(&mut self, byte_count: u64) {
+        self.reserved_bytes = self.reserved_bytes.checked_sub(byte_count).unwrap();
     }
 
     fn allocate_store(&mut self, length: u64) -> Option<u64> {

@@ -4,14 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::Errno;
+use understudy_kernel::{Errno, Overcommit};
+use understudy_protocol::log::MachineVersion;
 
 use super::access_cache::AccessCache;
+use super::resident::ResidentCheck;
+use super::store::Store;
 use super::{Backing, ContentSource, Protection, Region, host};
 
 /// The bound on the table. It leaves half of the default `vm.max_map_count` unused, so that the
 /// guest gets `ENOMEM` from the runtime, at the same call on every host.
 const MAX_REGION_COUNT: usize = 32_768;
+/// Resizing a mapped file splits regions and cannot fail. Beyond this count it ends the match.
+const MAX_SPLIT_REGION_COUNT: usize = MAX_REGION_COUNT / 2 * 3;
 
 /// The regions of the guest. Every region is mapped on the host with its protection.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -20,14 +25,20 @@ pub struct AddressSpace {
     regions: BTreeMap<u64, Region>,
     committed_bytes: u64,
     limit_bytes: u64,
+    /// Whether a forced write splits a region, as it does before machine version 3.
+    splits_written_regions: bool,
+    pub(super) store: Store,
     #[serde(skip)]
     pub(super) access_cache: AccessCache,
+    #[serde(skip)]
+    pub(super) resident_check: ResidentCheck,
 }
 
 impl AddressSpace {
     /// Creates an empty address space in which at most `limit_bytes` can be committed.
-    pub fn new(limit_bytes: u64) -> Self {
-        Self { limit_bytes, ..Self::default() }
+    pub fn new(limit_bytes: u64, machine_version: MachineVersion) -> Self {
+        let splits_written_regions = machine_version < MachineVersion::Third;
+        Self { limit_bytes, splits_written_regions, ..Self::default() }
     }
 
     /// Returns the memory limit.
@@ -35,9 +46,32 @@ impl AddressSpace {
         self.limit_bytes
     }
 
-    /// Returns the total length of the writable regions that are not sparse.
+    /// Returns the memory that regions and reservations count against the limit.
     pub fn get_committed_bytes(&self) -> u64 {
         self.committed_bytes
+    }
+
+    /// Counts `byte_count` against the limit, or returns `ENOMEM`.
+    pub fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno> {
+        let free_bytes = self.limit_bytes.saturating_sub(self.committed_bytes);
+        if overcommit == Overcommit::Refuse && byte_count > free_bytes {
+            return Err(Errno(libc::ENOMEM));
+        }
+        self.committed_bytes += byte_count;
+        Ok(())
+    }
+
+    pub fn release_memory(&mut self, byte_count: u64) {
+        self.committed_bytes -= byte_count;
+    }
+
+    /// Returns why the match must end, if the last syscall has exceeded a limit and could not fail.
+    #[inline]
+    pub fn take_limit_violation(&mut self) -> Option<String> {
+        if self.regions.len() > MAX_SPLIT_REGION_COUNT {
+            return Some(format!("the program has over {MAX_SPLIT_REGION_COUNT} memory regions"));
+        }
+        self.resident_check.violation.take()
     }
 
     /// Returns the regions in ascending order.
@@ -94,23 +128,36 @@ impl AddressSpace {
         content: &mut dyn ContentSource,
     ) -> Result<(), Errno> {
         self.check_capacity(region.get_range(), region.get_committed_bytes())?;
+        self.map_region_unchecked(region, content);
+        Ok(())
+    }
+
+    /// Like [`Self::map_region`], after [`Self::check_capacity`].
+    pub fn map_region_unchecked(&mut self, region: Region, content: &mut dyn ContentSource) {
         host::map_region(&region, content);
         self.remove_regions(region.get_range());
         self.insert_region(region);
-        Ok(())
+    }
+
+    /// Checks that the table has room for the regions that remain around `range`.
+    pub fn check_unmapping(&self, range: Range<u64>) -> Result<(), Errno> {
+        let splits_region = self
+            .find_region(range.start)
+            .is_some_and(|region| region.start < range.start && range.end < region.end);
+        if splits_region { self.check_capacity(range, 0) } else { Ok(()) }
     }
 
     /// Unmaps `range`, which may contain holes.
     pub fn unmap_range(&mut self, range: Range<u64>) -> Result<(), Errno> {
-        let splits_region = self
-            .find_region(range.start)
-            .is_some_and(|region| region.start < range.start && range.end < region.end);
-        if splits_region {
-            self.check_capacity(range.clone(), 0)?;
-        }
+        self.check_unmapping(range.clone())?;
+        self.unmap_range_unchecked(range);
+        Ok(())
+    }
+
+    /// Like [`Self::unmap_range`], after [`Self::check_unmapping`].
+    pub fn unmap_range_unchecked(&mut self, range: Range<u64>) {
         host::unmap_range(range.clone());
         self.remove_regions(range);
-        Ok(())
     }
 
     /// Sets the protection of `range`, or returns `ENOMEM` if it has a hole or exceeds the limit.
@@ -124,13 +171,14 @@ impl AddressSpace {
         }
         let committed_bytes = self.iterate_overlapping(range.clone()).map(|region| {
             let part = region.start.max(range.start)..region.end.min(range.end);
-            Region::new(part, protection, region.kind).get_committed_bytes()
+            let alias_offset = region.alias_offset;
+            Region { alias_offset, ..Region::new(part, protection, region.kind) }
+                .get_committed_bytes()
         });
         self.check_capacity(range.clone(), committed_bytes.sum())?;
-        host::protect_range(range.clone(), protection);
         self.update_regions(range, |region| {
-            region.protection = protection;
-            region.was_writable |= protection.is_writable();
+            region.set_guest_protection(protection);
+            host::protect_range(region.get_range(), region.protection);
         });
         Ok(())
     }
@@ -149,7 +197,7 @@ impl AddressSpace {
                     // A restored region may be anonymous on the host, so map the file again.
                     Backing::File { .. } => host::map_region(region, content),
                 }
-                region.was_writable = region.protection.is_writable();
+                region.was_writable = region.get_guest_protection().is_writable();
             }
         });
     }
@@ -166,7 +214,14 @@ impl AddressSpace {
     }
 
     /// Records that the pages of `range` may differ from their backing.
-    pub(super) fn mark_written(&mut self, range: Range<u64>) {
+    pub(super) fn mark_written(&mut self, mut range: Range<u64>) {
+        if self.is_covered(range.clone(), |region| region.was_writable) {
+            return;
+        }
+        if !self.splits_written_regions {
+            range.start = self.find_region(range.start).map_or(range.start, |region| region.start);
+            range.end = self.find_region(range.end - 1).map_or(range.end, |region| region.end);
+        }
         self.update_regions(range, |region| region.was_writable = true);
     }
 
@@ -178,14 +233,20 @@ impl AddressSpace {
             .map(|region| region.end.min(range.end) - region.start.max(range.start))
             .sum();
         let total_bytes = self.committed_bytes - released_bytes + committed_bytes;
-        if total_bytes > self.limit_bytes || self.regions.len() >= MAX_REGION_COUNT {
+        if total_bytes > self.limit_bytes.max(self.committed_bytes)
+            || self.regions.len() >= MAX_REGION_COUNT
+        {
             return Err(Errno(libc::ENOMEM));
         }
         Ok(())
     }
 
     /// Applies `update` to each part of a region within `range`, in ascending order.
-    fn update_regions(&mut self, mut range: Range<u64>, mut update: impl FnMut(&mut Region)) {
+    pub(super) fn update_regions(
+        &mut self,
+        mut range: Range<u64>,
+        mut update: impl FnMut(&mut Region),
+    ) {
         while let Some(mut region) = self.take_first_region(range.clone()) {
             range.start = region.end;
             update(&mut region);
@@ -194,7 +255,9 @@ impl AddressSpace {
     }
 
     fn remove_regions(&mut self, range: Range<u64>) {
+        let shared_offsets = self.list_shared_offsets(range.clone());
         while self.take_first_region(range.clone()).is_some() {}
+        self.free_unused_shared_memory(shared_offsets);
     }
 
     /// Removes the first part of a region within `range` from the table.
@@ -217,7 +280,7 @@ impl AddressSpace {
     }
 
     /// Adds `region` in a free range of the table, merged with its neighbours where possible.
-    fn insert_region(&mut self, mut region: Region) {
+    pub(super) fn insert_region(&mut self, mut region: Region) {
         self.committed_bytes += region.get_committed_bytes();
         if self.regions.get(&region.end).is_some_and(|next| region.is_continued_by(next))
             && let Some(next) = self.regions.remove(&region.end)
@@ -265,7 +328,8 @@ mod tests {
     #[test]
     fn random_operations_agree_with_a_page_model() {
         let mut random = fastrand::Rng::with_seed(1);
-        let mut memory = AddressSpace::new(LIMIT_PAGE_COUNT as u64 * PAGE_BYTES);
+        let mut memory =
+            AddressSpace::new(LIMIT_PAGE_COUNT as u64 * PAGE_BYTES, MachineVersion::CURRENT);
         let mut model: [Option<(Protection, u8)>; PAGE_COUNT] = [None; PAGE_COUNT];
         for _ in 0..20_000 {
             let start = random.usize(..PAGE_COUNT);

@@ -6,14 +6,30 @@
 use std::ffi::c_void;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::{
     Backing, ContentSource, GUEST_END, GUEST_START, PAGE_BYTES, Protection, Region, align_down,
 };
+use crate::snapshot::Replica;
 
 /// `MAP_NORESERVE` keeps the overcommit heuristic of the host from refusing a mapping.
 const MAPPING_FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
+
+/// The calls that may have split host mappings since they were last counted.
+static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns whether the calls since the last `true` may have added `count` host mappings.
+#[inline]
+pub fn may_have_added_mappings(count: usize) -> bool {
+    // A call splits at most the mappings at both ends of each of its ranges.
+    let is_reached = 2 * CALL_COUNT.load(Relaxed) >= count;
+    if is_reached {
+        CALL_COUNT.store(0, Relaxed);
+    }
+    is_reached
+}
 
 /// Replaces the pages of `region` with its backing.
 pub fn map_region(region: &Region, content: &mut dyn ContentSource) {
@@ -29,7 +45,14 @@ pub fn map_region(region: &Region, content: &mut dyn ContentSource) {
 
 /// Replaces the pages of `range` with zeros.
 pub fn map_anonymous(range: Range<u64>, protection: Protection) {
-    map_range(range, protection, MAPPING_FLAGS | libc::MAP_ANONYMOUS, -1, 0);
+    map_range(range.clone(), protection, MAPPING_FLAGS | libc::MAP_ANONYMOUS, -1, 0);
+    // Linux merges it with registered neighbours only if it is registered before its first write.
+    expect_success(Replica::register_new_mapping(&range).is_ok(), "registration", &range);
+}
+
+/// Replaces the pages of `range` with those at `offset` of the memory file `file`.
+pub fn map_shared(range: Range<u64>, protection: Protection, file: BorrowedFd<'_>, offset: u64) {
+    map_range(range, protection, libc::MAP_SHARED | libc::MAP_FIXED, file.as_raw_fd(), offset);
 }
 
 fn map_range(range: Range<u64>, protection: Protection, flags: i32, descriptor: i32, offset: u64) {
@@ -109,6 +132,7 @@ fn check_range(range: &Range<u64>) -> (*mut c_void, usize) {
         GUEST_START <= range.start && range.start < range.end && range.end <= GUEST_END,
         "range {range:x?} is outside the guest range"
     );
+    CALL_COUNT.store(CALL_COUNT.load(Relaxed) + 1, Relaxed);
     (range.start as *mut c_void, (range.end - range.start) as usize)
 }
 

@@ -6,8 +6,12 @@
 mod access;
 mod access_cache;
 mod address_space;
+pub mod aliases;
+mod file_pages;
 pub mod host;
 mod region;
+mod resident;
+mod store;
 
 use std::os::fd::BorrowedFd;
 

@@ -58,7 +58,7 @@ pub enum RegionKind {
     Sparse,
     /// A mapping with `MAP_SHARED`. `MADV_DONTNEED` keeps its content.
     Shared,
-    /// A private mapping of a written file. `MADV_DONTNEED` keeps its content, which has no backing.
+    /// A private mapping of a written file. Only the kernel can restore its content.
     FileCopy,
     /// The `brk` heap.
     Heap,
@@ -66,8 +66,10 @@ pub enum RegionKind {
     Stack,
     /// A page of the vDSO.
     Vdso,
-    /// Data of written files.
+    /// Data of written files, before machine version 3.
     Store,
+    /// Data of written files. The kernel reserves memory for the pages that it writes.
+    SparseStore,
     /// The stubs of patched syscall sites.
     Stub,
 }
@@ -79,7 +81,7 @@ pub struct Region {
     pub start: u64,
     /// The address after the last.
     pub end: u64,
-    /// The current protection.
+    /// The current protection on the host.
     pub protection: Protection,
     /// The initial content.
     pub backing: Backing,
@@ -87,6 +89,11 @@ pub struct Region {
     pub was_writable: bool,
     /// The use of the region.
     pub kind: RegionKind,
+    /// For pages beyond the end of a mapped file, which are inaccessible: the protection that the
+    /// guest has asked for.
+    pub deferred_protection: Option<Protection>,
+    /// For anonymous pages that have aliases: the offset of the first one in the shared memory.
+    pub alias_offset: Option<u64>,
 }
 
 impl Region {
@@ -99,7 +106,26 @@ impl Region {
             backing: Backing::Anonymous,
             was_writable: protection.is_writable(),
             kind,
+            deferred_protection: None,
+            alias_offset: None,
         }
+    }
+
+    /// Returns the protection that the guest has asked for.
+    pub fn get_guest_protection(&self) -> Protection {
+        self.deferred_protection.unwrap_or(self.protection)
+    }
+
+    pub(super) fn set_guest_protection(&mut self, protection: Protection) {
+        *self.deferred_protection.as_mut().unwrap_or(&mut self.protection) = protection;
+        self.was_writable |= protection.is_writable();
+    }
+
+    /// Returns the part of the region within `range`, which must overlap it.
+    pub fn clip_to_range(&self, range: &Range<u64>) -> Self {
+        let mut part = self.clone().split_off(self.start.max(range.start));
+        part.end = self.end.min(range.end);
+        part
     }
 
     /// Returns the addresses of the region.
@@ -109,8 +135,12 @@ impl Region {
 
     /// Returns the length that counts against the memory limit.
     pub fn get_committed_bytes(&self) -> u64 {
-        let is_sparse = matches!(self.kind, RegionKind::Sparse | RegionKind::Stack);
-        if self.protection.is_writable() && !is_sparse { self.end - self.start } else { 0 }
+        let is_sparse =
+            matches!(self.kind, RegionKind::Sparse | RegionKind::Stack | RegionKind::SparseStore);
+        // While a snapshot is loaded, each alias is a copy.
+        let is_committed =
+            self.get_guest_protection().is_writable() && !is_sparse || self.alias_offset.is_some();
+        if is_committed { self.end - self.start } else { 0 }
     }
 
     /// Shortens the region to end at `address`, and returns the rest.
@@ -120,6 +150,7 @@ impl Region {
         if let Backing::File { offset, .. } = &mut tail.backing {
             *offset += address - self.start;
         }
+        tail.alias_offset = self.alias_offset.map(|offset| offset + (address - self.start));
         self.end = address;
         tail
     }
@@ -136,6 +167,8 @@ impl Region {
         };
         is_backing_continued
             && self.end == next.start
+            && self.deferred_protection == next.deferred_protection
+            && self.alias_offset.map(|offset| offset + (self.end - self.start)) == next.alias_offset
             && (self.protection, self.was_writable, self.kind)
                 == (next.protection, next.was_writable, next.kind)
     }

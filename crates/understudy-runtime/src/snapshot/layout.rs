@@ -1,15 +1,18 @@
 //! Changing the mappings of a loading process while it keeps its pages.
 
+pub(super) mod host_mappings;
+
 use std::io;
 use std::ops::{ControlFlow, Range};
 
 use understudy_channel::manifest::push_page_index;
 use understudy_protocol::ids::ContentHash;
 
+use self::host_mappings::limit_host_mappings;
 use super::page_index::{PageIndex, Tracking};
 use super::pages::{PageAccess, convert_to_addresses, get_region_pages, iterate_overlaps};
 use crate::content::ContentFiles;
-use crate::memory::{Backing, GUEST_END, GUEST_START, PAGE_BYTES, Region, host};
+use crate::memory::{Backing, ContentSource, GUEST_END, GUEST_START, PAGE_BYTES, Region, host};
 
 /// Checks that `regions` are ascending runs of whole pages in the guest range.
 pub fn validate_layout(regions: &[Region]) -> io::Result<()> {
@@ -49,15 +52,19 @@ pub fn change_layout(
         match (find_region(old_regions), find_region(new_regions)) {
             (None, None) => {}
             (Some(_), None) => host::unmap_range(addresses),
-            (None, Some(new)) => host::map_region(&clip_region(new, addresses), content),
+            (None, Some(new)) => host::map_region(&new.clip_to_range(&addresses), content),
             (Some(old), Some(new)) if locate_backing(old) != locate_backing(new) => {
-                replace_backing(index, old, &clip_region(new, addresses), content)?;
+                replace_backing(index, old, &new.clip_to_range(&addresses), content)?;
             }
             (Some(old), Some(new)) if old.protection != new.protection => {
                 host::protect_range(addresses, new.protection);
             }
             (Some(_), Some(_)) => {}
         }
+        let boundary = pages.end * PAGE_BYTES;
+        let changed = new_regions.iter().take_while(|region| region.end <= boundary);
+        let unchanged = old_regions.iter().skip_while(|region| region.start < boundary);
+        limit_host_mappings(changed.chain(unchanged), content);
     }
     Ok(())
 }
@@ -70,12 +77,6 @@ fn locate_backing(region: &Region) -> Option<(ContentHash, u64)> {
             Some((content.hash, region.start.wrapping_sub(*offset)))
         }
     }
-}
-
-fn clip_region(region: &Region, addresses: Range<u64>) -> Region {
-    let mut clipped = region.clone().split_off(addresses.start);
-    clipped.end = addresses.end;
-    clipped
 }
 
 /// Maps `new` over a part of `old`, and copies the stored pages across.
@@ -97,11 +98,21 @@ fn replace_backing(
             ControlFlow::Continue(())
         },
     )?;
+    remap_region(old, new, &stored, content);
+    Ok(())
+}
+
+/// Maps `new` over a part of `old`, and copies the pages of `stored` across.
+fn remap_region(
+    old: &Region,
+    new: &Region,
+    stored: &[Range<u64>],
+    content: &mut dyn ContentSource,
+) {
     let copy_pages = |pages| PageAccess::open_readable(old, pages).get_bytes().to_vec();
     let copies: Vec<Vec<u8>> = stored.iter().map(copy_pages).collect();
     host::map_region(new, content);
     for (pages, copy) in stored.iter().zip(copies) {
         PageAccess::open_writable(new, pages).get_bytes_mut().copy_from_slice(&copy);
     }
-    Ok(())
 }

@@ -11,9 +11,10 @@ use understudy_channel::control::PAGE_BYTES;
 use understudy_channel::manifest::{hash_page, push_page_index};
 use understudy_protocol::prefetch::prefetch_value;
 
+use super::layout::host_mappings::open_maps_file;
 use super::pages::{PageAccess, get_region_pages, iterate_overlaps};
 use super::tracker::{PageRun, WriteTracker};
-use crate::memory::{Backing, Region};
+use crate::memory::{Backing, Region, aliases};
 
 /// Every page index.
 pub const ALL_PAGES: Range<u64> = 0..u64::MAX;
@@ -61,20 +62,39 @@ pub enum Tracking {
 
 /// It takes 8 bytes for each resident page.
 pub struct PageIndex {
-    tracker: WriteTracker,
+    tracker: &'static WriteTracker,
     blocks: BTreeMap<u64, Box<[u64; BLOCK_PAGES as usize]>>,
     zero_page_hash: u64,
 }
 
 impl PageIndex {
-    /// Call it before `cpuid` traps: the first hash detects the CPU features.
+    /// Call it before the sandbox, since it opens the files through which pages are managed, and before
+    /// `cpuid` traps, since the first hash detects the CPU features.
     pub fn new() -> io::Result<Self> {
+        aliases::create_shared_memory()?;
+        open_maps_file()?;
         let zero_page_hash = hash_page(std::hint::black_box(&[0; PAGE_BYTES]));
-        Ok(Self { tracker: WriteTracker::new()?, blocks: BTreeMap::new(), zero_page_hash })
+        Ok(Self {
+            tracker: WriteTracker::get_or_create()?,
+            blocks: BTreeMap::new(),
+            zero_page_hash,
+        })
     }
 
     pub fn get_tracker(&self) -> &WriteTracker {
-        &self.tracker
+        self.tracker
+    }
+
+    /// Returns the first runs of `pages` that may be stored, and removes what it has covered from it.
+    fn scan_region(&self, region: &Region, pages: &mut Range<u64>) -> io::Result<Vec<PageRun>> {
+        if region.alias_offset.is_none() {
+            return self.tracker.scan_pages(pages, region.backing != Backing::Anonymous);
+        }
+        // A write through an alias leaves no trace in the page table of this region.
+        let pages = std::mem::replace(pages, pages.end..pages.end);
+        Ok(Vec::from_iter(
+            region.deferred_protection.is_none().then(|| PageRun::new_untracked(pages)),
+        ))
     }
 
     /// Returns whether `page` was stored at its latest visit.
@@ -88,9 +108,7 @@ impl PageIndex {
         let mut page_count = 0;
         for (region, mut remainder) in iterate_overlaps(regions, ALL_PAGES) {
             while !remainder.is_empty() {
-                let runs = self
-                    .tracker
-                    .scan_pages(&mut remainder, region.backing != Backing::Anonymous)?;
+                let runs = self.scan_region(region, &mut remainder)?;
                 let written_runs = runs.iter().filter(|run| !run.is_clean());
                 page_count += written_runs.map(|run| run.pages.end - run.pages.start).sum::<u64>();
             }
@@ -109,10 +127,10 @@ impl PageIndex {
     ) -> io::Result<u64> {
         let mut next_page = pages.start;
         for (region, mut remainder) in iterate_overlaps(regions, pages.clone()) {
-            let is_file = region.backing != Backing::Anonymous;
+            let is_file = region.backing != Backing::Anonymous || region.alias_offset.is_some();
             let mut is_region_registered = false;
             while !remainder.is_empty() {
-                for run in self.tracker.scan_pages(&mut remainder, is_file)? {
+                for run in self.scan_region(region, &mut remainder)? {
                     self.remove_entries(next_page..run.pages.start);
                     let mut stable_pages = Vec::new();
                     let flow = self.visit_run(region, &run, &mut stable_pages, &mut visitor);

@@ -13,7 +13,7 @@ use super::list_regions;
 use super::page_index::{ALL_PAGES, PageIndex, Tracking};
 use super::pages::{PageAccess, convert_to_addresses, iterate_overlaps};
 use crate::content::ContentFiles;
-use crate::memory::{Backing, Region, host};
+use crate::memory::{Backing, Region, aliases, host};
 use crate::process::Process;
 
 /// The largest description. It is mostly the state of the virtual kernel; a larger one is refused.
@@ -21,7 +21,7 @@ const MAX_DESCRIPTION_BYTES: usize = 1 << 30;
 
 /// A process without running state.
 pub struct Spare {
-    /// The mappings that exist.
+    /// The mappings that exist. Each alias is a private copy.
     regions: Vec<Region>,
     partial_description: Vec<u8>,
     /// The snapshot whose pages are arriving.
@@ -29,7 +29,9 @@ pub struct Spare {
 }
 
 impl Spare {
-    pub fn new(regions: Vec<Region>) -> Self {
+    /// Takes over the `regions` of a process that will not run again.
+    pub fn new(mut regions: Vec<Region>) -> Self {
+        aliases::separate_aliases(&mut regions);
         Self { regions, partial_description: Vec::new(), snapshot: None }
     }
 
@@ -118,6 +120,7 @@ impl Spare {
             };
         validate_layout(&regions)?;
         for region in &mut regions {
+            region.alias_offset = None;
             if let Backing::File { content: reference, .. } = &region.backing
                 && let Err(error) = content.locate_content(&reference.hash)
             {

@@ -1,13 +1,14 @@
 //! Asks Linux which private pages exist, and which were written since they were write-protected.
 //!
 //! Protection uses the asynchronous mode of userfaultfd: the first write takes a minor fault that
-//! the kernel resolves by itself. A mapping that is not registered, such as every new one, reports
-//! all its pages as written, so the rest of the runtime need not announce its changes.
+//! the kernel resolves by itself. A new or moved mapping reports all its pages as written, so the
+//! rest of the runtime need not announce its changes.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::sync::OnceLock;
 
 use linux_raw_sys::general::{
     PAGE_IS_FILE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, PAGE_IS_WPALLOWED,
@@ -17,6 +18,7 @@ use linux_raw_sys::general::{
 };
 use linux_raw_sys::ioctl::{UFFDIO_API, UFFDIO_REGISTER, UFFDIO_WRITEPROTECT};
 
+use super::Replica;
 use super::pages::convert_to_addresses;
 use crate::memory::PAGE_BYTES;
 
@@ -39,6 +41,11 @@ pub struct PageRun {
 }
 
 impl PageRun {
+    /// Creates a run that counts as written.
+    pub fn new_untracked(pages: Range<u64>) -> Self {
+        Self { pages, is_registered: false, has_protection_bit: false }
+    }
+
     /// Returns whether the pages have not been written since [`WriteTracker::protect_pages`].
     pub fn is_clean(&self) -> bool {
         self.is_registered && self.has_protection_bit
@@ -52,8 +59,26 @@ pub struct WriteTracker {
     userfault: Option<OwnedFd>,
 }
 
+static TRACKER: OnceLock<WriteTracker> = OnceLock::new();
+
+impl Replica {
+    /// Registers the anonymous mapping at `addresses`, which has no pages yet, with the tracker.
+    pub fn register_new_mapping(addresses: &Range<u64>) -> io::Result<()> {
+        let pages = addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES;
+        TRACKER.get().map_or(Ok(()), |tracker| tracker.register_range(&pages))
+    }
+}
+
 impl WriteTracker {
-    pub fn new() -> io::Result<Self> {
+    /// Returns the tracker of this process. The first call must precede the sandbox.
+    pub fn get_or_create() -> io::Result<&'static Self> {
+        match TRACKER.get() {
+            Some(tracker) => Ok(tracker),
+            None => Self::new().map(|tracker| TRACKER.get_or_init(|| tracker)),
+        }
+    }
+
+    fn new() -> io::Result<Self> {
         let tracker =
             Self { pagemap: File::open("/proc/self/pagemap")?, userfault: open_userfault().ok() };
         tracker.scan_pages(&mut (0..1), false).map_err(|error| {
@@ -101,7 +126,9 @@ impl WriteTracker {
 
     /// Allows [`Self::protect_pages`] within the anonymous `pages`.
     pub fn register_pages(&self, pages: Range<u64>) -> io::Result<()> {
-        let Some(userfault) = &self.userfault else { return Ok(()) };
+        if self.userfault.is_none() {
+            return Ok(());
+        }
         // Before Linux 6.13, `mremap` unregisters pages but leaves their protection bit set.
         let (mut stale_runs, mut remainder) = (Vec::new(), pages.clone());
         while !remainder.is_empty() {
@@ -110,11 +137,16 @@ impl WriteTracker {
                 runs.into_iter().filter(|run| !run.is_registered && run.has_protection_bit),
             );
         }
-        let mode = u64::from(UFFDIO_REGISTER_MODE_WP);
-        let mut argument = uffdio_register { range: convert_range(&pages), mode, ioctls: 0 };
-        // SAFETY: the request takes a `uffdio_register`, and changes no memory content.
-        unsafe { call_ioctl(userfault.as_fd(), UFFDIO_REGISTER, &mut argument)? };
+        self.register_range(&pages)?;
         stale_runs.iter().try_for_each(|run| self.set_protection(&run.pages, 0))
+    }
+
+    fn register_range(&self, pages: &Range<u64>) -> io::Result<()> {
+        let Some(userfault) = &self.userfault else { return Ok(()) };
+        let mode = u64::from(UFFDIO_REGISTER_MODE_WP);
+        let mut argument = uffdio_register { range: convert_range(pages), mode, ioctls: 0 };
+        // SAFETY: the request takes a `uffdio_register`, and changes no memory content.
+        unsafe { call_ioctl(userfault.as_fd(), UFFDIO_REGISTER, &mut argument).map(drop) }
     }
 
     /// Marks registered `pages` as clean.

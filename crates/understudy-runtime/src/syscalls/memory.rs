@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use understudy_kernel::Errno;
+use understudy_kernel::{Errno, ViewSource};
 
 use super::{Action, Arguments, EINVAL, ENOMEM, EPERM, SUCCESS, SyscallResult};
 use crate::executor::Executor;
@@ -88,9 +88,17 @@ impl Executor<'_> {
             }
             _ => None,
         };
-        let region = Region::new(self.place_mapping(address, length, flags)?, protection, kind);
+        let mut region = Region::new(self.place_mapping(address, length, flags)?, protection, kind);
         let start = region.start;
         match file {
+            Some(file) if self.has_file_views() => {
+                let (is_shared, allows_writing) = (kind == RegionKind::Shared, file.allows_writing);
+                if !is_shared && file.content.is_none() {
+                    region.kind = RegionKind::FileCopy;
+                }
+                let source = ViewSource { file: file.handle, offset, is_shared, allows_writing };
+                self.map_view(region, source)?;
+            }
             Some(file) => self.map_file(region, &file, offset)?,
             None => self.map_region(region)?,
         }
@@ -189,16 +197,7 @@ impl Executor<'_> {
             self.unmap_range(target.clone())?;
         }
         if !extension.is_empty() {
-            let region = Region::new(extension, last_region.protection, last_region.kind);
-            match &last_region.backing {
-                Backing::Anonymous => match self.get_kernel().find_shared_mapping(kept_end - 1) {
-                    Some((file, offset)) => self.map_file(region, &file, offset + 1)?,
-                    None => self.map_region(region)?,
-                },
-                Backing::File { content, offset } => {
-                    self.map_content(region, content, offset + (kept_end - last_region.start))?;
-                }
-            }
+            self.map_extension(extension, &last_region, kept_end)?;
         }
         if kept_end < source.end {
             self.unmap_range(kept_end..source.end)?;
@@ -210,6 +209,29 @@ impl Executor<'_> {
         Ok(Action::Return(target.start))
     }
 
+    /// Maps at `range` what follows the address `end` of `last_region`.
+    fn map_extension(
+        &mut self,
+        range: Range<u64>,
+        last_region: &Region,
+        end: u64,
+    ) -> Result<(), Errno> {
+        let region = Region::new(range, last_region.get_guest_protection(), last_region.kind);
+        if let Some(source) = self.get_kernel().find_view(end - PAGE_BYTES..end) {
+            return self
+                .map_view(region, ViewSource { offset: source.offset + PAGE_BYTES, ..source });
+        }
+        match &last_region.backing {
+            Backing::Anonymous => match self.get_kernel().find_shared_mapping(end - 1) {
+                Some((file, offset)) => self.map_file(region, &file, offset + 1),
+                None => self.map_region(region),
+            },
+            Backing::File { content, offset } => {
+                self.map_content(region, content, offset + (end - last_region.start))
+            }
+        }
+    }
+
     pub(super) fn handle_madvise(
         &mut self,
         address: u64,
@@ -218,9 +240,18 @@ impl Executor<'_> {
     ) -> SyscallResult {
         let range = get_page_range(address, length, ENOMEM)?;
         match advice {
+            libc::MADV_FREE if self.get_kernel().find_view(range.clone()).is_some() => {
+                return Err(EINVAL);
+            }
             // `MADV_FREE` may zero the pages at any time, so it does so at once on every replica.
             libc::MADV_DONTNEED | libc::MADV_FREE | MADV_DONTNEED_LOCKED => {
-                self.memory.discard_range(range, self.content, is_discardable);
+                let views = self.get_kernel().list_view_addresses(range.clone());
+                let mut start = range.start;
+                for view in views.into_iter().chain(std::iter::once(range.end..range.end)) {
+                    self.memory.discard_range(start..view.start, self.content, is_discardable);
+                    start = view.end;
+                }
+                self.call_kernel(|kernel, guest| kernel.revert_private_views(guest, range));
             }
             libc::MADV_REMOVE => return Err(Errno(libc::EOPNOTSUPP)),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=MAX_HINT_ADVICE => {}

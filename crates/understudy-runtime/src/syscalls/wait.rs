@@ -48,6 +48,10 @@ impl Executor<'_> {
             self.task.clock.add_cost(SYSCALL_NANOSECONDS);
         }
         let action = self.dispatch_syscall(number, arguments);
+        if let Some(reason) = self.memory.take_limit_violation() {
+            return self.abort_process(reason);
+        }
+        self.memory.limit_host_mappings(self.content);
         match action.unwrap_or_else(|errno| Action::Return(encode_errno(errno))) {
             Action::Return(result) => {
                 self.finish_syscall(result);

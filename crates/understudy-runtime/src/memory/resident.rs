@@ -1,0 +1,40 @@
+//! The bound on resident memory, which covers the sparse regions that commit nothing.
+
+use understudy_kernel::Errno;
+
+use super::AddressSpace;
+use crate::cpu;
+
+/// The resident memory that the runtime itself may add to the limit of the match.
+const RUNTIME_MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
+/// The bytes that syscalls copy between two checks.
+const CHECK_INTERVAL_BYTES: usize = 32 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct ResidentCheck {
+    unchecked_bytes: usize,
+    pub violation: Option<String>,
+}
+
+impl AddressSpace {
+    /// Returns why the match must end, if it has too much resident memory.
+    pub fn check_resident_memory(&self) -> Result<(), String> {
+        let limit_bytes = self.get_limit_bytes();
+        if cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES) {
+            return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));
+        }
+        Ok(())
+    }
+
+    /// Counts a copy of `length` bytes by a syscall. Beyond the memory limit it returns `EFAULT`,
+    /// which ends the syscall; see [`Self::take_limit_violation`].
+    #[inline]
+    pub fn record_copy(&mut self, length: usize) -> Result<(), Errno> {
+        self.resident_check.unchecked_bytes += length;
+        if self.resident_check.unchecked_bytes >= CHECK_INTERVAL_BYTES {
+            let violation = self.check_resident_memory().err();
+            self.resident_check = ResidentCheck { unchecked_bytes: 0, violation };
+        }
+        if self.resident_check.violation.is_some() { Err(Errno(libc::EFAULT)) } else { Ok(()) }
+    }
+}
