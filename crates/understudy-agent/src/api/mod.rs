@@ -4,6 +4,7 @@ mod commands;
 mod downloads;
 mod error;
 mod extract;
+mod first_release;
 mod forward;
 mod host_probe;
 mod host_table;

@@ -15,6 +15,7 @@ use understudy_protocol::records::Member;
 
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, JsonBody, PathName};
+use super::first_release::{accept_anonymous_signal, deliver_signal_once};
 use super::forward::SHORT_PROBE_TIMEOUT;
 use super::host_table::AgentCondition;
 use super::records::MatchView;
@@ -25,7 +26,7 @@ const SIGNAL_RANGE: RangeInclusive<u8> = 1..=64;
 /// How long a signal waits for a match that is recovering.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A primary answers within a second, unless the thread that runs it hangs.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Send a signal to the program, through the log.
 #[utoipa::path(
@@ -58,6 +59,8 @@ pub(super) async fn signal_match(
     let record = view.get_record();
     if !is_forwarded {
         deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
+    } else if key.is_none() {
+        accept_anonymous_signal(&state, &view, number).await?;
     } else if record.backup.host.name == state.host_name {
         signal_member(&state, &view, &record.primary, command).await?;
     } else {
@@ -76,7 +79,7 @@ fn derive_signal_id(key: Option<&[u8]>, number: u8) -> SignalId {
     SignalId(key.map_or_else(|| fastrand::u64(..), hash_key) | 1 << 63)
 }
 
-async fn signal_locally(
+pub(super) async fn signal_locally(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,
@@ -89,7 +92,7 @@ async fn signal_locally(
 }
 
 /// Gives `command` to the host of `member`. That of the backup passes it to the primary.
-async fn signal_member(
+pub(super) async fn signal_member(
     state: &ApiState,
     view: &MatchView,
     Member { host, .. }: &Member,
@@ -124,6 +127,9 @@ pub(super) async fn deliver_signal(
     command: SignalCommand,
     frozen_timeout: Duration,
 ) -> ApiResult<()> {
+    if view.is_on_first_release() && command.number != SignalCommand::KILL.number {
+        return deliver_signal_once(state, view, command, frozen_timeout).await;
+    }
     let deadline = Instant::now() + frozen_timeout;
     loop {
         // Only an attempt after the deadline shows that the match is frozen, and not this agent.
