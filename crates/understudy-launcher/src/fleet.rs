@@ -119,7 +119,7 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
     let configs =
         create_agent_configs(options, &existing, &arbiter).map_err(SetupError::InvalidOption)?;
     let gateway_configs =
-        create_gateway_configs(options, &arbiter).map_err(SetupError::InvalidOption)?;
+        create_gateway_configs(options, &existing, &arbiter).map_err(SetupError::InvalidOption)?;
     validate_etcd_clusters(options).map_err(SetupError::InvalidOption)?;
     let hosts_directory = output_directory.join("hosts");
     if options.hosts.is_empty() && existing.hosts.is_empty() {
@@ -244,6 +244,7 @@ fn choose_bound_ip(ip: IpAddr) -> IpAddr {
 
 fn create_gateway_configs(
     options: &FleetOptions,
+    existing: &ExistingFleet,
     arbiter: &ArbiterConfig,
 ) -> Result<Vec<GatewayConfig>, String> {
     let mut names = BTreeSet::new();
@@ -251,6 +252,7 @@ fn create_gateway_configs(
         if !names.insert(name.clone()) {
             return Err(format!("gateway name {name} is given twice"));
         }
+        let previous = existing.gateways.iter().find(|it| it.name == *name);
         let config = GatewayConfig {
             name: name.clone(),
             advertised_ip: Some(*ip),
@@ -258,7 +260,7 @@ fn create_gateway_configs(
             metrics_address: SocketAddr::new(choose_bound_ip(*ip), DEFAULT_GATEWAY_METRICS_PORT),
             credentials_directory: "credentials".into(),
             arbiter: arbiter.clone(),
-            limits: GatewayLimits::default(),
+            limits: previous.map_or_else(GatewayLimits::default, |it| it.limits.clone()),
         };
         config.validate_values().map(|()| config)
     };

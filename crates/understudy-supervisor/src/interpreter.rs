@@ -1,5 +1,6 @@
 //! The interpreter that the `#!` line of an untrusted script runs.
 
+use std::collections::VecDeque;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
@@ -10,9 +11,9 @@ use std::path::{Path, PathBuf};
 /// The limit of Linux on a `#!` line.
 const MAX_SHEBANG_BYTES: u64 = 256;
 const ENV_PATHS: [&str; 3] = ["/usr/bin/env", "/bin/env", "/usr/local/bin/env"];
-/// The options of `env`, other than `-S`, that take an argument.
-const SHORT_OPTIONS_WITH_ARGUMENT: &[u8] = b"aCu";
-const LONG_OPTIONS_WITH_ARGUMENT: [&[u8]; 3] = [b"argv0", b"chdir", b"unset"];
+/// The short and long names of the options of `env` that take an argument.
+const OPTIONS_WITH_ARGUMENT: [(u8, &[u8]); 4] =
+    [(b'a', b"argv0"), (b'C', b"chdir"), (b'S', b"split-string"), (b'u', b"unset")];
 
 /// Returns the interpreter of a `#!` script. For `env`, it is the program found in `search_path`.
 /// A file that Linux would not execute is no interpreter.
@@ -42,34 +43,38 @@ fn is_program(path: &Path) -> bool {
         && read_start(path).is_some_and(|it| it.starts_with(b"\x7fELF") || it.starts_with(b"#!"))
 }
 
-/// Returns the first word of `argument` that is neither an option of `env`, nor the argument of one,
-/// nor an assignment.
+/// Returns the program that `env` runs for the single `argument` of a `#!` line, if that is certain.
 fn find_env_command(argument: &[u8]) -> Option<Vec<u8>> {
-    let mut words = shlex::bytes::split(argument)?.into_iter();
-    let mut next_word = words.next();
-    while let Some(word) = next_word {
-        next_word = match word.as_slice() {
-            [b'-', b'-', name @ ..] => match name.strip_prefix(b"split-string=") {
-                Some(value) => Some(value.to_vec()),
-                None => {
-                    // A long option may be abbreviated.
-                    let is_named = |option: &&[u8]| !name.is_empty() && option.starts_with(name);
-                    words.nth(usize::from(LONG_OPTIONS_WITH_ARGUMENT.iter().any(is_named)))
-                }
-            },
-            [b'-', letters @ ..] => {
-                let takes_value = |it: &u8| *it == b'S' || SHORT_OPTIONS_WITH_ARGUMENT.contains(it);
-                match letters.iter().position(takes_value).map(|index| &letters[index..]) {
-                    Some([b'S', value @ ..]) if !value.is_empty() => Some(value.to_vec()),
-                    Some([letter]) if *letter != b'S' => words.nth(1),
-                    _ => words.next(),
-                }
+    let mut words = VecDeque::from([argument.trim_ascii().to_vec()]);
+    while let Some(word) = words.pop_front_if(|word| word.starts_with(b"-")) {
+        let (option, value) = match word.as_slice() {
+            b"-" | b"--" => break,
+            [b'-', b'-', text @ ..] => {
+                let mut parts = text.splitn(2, |&byte| byte == b'=');
+                let name = parts.next()?;
+                // A long option may be abbreviated.
+                let option = OPTIONS_WITH_ARGUMENT.iter().find(|(_, long)| long.starts_with(name));
+                let Some(&(option, _)) = option else { continue };
+                (option, parts.next())
             }
-            _ if word.contains(&b'=') => words.next(),
-            _ => return Some(word),
+            letters => {
+                let takes_value =
+                    |it: &u8| OPTIONS_WITH_ARGUMENT.iter().any(|(short, _)| short == it);
+                let Some(index) = letters.iter().position(takes_value) else { continue };
+                (letters[index], Some(&letters[index + 1..]).filter(|it| !it.is_empty()))
+            }
         };
+        let value = value.map(<[u8]>::to_vec).or_else(|| words.pop_front())?;
+        if option == b'S' {
+            // Apart from these characters, `env` splits as a shell does.
+            let is_plain = !value.iter().any(|byte| b"\\$\r\x0b\x0c".contains(byte));
+            let parts = shlex::bytes::split(&value).filter(|_| is_plain)?;
+            words = parts.into_iter().chain(words).collect();
+        }
     }
-    None
+    let assignment_count = words.iter().position(|word| !word.contains(&b'='))?;
+    // With `LD_PRELOAD`, a script would run code of its own in any program that it names by its path.
+    words.remove(assignment_count).filter(|name| assignment_count == 0 || !name.contains(&b'/'))
 }
 
 #[cfg(test)]
@@ -92,6 +97,15 @@ mod tests {
         ] {
             assert_eq!(find_env_command(argument.as_bytes()).unwrap(), b"sh", "{argument}");
         }
-        assert_eq!(find_env_command(b"-S -u /key"), None);
+        for argument in [
+            "-S -u /key",
+            "-i /key",
+            r"-S A=b\_/bin/sh /key",
+            "-S ${A} /key",
+            "-S LD_PRELOAD=/game/library.so /key",
+        ] {
+            assert_eq!(find_env_command(argument.as_bytes()), None, "{argument}");
+        }
+        assert_eq!(find_env_command(b"-S PATH=/game -i /key").unwrap(), b"-i");
     }
 }

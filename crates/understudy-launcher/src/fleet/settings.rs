@@ -36,7 +36,7 @@ impl From<&AgentConfig> for HostSettings {
 /// The configuration files in an output directory, with their paths as written.
 pub(super) struct ExistingFleet {
     pub hosts: Vec<AgentConfig>,
-    gateways: Vec<GatewayConfig>,
+    pub gateways: Vec<GatewayConfig>,
 }
 
 /// Returns the content of each `directory/NAME/file_name`, in the order of the names.
