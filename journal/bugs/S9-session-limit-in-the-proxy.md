@@ -5,10 +5,10 @@ An independent test of the proxy, run by a model, found both. A game with a TCP 
 
 **Cause.** The proxy compared the limit with the sessions of one UDP listener, while the primary counts all sessions of a player id, until their leave is committed.
 
-**Fix.** The proxy counts as the primary does, across listeners and threads. At the limit, a UDP listener evicts its silent client, and a TCP listener leaves new
-clients in its accept queue for up to 5 s while one of its sessions is closing. A new session takes the last token that has its port and capacity. Repeating
+**Fix.** The proxy counts as the primary does, across listeners and threads. At the limit, a UDP listener evicts its silent client, and a TCP listener lets new
+clients wait for up to 10 s while one of its sessions is closing. A new session takes the last token that has its port and capacity. Repeating
 a refused join was rejected, since it delays every real refusal.
 
 **Tests.** `uses_every_valid_token_of_a_match_up_to_its_session_limit`, `selects_the_token_that_has_the_port`.
 
-**Cost.** A client beyond the limit is reset up to 5 s later if another has half-closed its connection.
+**Cost.** A client beyond the limit is reset up to 10 s later if another has half-closed its connection.

@@ -1,18 +1,29 @@
 //! The registered gateways, and those that have failed lately.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
 use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::HostIdentity;
 
-/// The age up to which the list of gateways is used. A host reads it only while it needs a gateway.
+use crate::host::Host;
+
+/// The age up to which the list of gateways is used.
 const MAX_LIST_AGE: Duration = Duration::from_secs(1);
 const MAX_EMPTY_LIST_AGE: Duration = Duration::from_millis(200);
+
+/// The interval of reads while the host has a replica with destinations, which may need a gateway in an
+/// outage of the arbiter.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Keeps the list of gateways recent until its last clone is dropped.
+pub(crate) type RefreshTask = Arc<AbortOnDropHandle<()>>;
 
 /// For this long after a failed invitation or a timeout, all matches of the host prefer other gateways.
 /// A dead one stays registered for less.
@@ -25,6 +36,7 @@ pub(crate) struct GatewayDirectory {
     list: tokio::sync::Mutex<GatewayList>,
     /// Entries older than `AVOIDANCE_TIME` are removed on each choice.
     failure_times: Mutex<HashMap<AgentId, Instant>>,
+    refresh_task: Mutex<Weak<AbortOnDropHandle<()>>>,
 }
 
 #[derive(Default)]
@@ -42,6 +54,24 @@ fn create_identity(name: String, record: &GatewayRecord) -> HostIdentity {
         rack: String::new(),
         peer_address: address,
         player_address: address,
+    }
+}
+
+/// Returns the task of `host` that reads the gateways, and starts it if none runs.
+pub(crate) fn share_refresh_task(host: &Arc<Host>) -> RefreshTask {
+    let mut shared_task = host.gateways.refresh_task.lock();
+    shared_task.upgrade().unwrap_or_else(|| {
+        let task = Arc::new(AbortOnDropHandle::new(host.runtime.spawn(refresh_list(host.clone()))));
+        *shared_task = Arc::downgrade(&task);
+        task
+    })
+}
+
+async fn refresh_list(host: Arc<Host>) {
+    loop {
+        let result = host.gateways.list_gateways(&host.arbiter).await;
+        let has_gateway = result.is_ok_and(|gateways| !gateways.is_empty());
+        tokio::time::sleep(if has_gateway { REFRESH_INTERVAL } else { MAX_LIST_AGE }).await;
     }
 }
 

@@ -15,6 +15,7 @@ use understudy_protocol::player::Route;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{ConnectToken, issue_token};
 
+use crate::gateway_directory::{RefreshTask, share_refresh_task};
 use crate::host::Host;
 use crate::token_agents::choose_token_agents;
 
@@ -57,13 +58,19 @@ impl Host {
 
 /// Invites one gateway after another, for as long as a primary lacks one.
 #[derive(Default)]
-pub(crate) struct GatewaySearch(Option<AbortOnDropHandle<()>>);
+pub(crate) struct GatewaySearch {
+    invitation_task: Option<AbortOnDropHandle<()>>,
+    refresh_task: Option<RefreshTask>,
+}
 
 impl GatewaySearch {
     /// Starts or stops the search, as the new state of `replica` requires.
     pub fn follow_replica(&mut self, host: &Arc<Host>, replica: &Replica) {
-        let Some(route) = replica.find_gateway_route() else { return self.0 = None };
-        self.0.get_or_insert_with(|| {
+        if !replica.get_descriptor().destinations.is_empty() {
+            self.refresh_task.get_or_insert_with(|| share_refresh_task(host));
+        }
+        let Some(route) = replica.find_gateway_route() else { return self.invitation_task = None };
+        self.invitation_task.get_or_insert_with(|| {
             if let Some(gateway) = replica.get_unresponsive_gateway() {
                 host.gateways.record_failure(gateway);
             }

@@ -16,7 +16,7 @@ const MAX_WAKE_UP_LATENCY: Duration = Duration::from_millis(1);
 const WALL_SLEW_DIVISOR: u64 = 50;
 
 /// The monotonic clock at step 1. Programs subtract intervals from it, so it is not zero.
-const INITIAL_TIME: GuestTime = GuestTime(3_600_000_000_000);
+pub(crate) const INITIAL_TIME: GuestTime = GuestTime(3_600_000_000_000);
 
 /// The clocks of one match.
 #[derive(Debug, Clone)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use understudy_client::{ConnectError, ConnectOptions, Connection, Route, Transport};
 use understudy_network::udp::{SendBatch, bind_socket};
 use understudy_protocol::ids::MatchId;
@@ -23,6 +23,9 @@ use crate::Forwarding;
 use crate::input_schedule::InputSchedule;
 use crate::tokens::SessionPermit;
 
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
 fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_reuse_address(true)?;
@@ -30,6 +33,10 @@ fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     // is then a reset.
     socket.set_tcp_nodelay(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
+    // The host of a client may vanish while nothing is written.
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_INTERVAL),
+    )?;
     socket.bind(&address.into())?;
     socket.listen(MAX_SESSION_COUNT as i32)?;
     Ok(socket.into())
@@ -95,8 +102,9 @@ pub(crate) struct Listener {
     pub(crate) socket: ListenerSocket,
     /// The latest route that a session has learned, with which new sessions skip the locate request.
     route: Option<(MatchId, Route)>,
-    /// Since when TCP clients wait in the accept queue for a session that is closing.
-    pub(crate) accept_delayed_since: Option<HostTime>,
+    /// The TCP client that waits for a session that is closing, and the time of its accept. Further ones
+    /// wait in the accept queue.
+    pub(crate) waiting_client: Option<(mio::net::TcpStream, SocketAddr, HostTime)>,
 }
 
 impl Listener {
@@ -123,7 +131,7 @@ impl Listener {
                 )
             }
         };
-        Ok((Self { forwarding, socket, route: None, accept_delayed_since: None }, local_address))
+        Ok((Self { forwarding, socket, route: None, waiting_client: None }, local_address))
     }
 
     pub(crate) fn get_descriptor(&self) -> RawFd {

@@ -7,6 +7,7 @@ use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
+use crate::catch_up::CatchUpPacer;
 use crate::listener::UdpListener;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
 use crate::tokens::SessionPermit;
@@ -20,14 +21,19 @@ pub(crate) struct UdpPeer {
     pub(crate) last_input_at: HostTime,
     /// The address of this host to which the client sent its latest datagram.
     pub(crate) local_ip: Option<IpAddr>,
-    last_update_at: HostTime,
+    pacer: CatchUpPacer,
     /// When the entry of an ended session is removed.
     removal_deadline: Option<HostTime>,
 }
 
 impl UdpPeer {
     pub(crate) fn new(now: HostTime) -> Self {
-        Self { last_input_at: now, local_ip: None, last_update_at: now, removal_deadline: None }
+        Self {
+            last_input_at: now,
+            local_ip: None,
+            pacer: CatchUpPacer::new(now),
+            removal_deadline: None,
+        }
     }
 }
 
@@ -67,18 +73,22 @@ impl Session {
                 if let Some(sample) = connection.take_timing_sample() {
                     listener.input_schedule.record_sample(now, sample);
                 }
-                while let Some(event) = connection.poll_event() {
+                while peer.pacer.allows_update(now)
+                    && let Some(event) = connection.poll_event()
+                {
                     if let Event::Update(payload) = event {
-                        peer.last_update_at = now;
+                        peer.pacer.record_update(now, payload.len());
                         let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
                         listener.batch.send_on_path(path, payload);
                     }
                 }
                 // The keep-alive timer of the connection makes this run at least once a second.
-                if now - peer.last_input_at.max(peer.last_update_at) >= udp_idle_timeout {
+                if now - peer.last_input_at.max(peer.pacer.get_last_update_time())
+                    >= udp_idle_timeout
+                {
                     connection.close(now);
                 }
-                true
+                peer.pacer.allows_update(now)
             }
             (Peer::Tcp(peer), _) => {
                 peer.forward_data(now, connection, buffer).unwrap_or_else(|error| {

@@ -15,7 +15,8 @@ use crate::listener::Listener;
 use crate::session::{Peer, Session, UdpPeer};
 
 /// At the session limit, a UDP client that has sent nothing for this long makes room for a new one,
-/// since a restarted game has a new source port.
+/// since a restarted game has a new source port. So does a TCP client that has ended its stream and has had
+/// no data for this long, since the proxy cannot tell whether it has exited.
 const EVICTION_SILENCE: Duration = Duration::from_secs(2);
 
 /// The shortest time between two searches for a client to evict.
@@ -114,13 +115,30 @@ impl SessionTable {
         self.sessions.get_mut(key)
     }
 
-    /// Returns whether a TCP session of the listener `listener_index` is about to return its permit.
-    pub(crate) fn has_closing_session(&self, listener_index: usize) -> bool {
-        self.sessions.iter().any(|(_, session)| {
-            session.listener_index == listener_index
-                && session.permit.is_some()
-                && !matches!(&session.peer, Peer::Tcp(peer) if !peer.is_closing())
-        })
+    /// Returns whether a TCP session of the listener `listener_index` may soon return its permit. Unless
+    /// one is leaving, it evicts the half-closed one that has been idle the longest.
+    pub(crate) fn make_room_for_tcp_client(
+        &mut self,
+        now: HostTime,
+        listener_index: usize,
+    ) -> bool {
+        let sessions = (self.sessions.iter())
+            .filter(|(_, it)| it.listener_index == listener_index && it.permit.is_some());
+        // A detached session has no time, so it comes first.
+        let closing_sessions = sessions.filter_map(|(key, session)| match &session.peer {
+            Peer::Tcp(peer) if !peer.is_closing() => None,
+            Peer::Tcp(_) if session.connection.accepts_inputs() => Some((Some(now), key)),
+            Peer::Tcp(peer) => Some((Some(peer.get_idle_start(now)), key)),
+            _ => Some((None, key)),
+        });
+        let Some((idle_start, key)) = closing_sessions.min() else { return false };
+        if idle_start.is_some_and(|idle_start| now - idle_start >= EVICTION_SILENCE)
+            && let Some(session) = self.queue_session(key)
+        {
+            session.peer = Peer::Detached;
+            session.connection.close(now);
+        }
+        true
     }
 
     fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) {
@@ -133,6 +151,44 @@ impl SessionTable {
             && let Some(session) = self.queue_session(key)
         {
             session.connection.close(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tcp::{SEGMENT_BYTES, TcpPeer};
+    use crate::tokens::tests::{TCP_PORT, create_token};
+    use crate::{Forwarding, SharedToken};
+
+    #[test]
+    fn evicts_a_tcp_client_only_once_it_is_half_closed_and_idle() {
+        let token = SharedToken::new(create_token(1, 1, 1));
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let (listener, _) =
+            Listener::bind_socket(Forwarding { listen_address, port: TCP_PORT, token }).unwrap();
+        let socket = std::net::TcpListener::bind(listen_address).unwrap();
+        let client = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+        let mut stream = mio::net::TcpStream::from_std(socket.accept().unwrap().0);
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        poll.registry().register(&mut stream, mio::Token(0), mio::Interest::READABLE).unwrap();
+        let (mut table, now) = (SessionTable::default(), HostTime(0));
+        let peer = Peer::Tcp(TcpPeer::new(stream));
+        let key = table.add_session(now, (0, &listener), listen_address, peer).unwrap();
+        assert!(!listener.has_session_capacity());
+        assert!(!table.make_room_for_tcp_client(now, 0));
+
+        drop(client);
+        poll.poll(&mut events, None).unwrap();
+        let Session { peer: Peer::Tcp(peer), connection, .. } = &mut table.sessions[key] else {
+            panic!("the session is detached")
+        };
+        peer.note_readiness(events.iter().next().unwrap());
+        peer.forward_data(now, connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        for (now, is_evicted) in [(now, false), (now + EVICTION_SILENCE, true)] {
+            assert!(table.make_room_for_tcp_client(now, 0));
+            assert_eq!(matches!(table.sessions[key].peer, Peer::Detached), is_evicted);
         }
     }
 }

@@ -33,6 +33,10 @@ pub(crate) struct TcpPeer {
     /// The error of a write. Updates are then discarded, and the inputs in the socket still forwarded.
     write_error: Option<io::Error>,
     has_discarded_inputs: bool,
+    /// Whether the socket has reported an error that no read or write may have returned.
+    has_error: bool,
+    /// Since when no byte has been read or written.
+    idle_start: Option<HostTime>,
     /// The latest value of a counter of the remaining direction, and the time at which it changed.
     progress: Option<(u64, HostTime)>,
 }
@@ -49,11 +53,14 @@ impl TcpPeer {
             is_shut_down: false,
             write_error: None,
             has_discarded_inputs: false,
+            has_error: false,
+            idle_start: None,
             progress: None,
         }
     }
 
     pub(crate) fn note_readiness(&mut self, event: &mio::event::Event) {
+        self.has_error |= event.is_error();
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable() || event.is_error();
@@ -62,6 +69,11 @@ impl TcpPeer {
     /// Returns whether either direction has ended.
     pub(crate) fn is_closing(&self) -> bool {
         self.is_read_closed || self.has_update_end
+    }
+
+    /// Returns the time since which no data has moved or waited for the client.
+    pub(crate) fn get_idle_start(&self, now: HostTime) -> HostTime {
+        self.idle_start.filter(|_| self.pending_bytes.is_empty()).unwrap_or(now)
     }
 
     /// Moves data in both directions. Returns whether a close of the socket would lose no update.
@@ -73,7 +85,9 @@ impl TcpPeer {
     ) -> io::Result<bool> {
         self.forward_inputs(connection, buffer)?;
         if self.write_error.is_none() {
-            match self.forward_updates(connection) {
+            let result = self.take_error().and_then(|()| self.forward_updates(connection));
+            self.idle_start.get_or_insert(now);
+            match result {
                 Ok(is_written) if connection.get_disconnect_reason().is_none() => {
                     return Ok(is_written);
                 }
@@ -87,6 +101,13 @@ impl TcpPeer {
         let is_stalled = self.is_stalled(now, connection.get_acknowledged_input_count());
         let error = self.write_error.take_if(|_| is_stalled || !connection.accepts_inputs());
         error.map_or(Ok(false), Err)
+    }
+
+    /// Fails after a reset, which a client that has closed its socket sends for the next update.
+    fn take_error(&mut self) -> io::Result<()> {
+        let error =
+            if std::mem::take(&mut self.has_error) { self.stream.take_error()? } else { None };
+        error.map_or(Ok(()), Err)
     }
 
     /// Returns whether `counter` has had its value for `STALL_TIMEOUT`.
@@ -151,6 +172,7 @@ impl TcpPeer {
                 Err(error) => return Err(error),
             };
             result.map_err(io::Error::other)?;
+            self.idle_start = None;
         }
         Ok(())
     }
@@ -174,7 +196,10 @@ impl TcpPeer {
                 return Ok(false);
             }
             match self.stream.write(&self.pending_bytes) {
-                Ok(length) => drop(self.pending_bytes.drain(..length)),
+                Ok(length) => {
+                    self.pending_bytes.drain(..length);
+                    self.idle_start = None;
+                }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
                 Err(error) => return Err(error),
             }
@@ -254,6 +279,23 @@ mod tests {
         assert!(results.by_ref().take(10).all(|result| result == Some(false)));
         client.write_all(b"!").unwrap();
         assert_eq!(results.find(|&result| result != Some(false)), Some(None));
+    }
+
+    #[test]
+    fn fails_at_a_reset_that_follows_the_end_of_the_inputs() {
+        let (client, mut peer, mut connection) = connect_peer();
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        poll.registry().register(&mut peer.stream, mio::Token(0), mio::Interest::READABLE).unwrap();
+        drop(client);
+        let mut handle_event = |peer: &mut TcpPeer, connection: &mut Connection| {
+            poll.poll(&mut events, Some(STALL_TIMEOUT)).unwrap();
+            peer.note_readiness(events.iter().next().unwrap());
+            peer.forward_data(NOW, connection, &mut [0; SEGMENT_BYTES])
+        };
+        peer.pending_bytes.push(0);
+        handle_event(&mut peer, &mut connection).unwrap();
+        assert!(!connection.accepts_inputs());
+        handle_event(&mut peer, &mut connection).unwrap_err();
     }
 
     #[test]

@@ -19,6 +19,7 @@ use understudy_protocol::player::bundle::Bundler;
 use understudy_protocol::player::get_recipient_session;
 use understudy_protocol::time::HostTime;
 
+use crate::catch_up::PACING_INTERVAL;
 use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session};
 use crate::table::SessionTable;
@@ -34,8 +35,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// At the session limit, a TCP client waits this long for a session that is closing. It outlasts a takeover.
-const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(5);
+/// At the session limit, a TCP client waits this long for a session that is closing. It outlasts an eviction.
+const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// The time between two checks of the send queue of an ended session. No event reports its progress.
@@ -330,19 +331,25 @@ impl Worker {
 
     fn accept_connection(&mut self, now: HostTime, index: usize) -> io::Result<bool> {
         let listener = &mut self.listeners[index];
+        let ListenerSocket::Tcp(tcp_listener) = &listener.socket else { return Ok(false) };
+        let (mut stream, source, accepted_at) = match listener.waiting_client.take() {
+            Some(client) => client,
+            None => match tcp_listener.accept() {
+                Ok((stream, source)) => (stream, source, now),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return Ok(true),
+                Err(error) => return Err(error),
+            },
+        };
         // A client that closes and connects again is faster than the commit of its leave.
-        if listener.has_session_capacity() || !self.table.has_closing_session(index) {
-            listener.accept_delayed_since = None;
-        } else if now - *listener.accept_delayed_since.get_or_insert(now) < MAX_ACCEPT_DELAY {
+        if !listener.has_session_capacity()
+            && now - accepted_at < MAX_ACCEPT_DELAY
+            && self.table.make_room_for_tcp_client(now, index)
+        {
+            listener.waiting_client = Some((stream, source, accepted_at));
             self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
             return Ok(false);
         }
-        let ListenerSocket::Tcp(tcp_listener) = &listener.socket else { return Ok(false) };
-        let (mut stream, source) = match tcp_listener.accept() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
-            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return Ok(true),
-            result => result?,
-        };
         let token = Source::Session(self.table.sessions.vacant_key()).to_token();
         self.poll.registry().register(
             &mut stream,
@@ -380,6 +387,9 @@ impl Worker {
         let deadline = session.connection.get_next_deadline();
         session.permit.take_if(|_| deadline.is_none());
         let deadline = match deadline {
+            _ if !is_drained && matches!(session.peer, Peer::Udp(_)) => {
+                deadline.into_iter().fold(now + PACING_INTERVAL, HostTime::min)
+            }
             Some(deadline) => deadline,
             None if !is_drained => now + SEND_QUEUE_POLL_INTERVAL,
             None => match session.finish_session(now) {

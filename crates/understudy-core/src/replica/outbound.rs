@@ -10,6 +10,7 @@ use understudy_protocol::ids::{AgentId, Epoch};
 use super::advance_context::AdvanceContext;
 use super::lifecycle::LISTEN_TIMEOUT;
 use super::{Replica, Role, SignalCommand};
+use crate::clock::INITIAL_TIME;
 use crate::session::Route;
 
 /// The time after which a starting match is protected although it has not connected yet, so that
@@ -34,10 +35,12 @@ impl Replica {
 
     /// Kills a protected program that does not listen in time. Before epoch 1, its start fails instead.
     pub(super) fn enforce_listen_timeout<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if !self.has_listened()
-            && self.epoch > Epoch(0)
-            && context.is_due(self.epoch_started_at + LISTEN_TIMEOUT)
-        {
+        if self.has_listened() || self.epoch == Epoch(0) {
+            return;
+        }
+        // Guest time continues across failovers, but can fall behind while the program computes.
+        let guest_deadline = self.clock.get_due_time(INITIAL_TIME + LISTEN_TIMEOUT);
+        if context.is_due(guest_deadline.min(self.epoch_started_at + LISTEN_TIMEOUT)) {
             self.request_signal(context.now, SignalCommand::KILL);
         }
     }

@@ -6,6 +6,7 @@
 //! their inputs, and sends what is committed. The gateway of the match has such a session too.
 
 mod admission;
+mod backlog;
 mod ended;
 mod events;
 mod link;
@@ -155,12 +156,14 @@ impl PlayerSessions {
         self.applied_step = step;
         if let Some(primary) = &mut self.primary {
             let held_changes = &mut primary.held_changes;
-            return self.replicated.apply_step(record, output, |player, change| {
+            let effects = self.replicated.apply_step(record, output, |player, change| {
                 held_changes.pop_back_if(|(last_step, last_player, _)| {
                     (*last_step, *last_player) == (step, player)
                 });
                 held_changes.push_back((step, player, change));
-            });
+            })?;
+            self.enforce_backlog_limit();
+            return Ok(effects);
         }
         let first_new_player = self.replicated.get_next_player();
         let mut departed_players = Vec::new();
@@ -176,17 +179,23 @@ impl PlayerSessions {
         Ok(effects)
     }
 
-    /// Returns the replicated state after the last applied step.
+    /// Returns the replicated state after the last applied step, and the address of the gateway. A gateway
+    /// that pauses tells a new replica nothing, and has no time to search for the match afterwards.
     pub fn encode_state(&self) -> Vec<u8> {
-        self.replicated.encode_bytes()
+        let gateway_path = self.replicated.get_gateway().and_then(|it| self.links.get(it)?.address);
+        self.replicated.encode_bytes(gateway_path.map(|path| path.remote_address))
     }
 
     /// Replaces the replicated state by `state`, which was encoded after `step`, and returns to
     /// standby. What is known about the addresses and positions of players is kept.
     pub fn restore_state(&mut self, state: &[u8], step: Step) -> Result<(), SessionError> {
-        self.replicated = ReplicatedState::decode_bytes(state)?;
+        let (replicated, gateway_address) = ReplicatedState::decode_bytes(state)?;
+        self.replicated = replicated;
         self.applied_step = step;
         self.enter_standby();
+        if let Some(link) = self.replicated.get_gateway().and_then(|it| self.links.get_mut(it)) {
+            link.address = link.address.or(gateway_address.map(Into::into));
+        }
         Ok(())
     }
 
@@ -281,7 +290,7 @@ impl PlayerSessions {
     }
 
     /// Returns whether most players have told this standby, for long enough, that they cannot hear
-    /// the primary.
+    /// the primary, or whether gateways have long tried to join it without an answer.
     pub fn is_primary_unreachable(&self, now: HostTime) -> bool {
         self.primary.is_none() && self.reachability.is_primary_unreachable(now)
     }
@@ -389,6 +398,9 @@ impl PlayerSessions {
         let link = Link::new(self.now, identity, self.admission.derive_key(&identity), transport);
         self.players_by_session.insert(link.key.get_session_id(), player);
         self.admission.add_session(&identity);
+        if identity.is_gateway() {
+            self.reachability.clear_gateway_joins();
+        }
         self.links.insert(player, link);
     }
 

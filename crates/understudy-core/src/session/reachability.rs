@@ -28,6 +28,13 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(750);
 const EVALUATION_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SESSIONS_PER_REPORT: usize = 8;
 
+/// How long gateways must keep sending joins that no primary has answered. If the fault is theirs, takeovers
+/// repeat at this interval.
+const GATEWAY_JOIN_DURATION: Duration = Duration::from_secs(15);
+
+/// The longest gap in such a series. It outlasts the invitations of a few dead gateways.
+const MAX_GATEWAY_JOIN_GAP: Duration = Duration::from_secs(6);
+
 /// An unbroken series of reports of one player.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct UnreachableReport {
@@ -54,9 +61,23 @@ pub(super) struct ReachabilityMonitor {
     next_evaluation_at: HostTime,
     uncounted_report_count: usize,
     unreachable_until: HostTime,
+    /// The unanswered joins of gateways since the match last had one.
+    gateway_joins: Option<UnreachableReport>,
 }
 
 impl ReachabilityMonitor {
+    /// Records a join of a gateway that has no answer of the primary.
+    pub(super) fn record_gateway_join(&mut self, now: HostTime) {
+        let previous =
+            self.gateway_joins.filter(|joins| now - joins.last_at < MAX_GATEWAY_JOIN_GAP);
+        let first_at = previous.map_or(now, |joins| joins.first_at);
+        self.gateway_joins = Some(UnreachableReport { first_at, last_at: now });
+    }
+
+    pub(super) fn clear_gateway_joins(&mut self) {
+        self.gateway_joins = None;
+    }
+
     /// Counts the `reports` of `session_count` players, unless that was just done.
     pub(super) fn evaluate_reports(
         &mut self,
@@ -87,5 +108,8 @@ impl ReachabilityMonitor {
 
     pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
         now < self.unreachable_until
+            || self.gateway_joins.is_some_and(|UnreachableReport { first_at, last_at }| {
+                last_at - first_at >= GATEWAY_JOIN_DURATION && now - last_at < REPORT_LIFETIME
+            })
     }
 }

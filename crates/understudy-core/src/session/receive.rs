@@ -5,7 +5,7 @@ use std::time::Duration;
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::message::{
-    Challenge, Close, JOIN_PACKET_BYTES, JoinRequest, decode_client_data,
+    Challenge, Close, JOIN_PACKET_BYTES, JoinCookie, JoinRequest, decode_client_data,
 };
 use understudy_protocol::player::packet::{PacketHeader, PacketType, SessionIdentity};
 use understudy_protocol::player::stream::StreamSender;
@@ -53,7 +53,7 @@ impl PlayerSessions {
             self.handle_session_packet(player, source, &header, header_length, packet);
         } else if let Some(identity) = header.identity
             && packet.len() == JOIN_PACKET_BYTES
-            && self.primary.is_some()
+            && (self.primary.is_some() || identity.is_gateway())
         {
             let key = self.admission.derive_key(&identity);
             let body = key.open_packet(&header, header_length, packet);
@@ -74,7 +74,15 @@ impl PlayerSessions {
         identity: SessionIdentity,
         request: JoinRequest,
     ) -> Option<ReplyBody> {
-        let primary = self.primary.as_mut()?;
+        let Some(primary) = &mut self.primary else {
+            // A gateway that has a cookie has heard the primary.
+            if matches!(request, JoinRequest::Create { cookie: JoinCookie([0, 0]), .. })
+                && !self.admission.has_gateway
+            {
+                self.reachability.record_gateway_join(self.now);
+            }
+            return None;
+        };
         let refuse_join = |reason| Some(ReplyBody::Close(Close { consumed_offset: 0, reason }));
         let ended_sessions = self.replicated.get_ended_sessions();
         if let Some(close) = ended_sessions.find_close(&identity) {
@@ -172,7 +180,7 @@ impl PlayerSessions {
             let (status, data) = content.filter(|_| is_newest)?;
             let position = data.acknowledgement;
             link.updates = StreamSender::new(position.received_offset, position.consumed_offset);
-            // A primary replaces a gateway that cannot hear it, so only players ask for a takeover.
+            // A primary replaces a gateway that cannot hear it, so its silence asks for no takeover.
             if link.identity.is_gateway() {
                 return None;
             }

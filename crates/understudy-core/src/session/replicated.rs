@@ -1,5 +1,7 @@
 //! The session state that is a function of the executed steps alone.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use understudy_protocol::codec::{decode_prefix, decode_value, encode_value};
@@ -133,6 +135,10 @@ impl PlayerState {
         }
     }
 
+    fn get_backlog_bytes(&self) -> u64 {
+        self.updates.get_end_offset() - self.updates.get_start_offset()
+    }
+
     /// Returns the length of the logged prefix of the input stream.
     pub(super) fn compute_logged_input_offset(&self) -> u64 {
         self.consumed_offset + sum_frame_lengths(self.unconsumed_lengths.iter().copied())
@@ -233,14 +239,18 @@ pub(super) struct ReplicatedState {
     /// The latest gateway whose session has ended, if it was idle or too slow.
     pub(super) unresponsive_gateway: Option<AgentId>,
     ended_sessions: EndedSessions,
+    /// The total length of the updates of `players`.
+    #[serde(skip)]
+    backlog_bytes: u64,
 }
 
 impl ReplicatedState {
-    pub(super) fn encode_bytes(&self) -> Vec<u8> {
-        encode_value(&(STATE_FORMAT_VERSION, self))
+    /// Encodes the state, and the address of the gateway as this replica knows it.
+    pub(super) fn encode_bytes(&self, gateway_address: Option<SocketAddr>) -> Vec<u8> {
+        encode_value(&(STATE_FORMAT_VERSION, gateway_address, self))
     }
 
-    pub(super) fn decode_bytes(bytes: &[u8]) -> Result<Self, SessionError> {
+    pub(super) fn decode_bytes(bytes: &[u8]) -> Result<(Self, Option<SocketAddr>), SessionError> {
         let (actual, bytes) = decode_prefix(bytes)?;
         if actual != STATE_FORMAT_VERSION {
             return Err(SessionError::UnsupportedVersion {
@@ -248,14 +258,24 @@ impl ReplicatedState {
                 actual,
             });
         }
-        let decoded: Self = decode_value(bytes)?;
+        let (gateway_address, mut decoded): (_, Self) = decode_value(bytes)?;
         for (player, state) in decoded.iterate_players(PlayerIndex(0)) {
             if player >= decoded.next_player || !state.has_valid_counters() {
                 let problem = "its index or one of its counters is out of range";
                 return Err(SessionError::Inconsistent { player, problem });
             }
         }
-        Ok(decoded)
+        decoded.backlog_bytes =
+            decoded.players.get_values().iter().map(PlayerState::get_backlog_bytes).sum();
+        Ok((decoded, gateway_address))
+    }
+
+    pub(super) fn get_gateway(&self) -> Option<PlayerIndex> {
+        self.gateway
+    }
+
+    pub(super) fn get_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
     }
 
     pub(super) fn get_next_player(&self) -> PlayerIndex {
@@ -336,8 +356,10 @@ impl ReplicatedState {
             };
             // The program may still read the inputs of a player that has left.
             let Some(state) = self.players.get_mut(player) else { continue };
+            let previous_bytes = state.get_backlog_bytes();
             effects.has_player_output |= (state.apply_output(&output))
                 .map_err(|problem| SessionError::Inconsistent { player, problem })?;
+            self.backlog_bytes += state.get_backlog_bytes() - previous_bytes;
             if let Output::Update { payload, .. } = output {
                 effects.update_bytes += payload.len();
             }
@@ -370,7 +392,8 @@ impl ReplicatedState {
                 let PlayerState { identity, consumed_offset, .. } =
                     *self.get_joined_player(player)?;
                 let close = Close { consumed_offset, reason };
-                self.players.remove(player);
+                self.backlog_bytes -=
+                    self.players.remove(player).map_or(0, |it| it.get_backlog_bytes());
                 if self.gateway.take_if(|gateway| *gateway == player).is_some() {
                     self.unresponsive_gateway = identity.claims.get_gateway().filter(|_| {
                         matches!(close.reason, CloseReason::IdleTimeout | CloseReason::TooSlow)
@@ -388,8 +411,11 @@ impl ReplicatedState {
             }
             Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
             Event::UpdatesAcknowledged { player, update_count, byte_count } => {
-                (self.get_joined_player(player)?.discard_updates(update_count, byte_count))
+                let state = self.get_joined_player(player)?;
+                let previous_bytes = state.get_backlog_bytes();
+                (state.discard_updates(update_count, byte_count))
                     .map_err(|problem| SessionError::Inconsistent { player, problem })?;
+                self.backlog_bytes -= previous_bytes - state.get_backlog_bytes();
             }
             _ => {}
         }

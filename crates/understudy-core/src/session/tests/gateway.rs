@@ -12,7 +12,7 @@ use understudy_protocol::token::{ConnectToken, TokenClaims};
 use super::game::Behavior;
 use super::lifecycle::expect_close;
 use super::network::Conditions;
-use super::world::{TCP_PORT, UDP_PORT, World};
+use super::world::{TCP_PORT, UDP_PORT, World, get_host_address};
 
 const GATEWAY: AgentId = AgentId(7);
 
@@ -82,6 +82,31 @@ fn keeps_a_gateway_through_a_pause_and_replaces_a_dead_one() {
     world.players[0].is_running = false;
     world.run_until(Duration::from_secs(7), |world| !world.backup.sessions.has_gateway());
     connect_gateway(&mut world);
+}
+
+#[test]
+fn a_primary_that_has_never_heard_the_gateway_pings_it() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    connect_gateway(&mut world);
+    world.run_for(Duration::from_secs(1));
+    world.players[0].is_running = false;
+    for _ in 0..3 {
+        world.crash_primary();
+        world.take_over();
+    }
+    world.locate_answer = None;
+    let (start, primary) = (world.now, get_host_address(world.get_primary().host));
+    world.run_for(Duration::from_secs(1));
+    assert!(world.iterate_packets(start).any(|packet| packet.source == primary));
+}
+
+#[test]
+fn a_standby_reports_a_primary_that_answers_no_join_of_a_gateway() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.crash_primary();
+    add_session(&mut world, create_gateway_claims(GATEWAY), GATEWAY_PORT);
+    let is_unreachable = |world: &World| world.backup.sessions.is_primary_unreachable(world.now);
+    assert!(world.run_until(Duration::from_secs(17), is_unreachable) >= Duration::from_secs(15));
 }
 
 /// Runs until `condition` holds, with a failover after each `period`, and returns the time that it took.

@@ -120,6 +120,28 @@ fn a_player_that_cannot_take_the_rate_of_updates_is_disconnected() {
 }
 
 #[test]
+fn the_backlog_of_a_match_disconnects_the_players_that_are_furthest_behind() {
+    let mut world = World::new(3, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(UDP_PORT, 100);
+    world.players[1..].iter_mut().for_each(|player| player.is_running = false);
+    world.crash_primary();
+    world.backup.game.behavior.tick_update_bytes = Some(60_000);
+    world.take_over();
+    world.run_for(Duration::from_millis(400));
+    // The successor has the count from its snapshot.
+    world.crash_primary();
+    world.take_over();
+    world.crash_primary();
+    world.take_over();
+    assert_eq!(world.backup.sessions.get_player_count(), 100);
+    world.run_for(Duration::from_millis(500));
+    let state_bytes = world.backup.sessions.encode_state().len() as u64;
+    assert!(state_bytes < crate::session::backlog::MAX_MATCH_BACKLOG_BYTES + (8 << 20));
+    assert!((50..100).contains(&world.backup.sessions.get_player_count()));
+    assert!(world.players[0].connection.is_connected());
+}
+
+#[test]
 fn an_idle_session_expires_and_its_player_learns_why() {
     let mut world = World::new(4, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(UDP_PORT, 2);
