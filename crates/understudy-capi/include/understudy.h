@@ -80,7 +80,7 @@ typedef enum UnderstudyReason {
    */
   UNDERSTUDY_REASON_CLOSED_BY_PROGRAM = 2,
   /**
-   * The program ended.
+   * The program ended, and all its updates have arrived.
    */
   UNDERSTUDY_REASON_MATCH_ENDED = 3,
   /**
@@ -127,6 +127,10 @@ typedef enum UnderstudyReason {
    * The match was silent for too long.
    */
   UNDERSTUDY_REASON_SILENCE_TIMEOUT = 14,
+  /**
+   * The match ended without closing the session, so its last updates may be missing.
+   */
+  UNDERSTUDY_REASON_MATCH_ENDED_INCOMPLETE = 15,
 } UnderstudyReason;
 
 /**

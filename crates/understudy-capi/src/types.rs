@@ -74,7 +74,7 @@ pub enum UnderstudyReason {
     Left = 1,
     /// The program closed the TCP connection, or does not listen on the port.
     ClosedByProgram = 2,
-    /// The program ended.
+    /// The program ended, and all its updates have arrived.
     MatchEnded = 3,
     /// Both replicas of the match are gone.
     MatchLost = 4,
@@ -98,6 +98,8 @@ pub enum UnderstudyReason {
     JoinTimeout = 13,
     /// The match was silent for too long.
     SilenceTimeout = 14,
+    /// The match ended without closing the session, so its last updates may be missing.
+    MatchEndedIncomplete = 15,
 }
 
 impl From<&DisconnectReason> for UnderstudyReason {
@@ -106,6 +108,7 @@ impl From<&DisconnectReason> for UnderstudyReason {
             DisconnectReason::Closed(reason) => reason,
             DisconnectReason::JoinTimeout => return Self::JoinTimeout,
             DisconnectReason::SilenceTimeout => return Self::SilenceTimeout,
+            DisconnectReason::MatchEndedIncomplete(_) => return Self::MatchEndedIncomplete,
             DisconnectReason::InvalidUpdate => return Self::ProtocolViolation,
         };
         match reason {

@@ -146,7 +146,9 @@ impl World {
         if state.replica.as_ref().is_some_and(|it| it.get_peer().is_some() || it.is_candidate()) {
             state.history.is_abort_requested = true;
             self.matches[state.match_index].history.is_abort_requested = true;
-            self.visit_replica(slot, |replica, _| replica.request_abort());
+            self.visit_replica(slot, |replica, _| {
+                _ = replica.request_abort(std::time::Duration::ZERO)
+            });
         }
     }
 

@@ -20,6 +20,7 @@ use super::host_table::AgentCondition;
 use super::records::MatchView;
 use super::signals::deliver_signal;
 use super::{ApiState, POLL_INTERVAL, SharedState};
+use crate::node::CommandError;
 
 const MAX_STOP_TIMEOUT_SECONDS: u32 = 3600;
 /// The least time for which a match must be frozen before it is aborted. It outlasts a routine pause
@@ -51,10 +52,10 @@ pub(super) async fn stop_match(
         )));
     }
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
+    let grace_period = Duration::from_secs(timeout_seconds.into());
     if is_forwarded {
-        abort_locally(&state, &view).await?;
+        abort_locally(&state, &view, grace_period.max(FROZEN_TIMEOUT)).await?;
     } else {
-        let grace_period = Duration::from_secs(timeout_seconds.into());
         // The task ends the match even if the client disconnects.
         view = tokio::spawn(end_match(state, view, grace_period)).await??;
     }
@@ -69,19 +70,29 @@ async fn end_match(
     let phases = [(SignalCommand::TERMINATE, grace_period), (SignalCommand::KILL, FROZEN_TIMEOUT)];
     for (command, exit_timeout) in phases.into_iter().filter(|(_, timeout)| !timeout.is_zero()) {
         let frozen_timeout = exit_timeout.max(FROZEN_TIMEOUT);
-        match deliver_signal(&state, view.clone(), command, frozen_timeout).await {
-            Ok(()) => view = wait_for_end(&state, view, exit_timeout).await?,
-            Err(error) if matches!(error.0.code, ErrorCode::Conflict | ErrorCode::Timeout) => {
-                view = state.reread_match(&view).await?;
-                break;
-            }
-            Err(error) => return Err(error),
+        if !is_delivered(&state, &view, command, frozen_timeout).await? {
+            view = state.reread_match(&view).await?;
+            view = abort_match(&state, view, Some(command), frozen_timeout).await?;
         }
+        view = wait_for_end(&state, view, exit_timeout).await?;
         if view.require_running().is_err() {
             break;
         }
     }
-    abort_match(&state, view).await
+    abort_match(&state, view, None, FROZEN_TIMEOUT).await
+}
+
+/// Returns whether `command` is committed within `timeout`.
+async fn is_delivered(
+    state: &ApiState,
+    view: &MatchView,
+    command: SignalCommand,
+    timeout: Duration,
+) -> ApiResult<bool> {
+    match deliver_signal(state, view.clone(), command, timeout).await {
+        Err(error) if matches!(error.0.code, ErrorCode::Conflict | ErrorCode::Timeout) => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// Returns the match once it has ended or is lost, or as it is after `timeout`.
@@ -98,34 +109,50 @@ async fn wait_for_end(
     Ok(view)
 }
 
-/// Returns the match once its end is recorded.
+/// Returns the match once its end is recorded, or it has received `pending_signal` after all.
 ///
-/// A match does not read its record while it plays, so a member must record the end if one may be
-/// playing. This agent records it only if each member is gone or on a host whose liveness record has
-/// expired. Such a host reads the records of its matches when it returns.
-async fn abort_match(state: &ApiState, mut view: MatchView) -> ApiResult<MatchView> {
+/// Only a member knows whether the match is frozen, since this agent may be cut off from it. A match
+/// does not read its record while it plays, so a member must also record the end. This agent does so only
+/// if each member is gone or on an absent host. Such a host reads the records of its matches when it returns.
+async fn abort_match(
+    state: &ApiState,
+    mut view: MatchView,
+    pending_signal: Option<SignalCommand>,
+    frozen_timeout: Duration,
+) -> ApiResult<MatchView> {
     let deadline = Instant::now() + ABORT_TIMEOUT;
     while view.get_record().end.is_none() {
-        match abort_members(state, &view).await {
+        let cause = match abort_members(state, &view, frozen_timeout).await {
+            Ok(true) => "its members have not reached the arbiter".into(),
             Ok(false) if confirm_loss(state, &view).await? => {
                 state.record_loss(&view.stored.record, &view.hosts).await?;
                 view = state.reread_match(&view).await?;
                 // A host may have returned, and read the record, just before it changed.
-                let _ = abort_members(state, &view).await;
+                if view.get_record().end.is_some() {
+                    let _ = abort_members(state, &view, frozen_timeout).await;
+                }
                 continue;
             }
-            _ if Instant::now() < deadline => {}
-            result => {
-                let cause = result.map_or_else(
-                    |error| error.0.message,
-                    |_| "its members have not reached the arbiter".into(),
-                );
-                let name = &view.get_record().descriptor.name;
-                let message = format!("match {name} is not stopped, and may play on: {cause}");
-                return Err(RequestError::new(ErrorCode::Timeout, message));
+            Ok(false) => "its hosts run, but cannot reach the arbiter".into(),
+            Err(RequestError(error)) => {
+                if let Some(command) = pending_signal
+                    && is_delivered(state, &view, command, Duration::ZERO).await?
+                {
+                    break;
+                }
+                error.message
             }
-        }
+        };
         view = wait_for_end(state, view, ABORT_RETRY_INTERVAL).await?;
+        if view.require_running().is_err() && view.get_record().end.is_none() {
+            sleep(ABORT_RETRY_INTERVAL).await;
+            view = state.reread_match(&view).await?;
+        }
+        if view.get_record().end.is_none() && Instant::now() >= deadline {
+            let name = &view.get_record().descriptor.name;
+            let message = format!("match {name} is not stopped, and may play on: {cause}");
+            return Err(RequestError::new(ErrorCode::Timeout, message));
+        }
     }
     Ok(view)
 }
@@ -148,11 +175,15 @@ async fn confirm_loss(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
 
 /// Asks the members to record the end. Returns whether one has accepted, and fails if none has but
 /// one may be running.
-async fn abort_members(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
+async fn abort_members(
+    state: &ApiState,
+    view: &MatchView,
+    frozen_timeout: Duration,
+) -> ApiResult<bool> {
     let record = view.get_record();
     let results = tokio::join!(
-        abort_member(state, view, &record.primary),
-        abort_member(state, view, &record.backup)
+        abort_member(state, view, &record.primary, frozen_timeout),
+        abort_member(state, view, &record.backup, frozen_timeout)
     );
     match results {
         (Ok(true), _) | (_, Ok(true)) => Ok(true),
@@ -161,17 +192,22 @@ async fn abort_members(state: &ApiState, view: &MatchView) -> ApiResult<bool> {
 }
 
 /// Returns whether `member` exists and has accepted the request.
-async fn abort_member(state: &ApiState, view: &MatchView, member: &Member) -> ApiResult<bool> {
+async fn abort_member(
+    state: &ApiState,
+    view: &MatchView,
+    member: &Member,
+    frozen_timeout: Duration,
+) -> ApiResult<bool> {
     if view.hosts.get_condition(&member.host) >= AgentCondition::Expired {
         return Ok(false);
     }
     let result = if member.host.name == state.host_name {
-        abort_locally(state, view).await
+        abort_locally(state, view, frozen_timeout).await
     } else {
         let name = &view.get_record().descriptor.name;
         let request = ApiRequest::new(Method::POST, format_match_path(name, "/stop")?)
             .set_query(&view.create_query())
-            .set_body(&StopRequest { timeout_seconds: 0 });
+            .set_body(&StopRequest { timeout_seconds: frozen_timeout.as_secs() as u32 });
         let host = &view.hosts.0[&member.host.name].record.value;
         state.forward_request(host, request, SHORT_PROBE_TIMEOUT).await.map(drop)
     };
@@ -181,7 +217,18 @@ async fn abort_member(state: &ApiState, view: &MatchView, member: &Member) -> Ap
     }
 }
 
-async fn abort_locally(state: &ApiState, view: &MatchView) -> ApiResult<()> {
-    let result = state.node.abort_match(view.get_record().descriptor.id).await;
-    result.map_err(|error| RequestError::new(ErrorCode::Conflict, error))
+async fn abort_locally(
+    state: &ApiState,
+    view: &MatchView,
+    frozen_timeout: Duration,
+) -> ApiResult<()> {
+    // A member reads an end that is recorded already, whether or not it plays.
+    let frozen_timeout =
+        if view.get_record().end.is_some() { Duration::ZERO } else { frozen_timeout };
+    let result = state.node.abort_match(view.get_record().descriptor.id, frozen_timeout).await;
+    result.map_err(|error| match error {
+        // `Conflict` tells the caller that the member is gone.
+        CommandError::NotHosted => RequestError::new(ErrorCode::Conflict, error),
+        _ => RequestError::new(ErrorCode::Timeout, error),
+    })
 }

@@ -36,12 +36,18 @@ impl Node {
         Err(CommandError::Uncommitted)
     }
 
-    /// Makes the member of the match on this host record its end, without running the program.
-    pub async fn abort_match(&self, id: MatchId) -> Result<(), CommandError> {
-        let replica_count = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+    /// Makes the member of the match on this host record its end, without running the program. It
+    /// refuses unless the program has exited, or the match has been frozen for `frozen_timeout`.
+    pub async fn abort_match(
+        &self,
+        id: MatchId,
+        frozen_timeout: Duration,
+    ) -> Result<(), CommandError> {
+        let is_accepted = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
             let members = slots.filter(|slot| slot.is_member_or_candidate());
-            members.map(|slot| slot.replica.request_abort()).count()
+            members.map(|slot| slot.replica.request_abort(frozen_timeout)).max()
         });
-        if replica_count.await == 0 { Err(CommandError::NotHosted) } else { Ok(()) }
+        let is_accepted = is_accepted.await.ok_or(CommandError::NotHosted)?;
+        if is_accepted { Ok(()) } else { Err(CommandError::NotFrozen) }
     }
 }

@@ -77,6 +77,9 @@ pub enum CommandError {
     /// The signal is queued or logged, but the backup has not verified it yet.
     #[error("the match is frozen, so the signal is not committed yet")]
     Uncommitted,
+    /// An abort was refused, since the match can still receive a signal.
+    #[error("the match is not frozen")]
+    NotFrozen,
     /// The signal was refused, and is not delivered.
     #[error(
         "the match has received its limit of {MAX_SIGNAL_COUNT} signals in {SIGNAL_RETENTION:?}"

@@ -205,6 +205,7 @@ impl Player {
             && (self.history.get_last_update_time().is_none() || plan.is_slow_reader);
         let departure = match reason {
             DisconnectReason::Closed(CloseReason::MatchEnded(_))
+            | DisconnectReason::MatchEndedIncomplete(_)
                 if has_last_update || may_miss_end =>
             {
                 Departure::Final

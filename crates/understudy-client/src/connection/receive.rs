@@ -52,6 +52,10 @@ impl Connection {
                     .max((self.now + self.join_timeout).min(self.latest_join_deadline));
                 return;
             }
+            // Only a close packet follows the last update of a session.
+            LocateAnswer::Ended(status) if self.is_connected => {
+                return self.end_session(DisconnectReason::MatchEndedIncomplete(status));
+            }
             LocateAnswer::Ended(status) => CloseReason::MatchEnded(status),
             LocateAnswer::Lost => CloseReason::MatchLost,
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::message::InputDeadline;
 use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES, Route};
-use understudy_protocol::program::Port;
+use understudy_protocol::program::{ExitStatus, Port};
 
 /// The settings of a connection.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -78,12 +78,18 @@ pub enum DisconnectReason {
     SilenceTimeout,
     /// The primary sent an invalid frame.
     InvalidUpdate,
+    /// The match has ended without closing this session, so its last updates may be missing.
+    MatchEndedIncomplete(ExitStatus),
 }
 
 impl fmt::Display for DisconnectReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Closed(reason) => return reason.fmt(formatter),
+            Self::MatchEndedIncomplete(status) => {
+                let suffix = "its last updates may be missing";
+                return write!(formatter, "the match ended: its program {status}; {suffix}");
+            }
             Self::JoinTimeout => {
                 "the join timed out: no agent is reachable, the match is paused, or the connect \
                  token belongs to another cluster"

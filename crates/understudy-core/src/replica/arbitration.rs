@@ -170,7 +170,7 @@ impl Replica {
         }
         self.arbiter.claim = None;
         if is_over && (is_primary || is_backup) {
-            self.finish_match(context.environment);
+            self.finish_match(context.environment, is_own_claim);
         } else if is_own_claim {
             self.become_primary(context, epoch);
         } else if is_spare && is_backup {

@@ -22,6 +22,7 @@ use understudy_protocol::time::HostTime;
 use super::artifacts::HeldArtifacts;
 use super::byte_queue::ByteQueue;
 use super::console_quota::ConsoleQuota;
+use super::ending::DeliveryTimes;
 use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::memory_comparison::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
@@ -74,7 +75,8 @@ pub(super) struct ReplicatedMetadata {
     pub unreachable_ports: Vec<Port>,
     pub outbound: OutboundMetadata,
     pub artifacts: HeldArtifacts,
-    console_quota: ConsoleQuota,
+    pub console_quota: ConsoleQuota,
+    pub delivery_times: DeliveryTimes,
     pub signals: SignalHistory,
 }
 
@@ -100,6 +102,7 @@ impl ReplicatedMetadata {
             outbound: OutboundMetadata::default(),
             artifacts,
             console_quota: ConsoleQuota::default(),
+            delivery_times: DeliveryTimes::default(),
             signals: SignalHistory::default(),
         }
     }
@@ -255,6 +258,7 @@ impl Execution {
         for item in output.iterate_outputs() {
             match item? {
                 Output::Console { bytes, .. } => {
+                    metadata.console_quota.start_step(step, metadata.committed_step);
                     metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
                         metadata.console_quota.admit_bytes(bytes, buffer)
                     });
@@ -296,7 +300,7 @@ impl Execution {
         };
         if summary.has_just_exited {
             metadata.artifacts.hold_bytes(ArtifactKind::Console, step, |buffer| {
-                metadata.console_quota.flush_tail(buffer)
+                metadata.console_quota.write_tail(step, buffer)
             });
         }
         if let Some(memory_digest) = output.status.memory_digest {

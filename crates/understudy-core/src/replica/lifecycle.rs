@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::peer::PeerBody;
-use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
-use super::environment::{Action, Completion, Environment, StartFailure};
+use super::environment::{ArtifactKind, Completion, Environment, StartFailure};
 use super::role::RoleState;
 use super::sequencer::MAX_HELD_BYTES;
 use super::signals::{SIGNAL_RETENTION, SignalCommand, SignalState};
@@ -22,14 +21,8 @@ pub const LISTEN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time in which a listening program must find a backup host and reach the arbiter.
 const PROTECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The time for which the last updates of an ended program are repeated.
-const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// The number of characters of the failure of a process that enter the record.
 const MAX_FAILURE_LENGTH: usize = 500;
-
-/// How a match ends that is aborted before its program has.
-const ABORT_REASON: &str = "the match was stopped while it was frozen";
 
 impl Replica {
     /// Queues `command`, unless it is a retry. Returns `None` if this replica is not the primary.
@@ -44,11 +37,6 @@ impl Replica {
         }
         let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
         Some(self.sequencer.signals.push_signal(command, &metadata.signals, is_retained))
-    }
-
-    /// Makes this member record the end of the match, although its program may not have ended.
-    pub fn request_abort(&mut self) {
-        self.is_abort_requested = true;
     }
 
     /// Notes that `agent` has been replaced or removed, so that a member on it cannot say that it is gone.
@@ -103,55 +91,13 @@ impl Replica {
         self.completion = Some(Completion::StartFailed(failure));
     }
 
-    /// Saves the written files after an exit. After its commit, delivers the last updates and records the end.
-    pub(super) fn advance_ending<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if self.role.get_peer().is_none() {
-            return;
-        }
-        self.advance_abort(context);
-        let Some(status) = self.execution.metadata.status.exit_status.clone() else { return };
-        self.export_files_once(context.environment);
-        if self.get_role() != Role::Primary
-            || self.execution.metadata.committed_step < self.execution.get_executed_step()
-        {
-            return;
-        }
-        let ending_since = *self.ending_since.get_or_insert_with(|| {
-            self.sessions.end_match(&status);
-            context.now
-        });
-        let is_delivered = self.sessions.is_flushed()
-            || context.is_due(ending_since.max(self.epoch_started_at) + FINAL_DELIVERY_TIMEOUT);
-        // Without a backup the last updates could not be sent. If they have been, none is needed.
-        if is_delivered && (self.sessions.is_flushed() || !self.stage.is_repairing()) {
-            self.claim_end(context, MatchOutcome::Ended(status));
-        }
-    }
-
-    fn export_files_once(&mut self, environment: &mut impl Environment) {
-        if !std::mem::replace(&mut self.has_exported_files, true) {
-            environment.perform_action(Action::ExportFiles);
-        }
-    }
-
-    /// Records the end that `request_abort` has asked for. It needs no other member and no step.
-    fn advance_abort<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if !self.is_abort_requested || self.get_role() == Role::Spare {
-            return;
-        }
-        let exit_status = self.execution.metadata.status.exit_status.clone();
-        let status = (exit_status.filter(|_| self.are_executed_steps_final()))
-            .unwrap_or_else(|| ExitStatus::Aborted(ABORT_REASON.into()));
-        self.claim_end(context, MatchOutcome::Ended(status));
-    }
-
     /// Returns whether both members have the records of all steps that this one has run.
-    fn are_executed_steps_final(&self) -> bool {
+    pub(super) fn are_executed_steps_final(&self) -> bool {
         self.get_role() != Role::Primary
             || self.execution.metadata.committed_step >= self.execution.get_executed_step()
     }
 
-    fn claim_end<E: Environment>(
+    pub(super) fn claim_end<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         outcome: MatchOutcome,
@@ -169,14 +115,22 @@ impl Replica {
                 "the replica on host {peer_host} is gone, and the process on host {host} failed: {failure:.MAX_FAILURE_LENGTH$}"
             ))
         };
+        let (last_step, mut lengths) = match is_final {
+            true => (metadata.status.step, metadata.artifacts.get_executed_lengths()),
+            false => (metadata.committed_step, metadata.artifacts.get_committed_lengths()),
+        };
+        // Only a final exit has added the tail of a long output. The claim may lose, so the metadata stay.
+        let mut console_tail = Vec::new();
+        if outcome != MatchOutcome::Lost && !(is_final && metadata.status.exit_status.is_some()) {
+            metadata.console_quota.write_tail(last_step, &mut console_tail);
+        }
+        let tail_offset = lengths[ArtifactKind::Console as usize];
+        lengths[ArtifactKind::Console as usize] += console_tail.len() as u64;
         let end = MatchEnd {
             loss_reason: (self.process_failure.as_ref())
                 .filter(|_| outcome == MatchOutcome::Lost)
                 .and_then(describe_loss),
-            artifact_lengths: (outcome != MatchOutcome::Lost).then(|| match is_final {
-                true => metadata.artifacts.get_executed_lengths(),
-                false => metadata.artifacts.get_committed_lengths(),
-            }),
+            artifact_lengths: (outcome != MatchOutcome::Lost).then_some(lengths),
             latest_signal: metadata.signals.get_latest_id().filter(|_| is_final),
             ..MatchEnd::new(outcome, context.environment.get_wall_time())
         };
@@ -185,19 +139,31 @@ impl Replica {
             end: Some(end),
             ..current.clone()
         }));
+        self.ending.console_tail = Some((tail_offset, console_tail));
         self.cancel_transfer(context.environment);
     }
 
     /// Completes a member of a match whose end is recorded.
-    pub(super) fn finish_match(&mut self, environment: &mut impl Environment) {
+    pub(super) fn finish_match(&mut self, environment: &mut impl Environment, is_own_claim: bool) {
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
-        if end.is_some_and(|end| end.outcome != MatchOutcome::Lost) {
+        if let Some(MatchEnd { outcome: MatchOutcome::Ended(recorded_status), .. }) = end {
             if self.are_executed_steps_final() {
                 // The step that a backup has run during its claim is not part of the log.
                 let sealed_step =
                     self.stage.get_sealed_step().filter(|_| self.get_role() == Role::Backup);
-                let last_step = sealed_step.unwrap_or(Step(u64::MAX));
+                let mut last_step = sealed_step.unwrap_or(Step(u64::MAX));
+                // The tail of an exit that an abort has overtaken would take the offsets of another.
+                let status = &self.execution.metadata.status;
+                if status.exit_status.as_ref().is_some_and(|status| status != recorded_status) {
+                    last_step = last_step.min(Step(status.step.0.saturating_sub(1)));
+                }
                 self.execution.metadata.artifacts.release_bytes(last_step, environment);
+            }
+            if let Some((offset, tail)) = self.ending.console_tail.take()
+                && is_own_claim
+                && !tail.is_empty()
+            {
+                environment.write_artifact(ArtifactKind::Console, offset, &tail);
             }
             self.export_files_once(environment);
         }

@@ -16,6 +16,7 @@ mod channel;
 mod commit;
 mod console_quota;
 mod digest_schedule;
+mod ending;
 mod environment;
 mod execution;
 mod failure;
@@ -61,6 +62,7 @@ use understudy_protocol::token::ClusterKey;
 use self::advance_context::AdvanceContext;
 use self::arbitration::ArbiterAccess;
 pub use self::backlog::ReplayPermits;
+use self::ending::Ending;
 pub use self::environment::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Prerequisites, ReplicaEvent,
     StartFailure, TransferKind, TransferProgress, TransferRequest,
@@ -182,9 +184,7 @@ pub struct Replica {
     next_deadline: Option<HostTime>,
     next_trim_at: HostTime,
     is_status_stale: bool,
-    has_exported_files: bool,
-    ending_since: Option<HostTime>,
-    is_abort_requested: bool,
+    ending: Ending,
     process_failure: Option<String>,
     completion: Option<Completion>,
 }
@@ -306,9 +306,7 @@ impl Replica {
             next_deadline: None,
             next_trim_at: now,
             is_status_stale: false,
-            has_exported_files: false,
-            ending_since: None,
-            is_abort_requested: false,
+            ending: Ending::default(),
             process_failure: None,
             completion: None,
         }
@@ -428,7 +426,8 @@ impl Replica {
             self.process_arbiter_reply(context);
             self.check_start(context);
         }
-        if self.completion.is_none() && self.process_failure.is_none() {
+        if self.completion.is_none() && self.process_failure.is_none() && !self.is_sealed_by_abort()
+        {
             self.advance_with_process(context);
         }
         if self.completion.is_none() && self.process_failure.is_some() {
@@ -451,6 +450,9 @@ impl Replica {
         self.watch_leaders(context);
         self.advance_reconfiguration(context);
         self.advance_ending(context);
+        if self.is_sealed_by_abort() {
+            return;
+        }
         self.enforce_listen_timeout(context);
         let needs_lease = self.release_output(context);
         self.append_record(context);

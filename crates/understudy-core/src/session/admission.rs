@@ -54,6 +54,8 @@ pub(super) struct Admission {
     session_count: usize,
     session_counts_by_player_id: HashMap<u64, u32>,
     replies: VecDeque<Reply>,
+    /// The close packets since the exit, if they are kept: one for each session that existed then.
+    pub(super) final_closes: Option<Vec<(UdpPath, SessionIdentity, Close)>>,
 }
 
 fn split_ip(ip: IpAddr) -> [u64; 2] {
@@ -75,6 +77,7 @@ impl Admission {
             session_count: 0,
             session_counts_by_player_id: HashMap::new(),
             replies: VecDeque::new(),
+            final_closes: None,
         }
     }
 
@@ -175,6 +178,9 @@ impl Admission {
         identity: SessionIdentity,
         close: Close,
     ) {
+        if let Some(closes) = &mut self.final_closes {
+            closes.push((destination, identity, close.clone()));
+        }
         self.replies.push_back(Reply { destination, identity, body: ReplyBody::Close(close) });
     }
 
@@ -198,5 +204,6 @@ impl Admission {
 
     pub(super) fn clear_replies(&mut self) {
         self.replies.clear();
+        self.final_closes = None;
     }
 }

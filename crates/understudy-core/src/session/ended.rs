@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use understudy_protocol::player::message::Close;
 use understudy_protocol::player::packet::SessionIdentity;
 
+use super::PlayerSessions;
+use super::link::Link;
+
 /// The oldest session is evicted beyond this count, which invalidates the join cookies from before
 /// its end. Each takes 80 bytes of memory, and about 35 bytes of a seed.
 const MAX_ENDED_SESSION_COUNT: usize = 1024;
@@ -38,5 +41,28 @@ impl EndedSessions {
     /// Returns the number of sessions that have ended, including the evicted ones.
     pub(super) fn get_total_count(&self) -> u64 {
         self.get_evicted_count() + self.sessions.len() as u64
+    }
+}
+
+impl PlayerSessions {
+    /// Returns whether a player has sent a packet since its latest check, or a gateway has a session.
+    pub fn has_responsive_session(&self) -> bool {
+        let is_responsive = |link: &Link| link.idle_check_count == 0 || link.identity.is_gateway();
+        self.primary.is_some() && self.links.get_values().iter().any(is_responsive)
+    }
+
+    /// Keeps all later close packets for [`Self::repeat_final_closes`].
+    pub fn keep_final_closes(&mut self) {
+        self.admission.final_closes.get_or_insert_default();
+    }
+
+    /// Queues the kept close packets once more. Returns whether there is one.
+    pub fn repeat_final_closes(&mut self) -> bool {
+        let closes = self.admission.final_closes.replace(Vec::new()).unwrap_or_default();
+        let has_closes = !closes.is_empty();
+        for (destination, identity, close) in closes {
+            self.admission.queue_close(destination, identity, close);
+        }
+        has_closes
     }
 }

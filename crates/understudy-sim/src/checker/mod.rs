@@ -100,7 +100,7 @@ pub(crate) struct MatchHistory {
     pub clock_lag: Time,
     /// Whether any replica has been asked to abort the match.
     pub is_abort_requested: bool,
-    /// Whether a player was sent the exit status before that.
+    /// Whether a player was sent the exit status.
     has_announced_exit: bool,
 }
 

@@ -115,8 +115,7 @@ impl World {
                 let close = Close::decode_body(body).expect("close packets are well-formed");
                 self.check_close_reason(player, &close.reason)?;
                 let history = &mut self.matches[self.slots[slot].match_index].history;
-                history.has_announced_exit |= !history.is_abort_requested
-                    && matches!(close.reason, CloseReason::MatchEnded(_));
+                history.has_announced_exit |= matches!(close.reason, CloseReason::MatchEnded(_));
                 (close.consumed_offset, 0, &[][..])
             }
             _ => return Ok(()),
@@ -459,7 +458,8 @@ impl World {
             DisconnectReason::Closed(CloseReason::IdleTimeout) => {
                 state.is_gateway && silence >= MAX_GATEWAY_PAUSE
             }
-            DisconnectReason::Closed(CloseReason::MatchEnded(status @ ExitStatus::Aborted(_))) => {
+            DisconnectReason::MatchEndedIncomplete(status)
+            | DisconnectReason::Closed(CloseReason::MatchEnded(status @ ExitStatus::Aborted(_))) => {
                 record
                     .end
                     .as_ref()

@@ -1,9 +1,9 @@
-//! A member records the end of a match whose program has not ended.
+//! A member records the end of a match whose program has not ended, or whose players lack updates.
 
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
 use understudy_sim::Outcome;
-use understudy_sim::scenario::Target::{Backup, Primary, Seeder};
+use understudy_sim::scenario::Target::{Backup, Host, Primary, Seeder};
 use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage};
 use understudy_sim::time::MILLISECOND;
 
@@ -65,7 +65,7 @@ fn abort_takes_effect_at_each_stage_of_a_failover() {
 
 /// Runs `faults` on two hosts, and sends SIGTERM at `START`.
 fn run_with_sigterm(faults: &[PlannedFault]) -> Vec<Outcome> {
-    run_variants(2, faults, |it| it.faults.push(plan_fault(START, Primary, Fault::Terminate, 0)))
+    run_with_exit(2, faults, START)
 }
 
 fn has_recorded_signal(outcome: &Outcome) -> bool {
@@ -92,4 +92,64 @@ fn aborted_backup_records_the_exit_that_the_players_were_sent() {
         plan_fault(START + 500, Backup, Fault::Abort, 0),
     ];
     assert_each(&run_with_sigterm(&faults), has_recorded_signal);
+}
+
+#[test]
+fn match_does_not_play_on_while_its_abort_is_claimed() {
+    let impair_arbiter = |impairment| Fault::Network(Remote::Arbiter, Direction::Both, impairment);
+    let delay = Impairment { delay: 300 * MILLISECOND, ..Impairment::default() };
+    let faults = [
+        plan_fault(START, Primary, impair_arbiter(Impairment::PARTITION), 3_000),
+        plan_fault(START, Backup, impair_arbiter(delay), 3_000),
+        plan_fault(START + 10, Backup, Fault::Abort, 0),
+    ];
+    assert_aborted_by(&run_with_exit(2, &faults, START + 700), START + 1_500);
+}
+
+/// Runs `faults`, and sends SIGTERM at `exit_milliseconds`.
+fn run_with_exit(
+    host_count: usize,
+    faults: &[PlannedFault],
+    exit_milliseconds: u64,
+) -> Vec<Outcome> {
+    let sigterm = plan_fault(exit_milliseconds, Primary, Fault::Terminate, 0);
+    run_variants(host_count, faults, |scenario| scenario.faults.push(sigterm))
+}
+
+/// Cuts all `host_count` hosts off from the players for `milliseconds`.
+fn plan_player_outage(host_count: usize, milliseconds: u64) -> Vec<PlannedFault> {
+    let outage = Fault::Network(Remote::Players, Direction::Both, Impairment::PARTITION);
+    (0..host_count).map(|index| plan_fault(START, Host(index), outage, milliseconds)).collect()
+}
+
+#[track_caller]
+fn assert_ended_within(outcomes: &[Outcome], milliseconds: std::ops::Range<u64>) {
+    assert_each(outcomes, |outcome| {
+        let stored_at = outcome.records.last().unwrap().stored_at;
+        has_recorded_signal(outcome) && milliseconds.contains(&(stored_at / MILLISECOND - START))
+    });
+}
+
+#[test]
+fn end_waits_for_players_in_a_short_outage() {
+    assert_ended_within(
+        &run_with_exit(2, &plan_player_outage(2, 4_500), START + 100),
+        4_500..6_000,
+    );
+}
+
+#[test]
+fn freeze_does_not_use_up_the_time_for_the_last_updates() {
+    let mut faults = plan_player_outage(2, 11_000);
+    faults.extend([Primary, Backup].map(|it| plan_fault(START + 500, it, Fault::Pause, 9_000)));
+    assert_ended_within(&run_with_exit(2, &faults, START + 100), 11_000..13_000);
+}
+
+#[test]
+fn failovers_do_not_restart_the_wait_for_silent_players() {
+    for target in [Primary, Backup] {
+        let mut faults = plan_player_outage(4, 20_000);
+        faults.extend((1..=3).map(|it| plan_fault(START + it * 1_700, target, Fault::Pause, 250)));
+        assert_ended_within(&run_with_exit(4, &faults, START + 100), 6_000..10_000);
+    }
 }

@@ -3,6 +3,7 @@
 use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Seeder, Spare};
 use understudy_sim::scenario::{Fault, PlannedFault, Stage};
+use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
@@ -63,4 +64,16 @@ fn gateway_finds_the_match_after_all_hosts_of_its_route_have_crashed() {
     let outcomes = run_variants(6, &faults, |scenario| scenario.matches[0].has_gateway = true);
     assert_each(&outcomes, |it| it.gateway_count == 1);
     assert_freeze(&outcomes, 3_000);
+}
+
+#[test]
+fn end_waits_for_a_gateway_that_pauses_at_the_exit() {
+    let faults = [plan_fault(START, Primary, Fault::PauseGateway, 3_900)];
+    let outcomes = run_variants(4, &faults, |scenario| {
+        scenario.matches[0].has_gateway = true;
+        scenario.faults.push(plan_fault(START + 100, Primary, Fault::Terminate, 0));
+    });
+    assert_each(&outcomes, |outcome| {
+        outcome.records.last().unwrap().stored_at > (START + 3_900) * MILLISECOND
+    });
 }

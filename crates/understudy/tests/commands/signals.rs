@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::json;
 use understudy_operator::ApiClient;
-use understudy_operator::api::SignalRequest;
+use understudy_operator::api::{SignalRequest, StopRequest};
 use understudy_operator::client::transport::{ApiRequest, Transport};
 use understudy_testing::wait_until;
 
@@ -172,4 +172,21 @@ async fn the_host_of_the_backup_passes_a_forwarded_signal_to_the_primary() {
     // The signal ends the match, so only the effect is certain.
     let _ = transport.send_request(address, &request).await;
     wait_until(|| cluster.get_match("one")["exit_status"] == json!({"exited": 7}), TIMEOUT);
+}
+
+/// An agent that was cut off from both members takes the match for frozen, and sends this request.
+#[tokio::test]
+async fn a_member_refuses_to_abort_a_match_that_plays() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 10s");
+    cluster.start_match("one", "");
+    let config = load_admin_config(&cluster);
+    let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches/one/stop")
+        .set_body(&StopRequest { timeout_seconds: 0 })
+        .mark_forwarded();
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    for address in &config.endpoints {
+        let error = transport.send_request(*address, &request).await.unwrap_err();
+        assert!(error.to_string().contains("not frozen"), "{error}");
+    }
+    assert_eq!(cluster.read_json("match stop one")["exit_status"], json!({"exited": 7}));
 }

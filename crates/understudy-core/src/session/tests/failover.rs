@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use understudy_client::DisconnectReason;
 use understudy_protocol::ids::Epoch;
-use understudy_protocol::player::classify_packet;
 use understudy_protocol::player::packet::PacketType;
+use understudy_protocol::player::{CloseReason, LocateAnswer, classify_packet};
+use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::HostTime;
 
 use super::game::Behavior;
+use super::lifecycle::expect_close;
 use super::network::{Conditions, Packet};
 use super::world::{Player, TCP_PORT, UDP_PORT, World, get_host_address};
 use crate::authority::SendLease;
@@ -265,4 +268,18 @@ fn does_not_report_a_silent_game_a_lossy_player_or_held_output() {
     world.connect_players(UDP_PORT, 1);
     assert!(!watch_reachability(&mut world, Duration::from_secs(600)));
     assert!(world.players[0].connection.is_connected());
+}
+
+#[test]
+fn an_end_that_only_another_agent_reports_does_not_pass_for_a_complete_stream() {
+    let mut world = World::new(5, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    world.crash_primary();
+    let status = ExitStatus::Exited(0);
+    world.locate_answer = Some(LocateAnswer::Ended(status.clone()));
+    let late_index = world.add_player(UDP_PORT);
+    expect_close(&mut world, late_index, CloseReason::MatchEnded(status.clone()));
+    world.run_for(Duration::from_secs(5));
+    let expected = DisconnectReason::MatchEndedIncomplete(status);
+    assert_eq!(world.players[0].disconnect_reason, Some(expected));
 }
