@@ -6,8 +6,8 @@ An independent test of files and results, run by a model, found it. The host of 
 **Cause.** An export set the length of each file, wrote it and renamed the directory, with no sync. ext4 commits names and lengths
 after 5 s and data after 30 s. The copy of a drain had the same fault.
 
-**Fix.** The files are one tar archive. Its name ends with a random name of the agent's run until it is synced, so only that run serves an
-unsynced archive. The primary syncs before it records the end, each member after it, and the target of a drain before it answers.
+**Fix.** The files are one tar archive. Until it is synced, its name has the hash of its content, which a later run of the agent verifies
+before it serves it. The primary syncs before it records the end, each member after it, and the target of a drain before it answers.
 A sync of each file of a directory was rejected, since a match can have 262,144. So was serving only after the sync, since a slow disk would
 then block downloads. Directories of earlier releases are served as they are; nothing can verify them.
 

@@ -11,5 +11,5 @@ rejected, since a match need not have one that replays. Suspending the stall det
 
 **Tests.** `a_match_that_plays_refuses_an_export_that_would_delay_it`, `large_files_of_a_running_match_are_exported_from_a_copy_of_its_process`.
 
-**Cost.** The copy reserves the memory of the match once more. If neither member's host has that much left, the command fails. The longest
+**Cost.** The copy reserves the memory of the match once more. Without that room, or if the program writes too fast for a copy, a member exports up to 128 MiB itself, and the command fails beyond that. The longest
 interval between two updates was 0.04 s with 900 MiB, and 0.08 s with 100,000 files.

@@ -6,7 +6,7 @@ An independent test of files and results, run by a model, found it. A host of a 
 **Cause.** A copy was trusted up to its length, which ext4 can store before the data.
 
 **Fix.** Each append also writes a checksum to a file that names the agent's run. A later run cuts the segment at the first append that fails,
-syncs it, and never extends it; the gap is filled from another copy. Trusting only synced bytes was rejected: a crash of both agents would
+syncs it if the disk allows that, and never extends it; the gap is filled from another copy. Trusting only synced bytes was rejected: a crash of both agents would
 then discard output that is intact. Cutting at zeros was rejected, since recordings contain zeros.
 
 **Tests.** `a_later_run_trusts_only_the_bytes_that_match_their_checksums`, `zeros_that_a_power_loss_leaves_are_not_served`.

@@ -9,7 +9,7 @@ After a drain to the first host, `match files` named another winner than `match 
 serves none. A rename after the end was rejected, since a crash between the two would lose valid files.
 
 The primary of a frozen match can be ahead of the committed state when an operator aborts it. The backup has run every committed step, so its
-files come first, and the primary replaces its own with them. If the backup's are gone, those of the primary are served: they hold all
+files come first, and every other host replaces those of the primary with them. If the backup's are gone, those of the primary are served: they hold all
 committed writes and some later ones, no other history exists, and a process cannot undo steps.
 
 **Tests.** `a_drain_replaces_the_files_of_a_discarded_exit`, `the_primary_of_an_aborted_match_takes_the_files_of_the_backup`.

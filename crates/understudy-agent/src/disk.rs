@@ -95,16 +95,16 @@ pub async fn run_file_operation<T: Send + 'static, E: Into<anyhow::Error> + 'sta
         .await?
 }
 
-/// Runs a short `operation` of which API clients can cause any number, so that they leave threads for
+/// Runs an `operation` of which API clients can cause any number, so that they leave threads for
 /// all others.
 pub async fn run_download_operation<T: Send + 'static, E: Into<anyhow::Error> + 'static>(
-    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
+    operation: impl FnOnce(&Progress) -> Result<T, E> + Send + 'static,
 ) -> anyhow::Result<T> {
     let permit = wait_with_progress(DOWNLOAD_PERMITS.acquire(), &Progress::default(), FILE_TIMEOUT)
         .await??;
-    run_file_operation(FILE_TIMEOUT, move |_| {
+    run_file_operation(FILE_TIMEOUT, move |progress| {
         let _permit = permit;
-        operation()
+        operation(progress)
     })
     .await
 }
@@ -170,7 +170,7 @@ mod tests {
         let (sender, receiver) = watch::channel(());
         let start_download = |_| {
             let (mut receiver, runtime) = (receiver.clone(), tokio::runtime::Handle::current());
-            run_download_operation(move || runtime.block_on(receiver.changed()))
+            run_download_operation(move |_| runtime.block_on(receiver.changed()))
         };
         let mut downloads =
             FuturesUnordered::from_iter((0..MAX_OPERATION_COUNT).map(start_download));

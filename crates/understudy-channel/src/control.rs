@@ -22,8 +22,8 @@ pub const MAX_CHUNK_PAGES: u64 = 32;
 pub const MAX_CHUNK_PAYLOAD_BYTES: usize = 512 << 10;
 /// The largest total length of the files of one export, without their holes. A larger export is refused.
 pub const MAX_EXPORT_BYTES: u64 = 16 << 30;
-/// The bound on the size of an export between two steps of a match that plays. It takes about 30 ms.
-pub const MAX_SMALL_EXPORT_BYTES: u64 = 32 << 20;
+/// The bound on the written pages of a [`ControlRequest::CopySnapshot`]. They take about 100 ms.
+pub const MAX_COPIED_PAGE_COUNT: u64 = 16 << 10;
 /// The longest path of an export. With the target of a symbolic link, it fits a header.
 pub const MAX_EXPORT_PATH_BYTES: usize = 120 << 10;
 /// The largest payload of a [`Reply::Entry`]. It holds [`MAX_EXPORT_BYTES`] in ranges of 64 KiB.
@@ -96,15 +96,18 @@ pub enum ControlRequest {
     /// Sends all that differs from the manifest in the payload. The final reply is [`Reply::Step`].
     TakeSnapshot,
     /// Like [`Self::TakeSnapshot`], but sends the pages themselves, so that steps can follow at once.
+    /// It fails if more than [`MAX_COPIED_PAGE_COUNT`] pages are written.
     CopySnapshot,
     /// Sends one chunk with those of these pages that are mapped, whatever their protection. The
     /// final reply is [`Reply::Done`].
     ReadPages(Vec<Range<u64>>),
     /// Sends the files that the program wrote. The final reply is [`Reply::Done`].
     ExportFiles,
-    /// Like [`Self::ExportFiles`], but the final reply is [`Reply::ExportTooLarge`] if that would delay
-    /// the next step for long.
-    ExportSmallFiles,
+    /// Like [`Self::ExportFiles`], but the final reply is [`Reply::ExportTooLarge`] beyond a size.
+    ExportSmallFiles {
+        /// The bound on the data and the paths, with a constant for each entry.
+        max_bytes: u64,
+    },
     /// Counts the pages that a snapshot would have to hash. The final reply is [`Reply::PageCount`].
     CountWrittenPages,
 }
@@ -151,7 +154,7 @@ pub enum Reply {
     Entry(ExportEntry),
     /// Data: the payload holds the next bytes of those parts.
     FileData,
-    /// Final: the files exceed [`MAX_SMALL_EXPORT_BYTES`], and none was sent.
+    /// Final: the files exceed the requested size, and none was sent.
     ExportTooLarge,
     /// Final: the payload is the manifest.
     Manifest,

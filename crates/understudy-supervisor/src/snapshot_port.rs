@@ -1,7 +1,6 @@
 //! Snapshots, staging and loading, through the control socket and the memory of a match process.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, Take, Write};
 use std::net::Shutdown;
 use std::ops::Range;
@@ -12,8 +11,8 @@ use std::thread;
 
 use understudy_channel::agent::ControlEnd;
 use understudy_channel::control::{
-    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, MAX_SMALL_EXPORT_BYTES,
-    PAGE_BYTES, Reply, StagingPurpose, count_pages, read_message, read_payload,
+    ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply,
+    StagingPurpose, count_pages, read_message, read_payload,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use understudy_protocol::ids::Step;
@@ -190,7 +189,7 @@ impl SnapshotPort {
     /// If the process does not answer, another thread calls `report_delay`, and the call goes on waiting.
     pub fn export_archive(
         &self,
-        output: &File,
+        output: impl Write + Send,
         report_delay: impl Fn(ExportDelay) + Send,
     ) -> Result<(), SnapshotError> {
         match self.request_export(&ControlRequest::ExportFiles, output, report_delay)? {
@@ -200,16 +199,20 @@ impl SnapshotPort {
     }
 
     /// Like [`Self::export_archive`], for the process of a match that plays, which then waits for no disk.
-    /// Returns `None` if the files are so large that their export would delay it.
+    /// Returns `None` if the files exceed `max_bytes`, counting 16 KiB for each entry.
     pub fn export_small_archive(
         &self,
+        max_bytes: u64,
         report_delay: impl Fn(ExportDelay) + Send,
     ) -> Result<Option<Vec<u8>>, SnapshotError> {
         // Only the written part becomes resident. The archive ends with two empty blocks.
-        let mut bytes = vec![0; MAX_SMALL_EXPORT_BYTES as usize + 1024];
+        let mut bytes = vec![0; max_bytes as usize + 1024];
         let mut output = io::Cursor::new(&mut bytes[..]);
-        let is_sent =
-            self.request_export(&ControlRequest::ExportSmallFiles, &mut output, report_delay)?;
+        let is_sent = self.request_export(
+            &ControlRequest::ExportSmallFiles { max_bytes },
+            &mut output,
+            report_delay,
+        )?;
         let length = output.position() as usize;
         bytes.truncate(length);
         Ok(is_sent.then_some(bytes))

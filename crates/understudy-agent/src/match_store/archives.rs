@@ -2,25 +2,24 @@
 //!
 //! A member exports as soon as its program exits, before it knows whether that step commits. Its archive
 //! `files.REPLICA.tar` therefore counts only if the recorded end names that replica. `files.tar` is a copy
-//! of the archive of another host. Until an archive is synced, its name ends with the name of the run of
-//! the agent, so that a later run does not trust it. Releases up to 0.2.0 stored the directory `files`.
+//! of the committed files from another host. Releases up to 0.2.0 stored the directory `files`.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use tempfile::NamedTempFile;
 use tokio::sync::{Notify, Semaphore, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
 use understudy_supervisor::{ExportDelay, SnapshotPort};
 
+use super::archive_files::{open_archive, store_archive};
 use super::segments::create_private_directory;
-use super::sync::{get_unsynced_path, sync_directory};
+use super::sync::sync_directory;
 use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_download_operation, run_file_operation, start_file_operation};
 
@@ -33,14 +32,16 @@ const ERROR_NAME: &str = "export-error";
 const READ_FAILURE_PERIOD: Duration = Duration::from_secs(30);
 
 /// The bound on the archives of running matches that are in memory. Further exports wait.
-static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(8);
+static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(4);
+
+const WRITE_PART_BYTES: usize = 1 << 20;
 
 /// What a host has of the final files of a match.
 pub(crate) enum StoredFiles {
     Archive {
         file: File,
-        /// Whether it is from another host.
-        is_copy: bool,
+        /// Whether it has the name of the last primary.
+        is_from_primary: bool,
     },
     Directory(PathBuf),
     /// With the reason, if an export has failed.
@@ -66,30 +67,6 @@ fn format_archive_name(replica: ReplicaId) -> String {
     format!("files.{replica}.tar")
 }
 
-/// Creates the archive `name` in `directory` if `write_archive` succeeds. It is not synced yet.
-fn store_archive(
-    directory: &Path,
-    name: &str,
-    write_archive: impl FnOnce(&File) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    create_private_directory(directory)?;
-    let file = NamedTempFile::new_in(directory)?;
-    write_archive(file.as_file())?;
-    file.persist(get_unsynced_path(&directory.join(name)))?;
-    Ok(())
-}
-
-fn open_archive(path: PathBuf) -> io::Result<Option<File>> {
-    // In this order, a concurrent sync cannot hide the archive.
-    for path in [get_unsynced_path(&path), path] {
-        match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => return result.map(Some),
-        }
-    }
-    Ok(None)
-}
-
 /// Runs `export` on a thread that may block forever, and fails once that calls its argument.
 async fn run_export<T: Send + 'static>(
     export: impl FnOnce(&(dyn Fn() + Sync)) -> anyhow::Result<T> + Send + 'static,
@@ -101,6 +78,27 @@ async fn run_export<T: Send + 'static>(
         result = start_file_operation(Arc::default(), move |_| export(&|| reporter.notify_one())) => result,
         () = hang.notified() => bail!("the match process hangs"),
     }
+}
+
+/// Writes `file` only after the process of `snapshots` runs again, so a slow disk does not delay the match.
+async fn export_through_memory(
+    mut file: File,
+    snapshots: SnapshotPort,
+    max_bytes: u64,
+) -> anyhow::Result<Option<File>> {
+    let _permit = LIVE_EXPORT_PERMITS.acquire().await;
+    let export = run_export(move |report_hang| {
+        Ok(snapshots.export_small_archive(max_bytes, |_| report_hang())?)
+    });
+    let Some(bytes) = export.await? else { return Ok(None) };
+    run_download_operation(move |progress| {
+        for part in bytes.chunks(WRITE_PART_BYTES) {
+            file.write_all(part)?;
+            progress.record_advance();
+        }
+        io::Result::Ok(Some(file))
+    })
+    .await
 }
 
 impl MatchStore {
@@ -138,19 +136,15 @@ impl MatchStore {
         }
     }
 
-    /// Returns an archive of the files of a running match, or `None` if their export would delay it. The
+    /// Returns an archive of the files of a running match, or `None` if they exceed `max_bytes`. The
     /// archive has no name, so it cannot pass for a final one.
     pub async fn export_live_files(
         &self,
         match_id: MatchId,
         snapshots: SnapshotPort,
+        max_bytes: u64,
     ) -> anyhow::Result<Option<File>> {
-        let mut file = self.create_unnamed_file(match_id).await?;
-        let _permit = LIVE_EXPORT_PERMITS.acquire().await;
-        let export =
-            run_export(move |report_hang| Ok(snapshots.export_small_archive(|_| report_hang())?));
-        let Some(bytes) = export.await? else { return Ok(None) };
-        run_download_operation(move || file.write_all(&bytes).map(|()| Some(file))).await
+        export_through_memory(self.create_unnamed_file(match_id).await?, snapshots, max_bytes).await
     }
 
     /// Returns such an archive of any size, from a process that runs no steps.
@@ -183,7 +177,7 @@ impl MatchStore {
 
     async fn create_unnamed_file(&self, match_id: MatchId) -> anyhow::Result<File> {
         let directory = self.get_directory(match_id);
-        run_download_operation(move || {
+        run_download_operation(move |_| {
             create_private_directory(&directory).and_then(|()| tempfile::tempfile_in(directory))
         })
         .await
@@ -210,11 +204,12 @@ impl MatchStore {
             (record.descriptor.id, [record.backup.replica, record.primary.replica]);
         self.wait_for_export(match_id).await?;
         let directory = self.get_directory(match_id);
-        run_download_operation(move || {
+        run_download_operation(move |progress| {
             for name in [COPY_NAME.to_owned()].into_iter().chain(replicas.map(format_archive_name))
             {
-                if let Some(file) = open_archive(directory.join(&name))? {
-                    return Ok(StoredFiles::Archive { file, is_copy: name == COPY_NAME });
+                if let Some(file) = open_archive(&directory, &name, progress)? {
+                    let is_from_primary = name == format_archive_name(replicas[1]);
+                    return Ok(StoredFiles::Archive { file, is_from_primary });
                 }
             }
             let path = directory.join(DIRECTORY_NAME);
@@ -227,17 +222,18 @@ impl MatchStore {
     }
 
     /// Returns an operation that stores the archive of another host, which it reads from `source`. The
-    /// archive does not exist unless all of it has arrived.
+    /// archive does not exist unless all of it has arrived. One that may be ahead of the committed state
+    /// keeps the name of its `uncommitted_replica`.
     pub fn prepare_copy<R: io::Read>(
         &self,
         match_id: MatchId,
+        uncommitted_replica: Option<ReplicaId>,
         mut source: R,
     ) -> impl FnOnce() -> anyhow::Result<()> + use<R> {
         let directory = self.get_directory(match_id);
+        let name = uncommitted_replica.map_or(COPY_NAME.to_owned(), format_archive_name);
         move || {
-            store_archive(&directory, COPY_NAME, |mut file| {
-                Ok(io::copy(&mut source, &mut file).map(drop)?)
-            })
+            store_archive(&directory, &name, |output| Ok(io::copy(&mut source, output).map(drop)?))
         }
     }
 
@@ -290,7 +286,7 @@ mod tests {
         let exports = async {
             tokio::join!(
                 store.export_files(MatchId(1), ReplicaId(3), get_port(&stopped)),
-                store.export_live_files(MatchId(1), get_port(&stopped)),
+                store.export_live_files(MatchId(1), get_port(&stopped), 1 << 20),
                 store.wait_for_export(MatchId(1)),
                 store.export_files(MatchId(2), ReplicaId(3), get_port(&healthy)),
             )
@@ -301,10 +297,12 @@ mod tests {
             assert_eq!(result.unwrap_err().to_string(), "the match process hangs");
         }
         wait_result.and(healthy_result).unwrap();
-        let get_path =
-            |id| store.get_directory(MatchId(id)).join(format_archive_name(ReplicaId(3)));
-        assert!(open_archive(get_path(1)).unwrap().is_none());
-        let mut archive = tar::Archive::new(File::open(get_path(2)).unwrap());
+        let find_archive = |id| {
+            let name = format_archive_name(ReplicaId(3));
+            open_archive(&store.get_directory(MatchId(id)), &name, &Default::default()).unwrap()
+        };
+        assert!(find_archive(1).is_none());
+        let mut archive = tar::Archive::new(find_archive(2).unwrap());
         assert!(
             archive.entries().unwrap().any(|entry| *entry.unwrap().path_bytes() == *b"tmp/score")
         );
@@ -319,11 +317,35 @@ mod tests {
         let port = runner.get_process().snapshots.clone();
         let process_id = Pid::from_raw(runner.get_process().steps.get_process_id() as i32);
         let steps = std::thread::spawn(move || (runner.run_for(Duration::from_secs(60)), runner));
-        let wait_for_failure =
-            async { while store.export_live_files(MatchId(1), port.clone()).await.is_ok() {} };
+        let wait_for_failure = async {
+            while store.export_live_files(MatchId(1), port.clone(), 1 << 20).await.is_ok() {}
+        };
         let result = timeout(Duration::from_secs(30), wait_for_failure).await;
         kill_process(process_id.unwrap(), Signal::KILL).unwrap();
         assert!(result.is_ok() && steps.join().unwrap().0.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_hung_disk_fails_a_live_export_and_does_not_delay_the_match() {
+        let script = "printf %2000000s x > /tmp/score";
+        let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), script.into()]);
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        runner.run_to_exit(Duration::from_secs(60)).unwrap();
+        // A pipe that nobody reads takes only the start of the archive.
+        let (mut reader, writer) = io::pipe().unwrap();
+        let (file, port) = (
+            File::from(std::os::fd::OwnedFd::from(writer)),
+            runner.get_process().snapshots.clone(),
+        );
+        let request = tokio::task::spawn_blocking(move || {
+            io::Read::read_exact(&mut reader, &mut [0]).unwrap();
+            // The process answers requests only where it would also run a step.
+            runner.get_process().snapshots.count_written_bytes().unwrap();
+            reader
+        });
+        let error = export_through_memory(file, port, 4 << 20).await.unwrap_err();
+        assert!(error.is::<crate::disk::DiskTimeout>(), "{error}");
+        timeout(Duration::from_secs(60), request).await.unwrap().unwrap();
     }
 
     #[tokio::test]
@@ -331,8 +353,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
         let path = store.get_directory(MatchId(1)).join(COPY_NAME);
-        store.prepare_copy(MatchId(1), &b"archive"[..])().unwrap();
-        assert!(!path.exists() && open_archive(path.clone()).unwrap().is_some());
+        store.prepare_copy(MatchId(1), None, &b"archive"[..])().unwrap();
+        assert!(!path.exists());
         store.sync_all_results().await.unwrap();
         assert_eq!(fs::read(path).unwrap(), b"archive");
     }

@@ -5,10 +5,13 @@
 //! append. Only that run appends to the segment. A later one cuts it after the last append that matches
 //! its entry, syncs it and removes the checksums. A segment without checksums is valid and never changes.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
 
 use super::RUN_NAME;
 
@@ -95,24 +98,40 @@ fn find_valid_length(data: &File, checksums: File) -> io::Result<u64> {
 }
 
 /// Makes the segment at `path`, which the earlier run `run_name` has written, valid without its checksums.
-pub(super) fn recover_segment(path: &Path, run_name: &str) -> io::Result<()> {
+/// If the disk does not allow that, it returns the length of the valid prefix.
+pub(super) fn recover_segment(path: &Path, run_name: &str) -> io::Result<Option<u64>> {
+    /// The valid lengths of such segments, by checksum file, so that each is read only once.
+    static VALID_LENGTHS: Mutex<BTreeMap<PathBuf, u64>> = Mutex::new(BTreeMap::new());
+
     let checksum_path = get_checksum_path(path, run_name);
     let checksums = match File::open(&checksum_path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
     // Another thread may recover the segment too, and the writer may then reuse the name of an empty one.
     checksums.lock()?;
     if !checksum_path.try_exists()? {
-        return Ok(());
+        return Ok(None);
     }
-    let data = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    let (length, stored_length) =
-        (find_valid_length(&data, checksums.try_clone()?)?, data.metadata()?.len());
-    if length < stored_length {
-        tracing::warn!(path = %path.display(), length, stored_length, "the end of the file fails its checksums and is discarded");
-        data.set_len(length)?;
+    if !path.try_exists()? {
+        return fs::remove_file(checksum_path).map(|()| None).or(Ok(Some(0)));
     }
-    data.sync_all()?;
-    fs::remove_file(checksum_path)
+    let data = File::open(path)?;
+    let known_length = VALID_LENGTHS.lock().remove(&checksum_path);
+    let length =
+        known_length.map_or_else(|| find_valid_length(&data, checksums.try_clone()?), Ok)?;
+    let stored_length = data.metadata()?.len();
+    let remove_checksums = || {
+        if length < stored_length {
+            File::options().write(true).open(path)?.set_len(length)?;
+            tracing::warn!(path = %path.display(), length, stored_length, "the end of the file fails its checksums and is discarded");
+        }
+        data.sync_all()?;
+        fs::remove_file(&checksum_path)
+    };
+    if remove_checksums().is_ok() {
+        return Ok(None);
+    }
+    VALID_LENGTHS.lock().insert(checksum_path, length);
+    Ok(Some(length))
 }

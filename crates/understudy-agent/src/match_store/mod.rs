@@ -1,5 +1,6 @@
 //! The directory of each match on the disk of this host. No shard ever waits for the disk.
 
+mod archive_files;
 mod archives;
 mod checksums;
 mod segments;
@@ -15,6 +16,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use understudy_core::replica::ArtifactKind;
+use understudy_operator::api::validate_name;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
@@ -39,6 +41,9 @@ const WRITE_OVERHEAD_BYTES: usize = 128;
 
 /// The file that holds the name of a match once it is over.
 const END_MARKER_NAME: &str = "ended";
+
+/// The file that holds the name of a match from the time when a replica is on this host.
+const NAME_FILE_NAME: &str = "name";
 
 /// The interval at which the disk is probed while a request waits for an export.
 const EXPORT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -153,6 +158,23 @@ impl MatchStore {
 
     pub fn get_end_marker_path(&self, match_id: MatchId) -> PathBuf {
         self.get_directory(match_id).join(END_MARKER_NAME)
+    }
+
+    /// Queues a write of the `name` of a match, by which a later run of the agent finds its record.
+    pub async fn store_name(&self, match_id: MatchId, name: &str) {
+        let path = self.get_directory(match_id).join(NAME_FILE_NAME);
+        self.write_bytes(path, 0, name.into(), Duration::ZERO).await
+    }
+
+    /// Returns the name of a stored match, unless a power loss has destroyed it.
+    pub async fn read_name(&self, match_id: MatchId) -> Option<String> {
+        let paths =
+            [END_MARKER_NAME, NAME_FILE_NAME].map(|name| self.get_directory(match_id).join(name));
+        let read_name = move |_: &_| {
+            let mut names = paths.iter().filter_map(|path| fs::read_to_string(path).ok());
+            io::Result::Ok(names.find(|name| validate_name("match name", name).is_ok()))
+        };
+        run_file_operation(FILE_TIMEOUT, read_name).await.ok()?
     }
 
     /// Returns the matches that have a directory.

@@ -5,6 +5,7 @@
 //! a failed write needs no further write to record it. Segments may overlap. After a restart, a
 //! length counts only once the [checksums](super::checksums) of the segment have confirmed it.
 
+use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
@@ -33,31 +34,45 @@ pub(crate) struct Segments(Vec<Range<u64>>);
 
 impl Segments {
     pub fn list_segments(path: &Path) -> io::Result<Self> {
+        Ok(Self::recover_segments(path)?.0)
+    }
+
+    /// Also returns whether all segments of earlier runs are recovered, without which none can be added.
+    fn recover_segments(path: &Path) -> io::Result<(Self, bool)> {
         let (directory, name) = split_path(path)?;
         let parse_start = |segment_name: &str| match segment_name.strip_suffix(name)? {
             "" => Some(0),
             prefix => prefix.strip_suffix('.')?.parse::<u64>().ok(),
         };
         let entries = match fs::read_dir(directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok((Self::default(), true));
+            }
             result => result?,
         };
         let file_names =
             entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
         let file_names = || file_names.iter().filter_map(|file_name| file_name.to_str());
+        let mut valid_lengths = HashMap::new();
         for (segment_name, run_name) in file_names().filter_map(parse_checksum_name) {
-            if run_name != *RUN_NAME && parse_start(segment_name).is_some() {
-                recover_segment(&directory.join(segment_name), run_name)?;
+            if run_name != *RUN_NAME
+                && parse_start(segment_name).is_some()
+                && let Some(length) = recover_segment(&directory.join(segment_name), run_name)?
+            {
+                valid_lengths.insert(segment_name, length);
             }
         }
         let mut ranges = Vec::new();
         for (start, file_name) in file_names().filter_map(|name| Some((parse_start(name)?, name))) {
-            ranges
-                .push(start..start.saturating_add(fs::metadata(directory.join(file_name))?.len()));
+            let length = match valid_lengths.get(file_name) {
+                Some(length) => *length,
+                None => fs::metadata(directory.join(file_name))?.len(),
+            };
+            ranges.push(start..start.saturating_add(length));
         }
         ranges.retain(|range| !range.is_empty());
         ranges.sort_by_key(|range| range.start);
-        Ok(Self(ranges))
+        Ok((Self(ranges), valid_lengths.is_empty()))
     }
 
     /// Returns the offset after the last stored byte.
@@ -105,7 +120,10 @@ pub(super) fn write_segment(path: &Path, offset: u64, bytes: &[u8]) -> io::Resul
         return result.map(|()| false);
     }
     create_private_directory(split_path(path)?.0)?;
-    let segments = Segments::list_segments(path)?;
+    let (segments, is_recovered) = Segments::recover_segments(path)?;
+    if !is_recovered {
+        return Err(io::Error::other("a segment of an earlier run cannot be repaired"));
+    }
     let start = segments.find_missing_offset(offset);
     let Some(bytes) = bytes.get((start - offset) as usize..).filter(|bytes| !bytes.is_empty())
     else {
@@ -135,6 +153,8 @@ pub(super) fn create_private_directory(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
@@ -211,5 +231,25 @@ mod tests {
             simulate_restart(directory.path());
             assert_eq!(read_prefix(&path), [CONTENT, b"end"].concat(), "{name} {content:?}");
         }
+    }
+
+    #[test]
+    fn serves_the_valid_prefix_from_a_disk_that_cannot_be_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("console");
+        write_segment(&path, 0, b"one").and(write_segment(&path, 3, b"two")).unwrap();
+        simulate_restart(directory.path());
+        fs::write(&path, b"one\0\0\0").unwrap();
+        let set_mode =
+            |path: &Path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+        set_mode(&path, 0o400);
+        set_mode(directory.path(), 0o500);
+        // Capabilities belong to a thread.
+        let mut capabilities = rustix::thread::capabilities(None).unwrap();
+        capabilities.effective -= rustix::thread::CapabilitySet::DAC_OVERRIDE;
+        rustix::thread::set_capabilities(None, capabilities).unwrap();
+        let prefixes = [read_prefix(&path), read_prefix(&path)];
+        set_mode(directory.path(), 0o700);
+        assert_eq!(prefixes, [b"one"; 2]);
     }
 }

@@ -10,7 +10,8 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::Progress;
 
-use super::{EXPORT_PROBE_INTERVAL, MatchStore, RUN_NAME};
+use super::archive_files::finish_sync;
+use super::{EXPORT_PROBE_INTERVAL, MatchStore};
 use crate::disk::{FILE_TIMEOUT, run_file_operation};
 
 /// The longest wait for the sync of one file.
@@ -19,19 +20,6 @@ const SYNC_CONCURRENCY: usize = 16;
 
 /// The file that exists once the copy is synced, and no other host can add to it.
 const COMPLETE_MARKER_NAME: &str = "complete";
-
-/// Returns the name of the file `path` until it is synced.
-pub(super) fn get_unsynced_path(path: &Path) -> PathBuf {
-    path.with_added_extension(&*RUN_NAME)
-}
-
-fn sync_file(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()?;
-    if path.extension().is_some_and(|extension| extension == &**RUN_NAME) {
-        fs::rename(path, path.with_extension(""))?;
-    }
-    Ok(())
-}
 
 fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
     let ignore_absence = |result: io::Result<()>| match result {
@@ -51,7 +39,9 @@ fn sync_entries(directory: &Path, progress: &Progress) -> io::Result<()> {
     }
     for path in paths.iter().map(PathBuf::as_path).chain(directory.ancestors().take(2)) {
         // A concurrent sync may have renamed the file.
-        ignore_absence(sync_file(path))?;
+        ignore_absence(
+            File::open(path).and_then(|file| file.sync_all()).and_then(|()| finish_sync(path)),
+        )?;
         progress.record_advance();
     }
     Ok(())

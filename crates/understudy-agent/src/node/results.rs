@@ -4,6 +4,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::sync::Semaphore;
 use understudy_protocol::ids::{Epoch, MatchId, ReplicaId};
 use understudy_protocol::records::MatchRecord;
 use understudy_supervisor::{PageBuffer, SnapshotPort};
@@ -18,6 +19,14 @@ use crate::shard::{SlotView, collect_from_replicas};
 
 /// Longer than the repair of a match.
 const EXPORT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The size up to which a member exports its files itself, which takes about 1 ms for each MiB.
+const PREFERRED_DIRECT_BYTES: u64 = 32 << 20;
+/// The same size if its process cannot be copied. Its next step is then still far from a stall.
+const MAX_DIRECT_BYTES: u64 = 128 << 20;
+
+/// The bound on temporary copies of processes. Further exports wait.
+static COPY_PERMITS: Semaphore = Semaphore::const_new(2);
 
 /// The time without progress after which the copy of a process for an export fails.
 const COPY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -71,11 +80,7 @@ impl Node {
             Some((slot.replica.get_id(), slot.get_snapshot_port()?))
         });
         let (replica, snapshots) = source.await.ok_or(CommandError::NotHosted)?;
-        let result =
-            match self.host.store.export_live_files(id, snapshots.clone()).await.transpose() {
-                Some(result) => result,
-                None => self.export_from_copy(id, replica, snapshots).await,
-            };
+        let result = self.export_replica(id, replica, snapshots).await;
         let export = result.map_err(|error| CommandError::ExportFailed(format!("{error:#}")))?;
         let mut exported_step = None;
         let deadline = read_host_time() + EXPORT_COMMIT_TIMEOUT;
@@ -94,6 +99,26 @@ impl Node {
         Err(CommandError::ExportFailed("the match has no backup that could confirm them".into()))
     }
 
+    /// Exports in the way that delays the match least.
+    async fn export_replica(
+        &self,
+        id: MatchId,
+        replica: ReplicaId,
+        snapshots: SnapshotPort,
+    ) -> anyhow::Result<File> {
+        let export_directly =
+            |max_bytes| self.host.store.export_live_files(id, snapshots.clone(), max_bytes);
+        if let Some(file) = export_directly(PREFERRED_DIRECT_BYTES).await? {
+            return Ok(file);
+        }
+        match self.export_from_copy(id, replica, snapshots.clone()).await {
+            Ok(file) => Ok(file),
+            Err(error) => export_directly(MAX_DIRECT_BYTES).await?.ok_or_else(|| {
+                error.context(format!("they exceed the {MAX_DIRECT_BYTES} bytes that a match that plays exports itself"))
+            }),
+        }
+    }
+
     /// Copies the process of `replica` to a temporary one, as for a new spare, and exports from there.
     /// The match waits only for the pages that it has changed last.
     async fn export_from_copy(
@@ -102,7 +127,7 @@ impl Node {
         replica: ReplicaId,
         source: SnapshotPort,
     ) -> anyhow::Result<File> {
-        let host = self.host.clone();
+        let (host, _permit) = (self.host.clone(), COPY_PERMITS.acquire().await);
         let describe_replica = async || {
             let description = self.host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
                 let replica = slots.map(|slot| slot.replica).find(|it| it.get_id() == replica)?;

@@ -109,7 +109,8 @@ impl Slot {
             Action::ExportFiles => {
                 let Some(snapshots) = self.get_snapshot_port() else { return };
                 let export = host.store.export_files(match_id, return_path.replica, snapshots);
-                self.export = Some(host.runtime.spawn(async move {
+                self.export = Some(return_path.host.runtime.spawn(async move {
+                    host.store.store_name(match_id, &name).await;
                     if let Err(error) = export.await {
                         tracing::error!(name, "cannot save the written files: {error:#}");
                     }

@@ -33,6 +33,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time after which a connection attempt, or a connection that answers no ping, is dropped.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The bound on the bytes of one response that are received and not read.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// All requests to an agent share a connection. The 256 downloads that an agent may relay to stalled clients
+/// fill only a part of its window.
+const CONNECTION_WINDOW_BYTES: u32 = 1024 * STREAM_WINDOW_BYTES;
+
 /// A request that can be sent any number of times.
 #[derive(Debug, Clone)]
 pub struct ApiRequest {
@@ -123,6 +129,8 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(30))
             .http2_only(true)
+            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(Duration::from_secs(1))
             .http2_keep_alive_timeout(CONNECTION_TIMEOUT)
             .build(connector);

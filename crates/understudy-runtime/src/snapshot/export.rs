@@ -10,8 +10,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 
 use understudy_channel::control::{
-    EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, MAX_SMALL_EXPORT_BYTES,
-    PAGE_BYTES, Reply, write_message,
+    EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, PAGE_BYTES, Reply,
+    write_message,
 };
 use understudy_kernel::{FileHandle, WrittenEntry, WrittenKind};
 use understudy_protocol::codec::encode_value;
@@ -170,12 +170,12 @@ fn list_entries(
     Some(entries)
 }
 
-/// Returns whether an export of `entries` reads and sends at most [`MAX_SMALL_EXPORT_BYTES`].
-fn is_export_small(process: &Process, entries: &[Entry]) -> bool {
+/// Returns whether an export of `entries` reads and sends at most `max_bytes`.
+fn is_export_small(process: &Process, entries: &[Entry], max_bytes: u64) -> bool {
     let add_entry = |total_bytes: u64, (entry, file): &Entry| {
         let (mut total_bytes, mut end) =
             (total_bytes + ENTRY_COST_BYTES + entry.path.len() as u64, 0);
-        while total_bytes <= MAX_SMALL_EXPORT_BYTES {
+        while total_bytes <= max_bytes {
             let Some(piece) = file.and_then(|file| file.find_piece(process, end)) else {
                 return Some(total_bytes);
             };
@@ -191,17 +191,13 @@ pub fn send_written_files(
     stream: &UnixStream,
     process: &mut Process,
     content: &mut ContentFiles,
-    must_be_small: bool,
+    max_bytes: Option<u64>,
 ) -> io::Result<Reply> {
     write_message(stream, &Reply::ExportStarted, &[])?;
-    let max_count = if must_be_small {
-        (MAX_SMALL_EXPORT_BYTES / ENTRY_COST_BYTES) as usize
-    } else {
-        usize::MAX
-    };
-    let entries = list_entries(process, content, max_count);
-    let Some(mut entries) = entries.filter(|it| !must_be_small || is_export_small(process, it))
-    else {
+    let max_count = max_bytes.map_or(usize::MAX, |bytes| (bytes / ENTRY_COST_BYTES) as usize);
+    let is_small =
+        |entries: &Vec<_>| max_bytes.is_none_or(|max| is_export_small(process, entries, max));
+    let Some(mut entries) = list_entries(process, content, max_count).filter(is_small) else {
         return Ok(Reply::ExportTooLarge);
     };
     let is_separator = |byte: &u8| *byte == b'/';

@@ -18,7 +18,7 @@ use std::ops::ControlFlow;
 use std::os::unix::net::UnixStream;
 
 use understudy_channel::control::{
-    ControlRequest, Reply, read_message, read_payload, write_message,
+    ControlRequest, MAX_COPIED_PAGE_COUNT, Reply, read_message, read_payload, write_message,
 };
 use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
@@ -157,6 +157,13 @@ impl Replica {
             ControlRequest::TakeSnapshot | ControlRequest::CopySnapshot => {
                 let copies_pages = request == ControlRequest::CopySnapshot;
                 let (manifest, process) = (read_manifest(payload)?, self.mode.get_process()?);
+                if copies_pages
+                    && index.count_written_pages(&list_regions(process))? > MAX_COPIED_PAGE_COUNT
+                {
+                    return Err(io::Error::other(
+                        "the program writes its memory faster than it can be copied",
+                    ));
+                }
                 source::send_snapshot(
                     stream,
                     index,
@@ -174,10 +181,15 @@ impl Replica {
             ControlRequest::CountWrittenPages => index
                 .count_written_pages(&list_regions(self.mode.get_process()?))
                 .map(Reply::PageCount),
-            ControlRequest::ExportFiles | ControlRequest::ExportSmallFiles => {
-                let must_be_small = request == ControlRequest::ExportSmallFiles;
-                export::send_written_files(stream, self.mode.get_process()?, content, must_be_small)
+            ControlRequest::ExportFiles => {
+                export::send_written_files(stream, self.mode.get_process()?, content, None)
             }
+            ControlRequest::ExportSmallFiles { max_bytes } => export::send_written_files(
+                stream,
+                self.mode.get_process()?,
+                content,
+                Some(max_bytes),
+            ),
         }
     }
 }

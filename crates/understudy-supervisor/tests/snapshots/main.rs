@@ -291,8 +291,25 @@ fn a_match_that_plays_refuses_an_export_that_would_delay_it() {
         let program = ProgramSpec::new("/bin/sh", vec!["-c".into(), script]);
         let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
         runner.run_to_exit(Duration::from_secs(60)).unwrap();
-        assert_eq!(get_port(&runner).export_small_archive(|_| {}).unwrap().is_some(), is_exported);
+        assert_eq!(
+            get_port(&runner).export_small_archive(32 << 20, |_| {}).unwrap().is_some(),
+            is_exported
+        );
     }
+}
+
+#[test]
+fn a_match_that_plays_refuses_a_copy_with_too_many_written_pages() {
+    let script = "import time\nheap = bytearray(b'x') * (100 << 20)\nprint('ready', flush=True)\ntime.sleep(60)";
+    let program = ProgramSpec::new("/usr/bin/python3", vec!["-c".into(), script.into()]);
+    let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+    runner.run_until(Duration::from_secs(60), |transcript| !transcript.stdout.is_empty()).unwrap();
+    let create_buffer =
+        || understudy_supervisor::PageBuffer::new(get_port(&runner).clone(), &[], 1 << 30).unwrap();
+    assert!(matches!(create_buffer().copy_snapshot(), Err(SnapshotError::Refused(_))));
+    let mut buffer = create_buffer();
+    buffer.copy_changed_pages(|| true).unwrap();
+    buffer.copy_snapshot().unwrap();
 }
 
 #[test]

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
+use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
 use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_success, wait_until};
 
+use crate::api::load_admin_config;
 use crate::matches::assert_complete_output;
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
@@ -193,9 +195,12 @@ fn zeros_that_a_power_loss_leaves_are_not_served() {
         file.write_all_at(&[0; 40], 50).unwrap();
     }
     // This is the name of an archive before its sync.
-    fs::write(archive.with_added_extension("0123456789abcdef"), [0; 4096]).unwrap();
+    fs::write(archive.with_added_extension(format!("{:064}.unsynced", 0)), [0; 4096]).unwrap();
     fs::remove_file(archive).unwrap();
-    fs::remove_file(directory.join("complete")).unwrap();
+    // A member writes these only after it has learned of the end.
+    for name in ["ended", "complete"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
     cluster.restart_dead_agents();
     assert_complete_results(&cluster);
 
@@ -279,6 +284,8 @@ fn a_lost_match_has_the_output_of_its_spare() {
     assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
     cluster.run_command("match recording one --output one.recording");
     assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
+    cluster.signal_host("host-3", Signal::STOP);
+    cluster.expect_failure("match logs one", "may continue after offset");
 }
 
 #[test]
@@ -365,4 +372,24 @@ fn writes_a_recording_through_a_link_and_into_a_pipe() {
     let output =
         cluster.create_command("match recording one --output /proc/self/fd/1").output().unwrap();
     assert!(output.status.success() && output.stdout == recording);
+}
+
+#[tokio::test]
+async fn unread_responses_block_no_other_request_on_their_connection() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "--env PADDING_BYTES=2000000");
+    cluster.run_command("match stop one");
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    let request = ApiRequest::new("GET".parse().unwrap(), "/v1/matches/one/logs");
+    let send_request =
+        async || transport.send_request(config.endpoints[0], &request).await.unwrap();
+    let read_last_response = async {
+        let mut unread_responses = Vec::new();
+        for _ in 0..16 {
+            unread_responses.push(send_request().await);
+        }
+        read_body(send_request().await).await.unwrap();
+    };
+    tokio::time::timeout(TIMEOUT, read_last_response).await.unwrap();
 }

@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 use understudy_operator::api::{ErrorCode, MatchState};
-use understudy_protocol::ids::MatchId;
+use understudy_protocol::ids::{MatchId, ReplicaId};
 use understudy_supervisor::Progress;
 
 use super::chunks::wait_for_completion;
@@ -77,7 +77,7 @@ async fn start_body(mut frames: Frames) -> anyhow::Result<Body> {
 /// Holds no thread between two frames.
 fn stream_file(file: File) -> Frames {
     let read_frame = |(file, offset): (File, u64)| {
-        run_download_operation(move || {
+        run_download_operation(move |_| {
             let mut bytes = vec![0; FRAME_BYTES];
             let length = file.read_at(&mut bytes, offset)?;
             bytes.truncate(length);
@@ -112,13 +112,14 @@ fn stream_directory(directory: PathBuf) -> Frames {
 pub(super) async fn store_archive(
     store: &MatchStore,
     match_id: MatchId,
+    uncommitted_replica: Option<ReplicaId>,
     archive: Body,
 ) -> anyhow::Result<()> {
     let progress = Arc::<Progress>::default();
     let observer = progress.clone();
     let frames = archive.into_data_stream().inspect(move |_| observer.record_advance());
     let reader = SyncIoBridge::new(StreamReader::new(frames.map_err(io::Error::other)));
-    let store_copy = store.prepare_copy(match_id, reader);
+    let store_copy = store.prepare_copy(match_id, uncommitted_replica, reader);
     let task = start_file_operation(progress.clone(), move |_| store_copy());
     // The sender has the same timeout, and the more useful error.
     wait_with_progress(task, &progress, 2 * FILE_TIMEOUT).await?

@@ -115,7 +115,7 @@ pub(super) async fn read_local_chunk(
     let read_chunk = async || {
         let (path, directory) =
             (store.get_artifact_path(id, request.kind), store.get_directory(id));
-        let read = run_download_operation(move || {
+        let read = run_download_operation(move |_| {
             let segments = Segments::list_segments(&path)?;
             let length = known_length.unwrap_or(segments.get_end());
             let end = length.min(offset.saturating_add(MAX_CHUNK_BYTES));

@@ -17,7 +17,7 @@ use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord};
 use utoipa::IntoParams;
 
 use super::chunks::wait_for_completion;
-use super::repairs::fetch_results;
+use super::repairs::{fetch_results, repair_ended_match};
 use super::sources::list_holders;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{PathName, UrlQuery};
@@ -63,6 +63,7 @@ pub(in crate::api) async fn copy_results(
     }
     wait_for_completion(&state, &view).await;
     fetch_results(&state, &view, query.from_host.as_ref()).await?;
+    let was_holder = list_holders(view.get_record()).any(|holder| *holder == state.host_name);
     while !list_holders(view.get_record()).any(|holder| *holder == state.host_name) {
         store.discard_directory(descriptor.id).await?;
         let marker_path = store.get_end_marker_path(descriptor.id);
@@ -72,6 +73,10 @@ pub(in crate::api) async fn copy_results(
         record.end.iter_mut().for_each(|end| end.copy_hosts.push(state.host_name.clone()));
         state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;
         view = state.reread_match(&view).await?;
+    }
+    // Another host may have been unavailable.
+    if !was_holder {
+        tokio::spawn(async move { repair_ended_match(&state, descriptor.id, &name).await });
     }
     Ok(StatusCode::NO_CONTENT)
 }

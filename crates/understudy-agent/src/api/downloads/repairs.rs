@@ -7,22 +7,22 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use understudy_core::replica::ArtifactKind;
-use understudy_operator::api::{ErrorCode, validate_name};
+use understudy_operator::api::ErrorCode;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 
 use super::archives::store_archive;
 use super::chunks::ChunkRequest;
-use super::sources::{Sources, is_holder, may_have_uncommitted_files};
+use super::sources::{Sources, is_aborted, is_holder, list_holders};
 use crate::api::ApiState;
-use crate::api::error::ApiResult;
+use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
-use crate::disk::{FILE_TIMEOUT, run_file_operation};
+use crate::disk::FILE_TIMEOUT;
 use crate::match_store::StoredFiles;
 use crate::node::ReplicaArtifacts;
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between two attempts for an ended match doubles up to this.
+/// The interval between two attempts for an ended match doubles up to this, unless the local disk fails.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of running matches, and of ended ones, whose copies are repaired at once.
 const REPAIR_CONCURRENCY: usize = 4;
@@ -61,26 +61,54 @@ async fn fill_gaps(
     Ok(())
 }
 
-/// Returns whether this host lacks the final files, or may have to replace its own with those of the backup.
-async fn needs_files(state: &ApiState, record: &MatchRecord, is_holder: bool) -> ApiResult<bool> {
+/// What a host has of the final files.
+#[derive(PartialEq, Eq)]
+enum FileState {
+    Missing,
+    /// Those of the backup would replace them.
+    Uncommitted,
+    Final,
+}
+
+async fn find_file_state(
+    state: &ApiState,
+    record: &MatchRecord,
+    is_holder: bool,
+) -> ApiResult<FileState> {
     Ok(match state.node.get_store().find_files(record, is_holder).await? {
-        StoredFiles::Archive { is_copy, .. } => {
-            !is_copy && may_have_uncommitted_files(record, &state.host_name)
+        StoredFiles::Archive { is_from_primary: true, .. } if is_aborted(record) => {
+            FileState::Uncommitted
         }
-        StoredFiles::Directory(_) => false,
-        StoredFiles::Missing(_) => true,
+        StoredFiles::Archive { .. } | StoredFiles::Directory(_) => FileState::Final,
+        StoredFiles::Missing(_) => FileState::Missing,
     })
 }
 
-async fn fetch_files(state: &ApiState, view: &MatchView, sources: Sources) -> ApiResult<()> {
+async fn fetch_files(
+    state: &ApiState,
+    view: &MatchView,
+    list_sources: impl Fn() -> Sources,
+) -> ApiResult<()> {
     let (store, record) = (state.node.get_store(), view.get_record());
-    if !needs_files(state, record, is_holder(view, &state.host_name)).await? {
-        return Ok(());
-    }
-    match sources.skip_local_host().open_archive().await {
-        Ok(archive) => Ok(store_archive(store, record.descriptor.id, archive).await?),
-        Err(error) if error.has_code(ErrorCode::NotFound) => Ok(()),
-        Err(error) => Err(error),
+    let backup_host = &record.backup.host.name;
+    loop {
+        let file_state = find_file_state(state, record, is_holder(view, &state.host_name)).await?;
+        let sources = match file_state {
+            FileState::Missing => list_sources(),
+            FileState::Uncommitted => list_sources().retain_hosts(|name| name == backup_host),
+            FileState::Final => return Ok(()),
+        };
+        let sources = sources.retain_hosts(|name| *name != state.host_name);
+        let (archive, host_name) = match sources.open_archive().await {
+            Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
+            result => result?,
+        };
+        let is_uncommitted = is_aborted(record) && host_name != backup_host;
+        let uncommitted_replica = is_uncommitted.then_some(record.primary.replica);
+        store_archive(store, record.descriptor.id, uncommitted_replica, archive).await?;
+        if !is_uncommitted {
+            return Ok(());
+        }
     }
 }
 
@@ -101,7 +129,7 @@ pub(super) async fn fetch_results(
     if descriptor.is_recorded {
         result = result.and(fill_gaps(state, view, list_sources(), ArtifactKind::Recording).await);
     }
-    result = result.and(fetch_files(state, view, list_sources()).await);
+    result = result.and(fetch_files(state, view, list_sources).await);
     store.sync_results(descriptor.id).await?;
     result
 }
@@ -119,17 +147,32 @@ async fn has_all_results(state: &ApiState, record: &MatchRecord) -> ApiResult<bo
             return Ok(false);
         }
     }
-    Ok(!needs_files(state, record, true).await?)
+    Ok(find_file_state(state, record, true).await? == FileState::Final)
 }
 
-/// Repeats [`fetch_results`] until it succeeds or the match is removed.
-async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name: &str) {
+/// Repeats [`fetch_results`] until it succeeds, or this host is not expected to have the results. For a
+/// match that still names an earlier run of this agent as a member, it waits for the end.
+pub(super) async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name: &str) {
     let attempt_repair = async || {
         let _permit = ENDED_MATCH_PERMITS.acquire().await;
         let view = match state.read_match(name, Some(&id.to_string())).await {
             Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
             result => result?,
         };
+        let record = view.get_record();
+        // A member of this run reports the end itself.
+        let is_member = record.end.is_none()
+            && view.require_running().is_ok()
+            && is_holder(&view, &state.host_name);
+        if is_member || !list_holders(record).any(|holder| *holder == state.host_name) {
+            return Ok(());
+        }
+        if record.end.is_none() {
+            return Err(RequestError::new(
+                ErrorCode::Conflict,
+                format!("match {name} is not over"),
+            ));
+        }
         fetch_results(state, &view, None).await?;
         ApiResult::Ok(state.node.get_store().mark_complete(id).await?)
     };
@@ -137,7 +180,11 @@ async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name: &str) {
     while let Err(error) = attempt_repair().await {
         tracing::debug!(name, error = %error.0, "cannot complete the results");
         tokio::time::sleep(interval).await;
-        interval = MAX_RETRY_INTERVAL.min(2 * interval);
+        interval *= 2;
+        // Each attempt would fill a disk again that has no room for the files.
+        if !error.has_code(ErrorCode::Internal) {
+            interval = interval.min(MAX_RETRY_INTERVAL);
+        }
     }
 }
 
@@ -161,10 +208,8 @@ async fn complete_results(state: Arc<ApiState>, record: MatchRecord) {
 async fn resume_repairs(state: Arc<ApiState>) -> anyhow::Result<()> {
     let store = state.node.get_store();
     for id in store.list_incomplete_matches().await? {
-        let (path, state) = (store.get_end_marker_path(id), state.clone());
-        if let Ok(name) = run_file_operation(FILE_TIMEOUT, |_| std::fs::read_to_string(path)).await
-            && validate_name("match name", &name).is_ok()
-        {
+        if let Some(name) = store.read_name(id).await {
+            let state = state.clone();
             tokio::spawn(async move { repair_ended_match(&state, id, &name).await });
         }
     }
@@ -201,6 +246,9 @@ async fn repair_running_matches(state: Arc<ApiState>) {
         let mut repairs = Vec::new();
         for replica in &replicas {
             let is_checked = checked_epochs.contains(&(replica.replica, replica.epoch));
+            if !is_checked {
+                store.store_name(replica.id, &replica.name).await;
+            }
             for kind in ArtifactKind::ALL.into_iter().filter(|_| !is_checked || !paths.is_empty()) {
                 let (path, state) = (store.get_artifact_path(replica.id, kind), &state);
                 if !is_checked || paths.contains(&path) {
@@ -218,7 +266,7 @@ async fn repair_running_matches(state: Arc<ApiState>) {
     }
 }
 
-/// Keeps the copies on this host complete. It never returns. Each ended match has one task at most.
+/// Keeps the copies on this host complete. It never returns. Its tasks are bounded by the stored matches.
 pub async fn run_repairs(state: Arc<ApiState>) {
     tokio::spawn(repair_running_matches(state.clone()));
     if let Err(error) = resume_repairs(state.clone()).await {

@@ -40,13 +40,12 @@ pub(super) fn is_holder(view: &MatchView, name: &str) -> bool {
     }
 }
 
-/// Returns whether the files that the host `name` has exported may be ahead of the committed state. An
-/// abort can end a frozen match, whose primary has run steps that the backup never confirmed. The backup
-/// has run every committed step, so its files are used whenever they exist.
-pub(super) fn may_have_uncommitted_files(record: &MatchRecord, name: &str) -> bool {
+/// Returns whether the files of the last primary may be ahead of the committed state. An abort can end a
+/// frozen match, whose primary has run steps that the backup never confirmed. The backup has run every
+/// committed step, so its files are used whenever they exist.
+pub(super) fn is_aborted(record: &MatchRecord) -> bool {
     let outcome = record.end.as_ref().map(|end| &end.outcome);
     matches!(outcome, Some(MatchOutcome::Ended(ExitStatus::Aborted(_))))
-        && record.primary.host.name == name
 }
 
 /// The reasons why the holders that were asked did not deliver.
@@ -97,8 +96,8 @@ impl Sources {
         Self { required_host, ..self }
     }
 
-    pub fn skip_local_host(mut self) -> Self {
-        self.host_names.retain(|name| *name != self.state.host_name);
+    pub fn retain_hosts(mut self, is_retained: impl Fn(&String) -> bool) -> Self {
+        self.host_names.retain(is_retained);
         self
     }
 
@@ -167,6 +166,7 @@ impl Sources {
         if let Some(length) = length.filter(|length| offset >= *length) {
             return Ok(create_end(length));
         }
+        let spare = self.view.stored.status.as_ref().and_then(|status| status.spare_host.as_ref());
         let (mut failures, mut gap_end) = (Failures::default(), u64::MAX);
         for (index, name) in self.host_names.iter().enumerate() {
             let is_holder = is_holder(&self.view, name);
@@ -180,6 +180,13 @@ impl Sources {
             let mut chunk = match self.read_chunk(name, request).await {
                 Ok(chunk) => chunk,
                 Err(error) if is_holder => {
+                    self.add_failure(&mut failures, name, error);
+                    continue;
+                }
+                // The members may have lost the end of their copies together with their power.
+                Err(error)
+                    if is_lost && spare == Some(name) && !error.has_code(ErrorCode::NotFound) =>
+                {
                     self.add_failure(&mut failures, name, error);
                     continue;
                 }
@@ -225,8 +232,8 @@ impl Sources {
         Err((failures.create_error(&problem), (!failures.is_transient).then_some(gap_end)))
     }
 
-    /// Returns a tar archive of the written files.
-    pub async fn open_archive(&self) -> ApiResult<Body> {
+    /// Returns a tar archive of the written files, and the name of the host that sends it.
+    pub async fn open_archive(&self) -> ApiResult<(Body, &String)> {
         let name = &self.view.get_record().descriptor.name;
         let request = ApiRequest::new(Method::GET, format_match_path(name, "/files")?)
             .set_query(&self.view.create_query());
@@ -239,10 +246,11 @@ impl Sources {
         let mut failures = Failures::default();
         let mut holders: Vec<_> =
             self.host_names.iter().filter(|name| is_holder(&self.view, name)).collect();
-        holders.sort_by_key(|name| may_have_uncommitted_files(self.view.get_record(), name));
+        let record = self.view.get_record();
+        holders.sort_by_key(|name| is_aborted(record) && **name != record.backup.host.name);
         for host_name in holders {
             match open_archive(host_name).await {
-                Ok(archive) => return Ok(archive),
+                Ok(archive) => return Ok((archive, host_name)),
                 Err(error) => self.add_failure(&mut failures, host_name, error),
             }
         }

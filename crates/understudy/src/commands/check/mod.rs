@@ -30,7 +30,7 @@ use self::instructions::find_untrappable_instructions;
 use self::memory::MemorySamples;
 use self::play::{Player, report_load, report_traffic};
 use crate::findings::{Findings, Severity};
-use crate::output::print_bytes;
+use crate::output::{escape_controls, print_bytes};
 use crate::program::ProgramArguments;
 
 /// The real time after which the first run stops early. With its replay, the check takes a minute.
@@ -248,7 +248,8 @@ fn report_run(
     }
     if has_failed {
         for stream in [&transcript.stdout, &transcript.stderr] {
-            print_bytes(&stream[stream.len().saturating_sub(CONSOLE_TAIL_BYTES)..])?;
+            let tail = &stream[stream.len().saturating_sub(CONSOLE_TAIL_BYTES)..];
+            print_bytes(escape_controls(&String::from_utf8_lossy(tail), &['\n', '\t']).as_bytes())?;
         }
     }
     for path in runner.list_hidden_paths() {
