@@ -195,6 +195,7 @@ impl Session {
                 // The connections that the program has closed still deliver their data.
                 Event::Disconnected(
                     reason @ (DisconnectReason::Closed(CloseReason::Left | CloseReason::MatchLost)
+                    | DisconnectReason::MatchEndedIncomplete(_)
                     | DisconnectReason::SilenceTimeout),
                 ) if self.join_reply.is_none() => {
                     if !self.is_leaving {

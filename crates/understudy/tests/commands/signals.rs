@@ -1,11 +1,13 @@
 //! `match signal` and `match stop` act once, and succeed only once their effect is durable.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use futures_util::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::json;
+use understudy_guests::build::compile_source;
 use understudy_operator::ApiClient;
 use understudy_operator::api::{SignalRequest, StopRequest};
 use understudy_operator::client::transport::{ApiRequest, Transport};
@@ -189,4 +191,21 @@ async fn a_member_refuses_to_abort_a_match_that_plays() {
         assert!(error.to_string().contains("not frozen"), "{error}");
     }
     assert_eq!(cluster.read_json("match stop one")["exit_status"], json!({"exited": 7}));
+}
+
+#[test]
+fn an_aborted_match_keeps_the_tail_of_its_output() {
+    const QUOTA_BYTES: usize = 64 << 20;
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/long_output.c");
+    let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 5s");
+    compile_source(&source, &[], &cluster.get_path("long_output")).unwrap();
+    cluster.run_command("match start --name one --udp 7000 -- ./long_output");
+    let read_end = || {
+        let mut command = cluster.create_command(&format!("match logs one --offset {QUOTA_BYTES}"));
+        String::from_utf8(command.output().unwrap().stdout).unwrap()
+    };
+    wait_until(|| read_end().contains("reached its quota"), TIMEOUT);
+    cluster.signal_host(get_text(&cluster.get_match("one")["backup"]), Signal::KILL);
+    cluster.run_command("match stop one --timeout 1s");
+    assert!(read_end().contains("bytes omitted]"));
 }
