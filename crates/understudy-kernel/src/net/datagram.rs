@@ -214,8 +214,11 @@ impl Context<'_> {
         socket.take_error()?;
         check_condition(!socket.is_write_shut, EPIPE)?;
         self.send_whole_source(source, |context, payload| {
-            let player = context.kernel.network.player_addresses.find_player(destination);
-            if let Some(player) = player.filter(|&it| context.kernel.network.accepts_datagrams(it))
+            let network = &context.kernel.network;
+            let player = network.player_addresses.find_player(destination);
+            if let Some(player) = player
+                && network.accepts_datagrams(player)
+                && network.player_addresses.has_address(player, destination)
             {
                 context.guest.emit_output(&Output::Update { player, payload });
             } else if let Some(target) = context.kernel.find_target(Transport::Udp, destination) {

@@ -1,6 +1,7 @@
 //! The virtual addresses of players.
 //!
-//! The address of a player's first session is a function of its index, so it is never reused. Servers
+//! The address of a player's first session is a function of its index, until the indexes exceed the
+//! address range. From then on a new player gets an address that no player has had. Servers
 //! trust loopback and private addresses and limit clients per address or subnet, so players are in
 //! neither range, and 16,384 consecutive ones have different /24 networks and ports. Further sessions of
 //! the player have the same IP address and other ports.
@@ -10,6 +11,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::PlayerIndex;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::player::packet::{ClientTag, SessionIdentity};
 
 /// 100.64.0.0/10, the shared address space of carrier-grade NAT.
@@ -18,6 +20,7 @@ const IPV4_BASE: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
 const IPV6_PREFIX: [u16; 2] = [0x2001, 0xdb8];
 const NETWORK_COUNT: u32 = 1 << 14;
 const HOSTS_PER_NETWORK: u32 = 254;
+const ADDRESS_COUNT: u32 = NETWORK_COUNT * HOSTS_PER_NETWORK;
 const FIRST_PORT: u32 = 40_000;
 
 /// The ended sessions that are remembered, for their unread datagrams and for the next session of their
@@ -30,12 +33,16 @@ pub fn get_player_address(player: PlayerIndex, is_ipv6: bool) -> SocketAddr {
     let network = player.0 % NETWORK_COUNT;
     let host = player.0 / NETWORK_COUNT % HOSTS_PER_NETWORK + 1;
     let generation = player.0 / NETWORK_COUNT / HOSTS_PER_NETWORK;
-    let ip = if is_ipv6 {
+    let port = (FIRST_PORT + network + generation) as u16;
+    SocketAddr::new(compose_ip_address(network, host, is_ipv6), port)
+}
+
+fn compose_ip_address(network: u32, host: u32, is_ipv6: bool) -> IpAddr {
+    if is_ipv6 {
         IpAddr::from([IPV6_PREFIX[0], IPV6_PREFIX[1], network as u16, host as u16, 0, 0, 0, 1])
     } else {
         Ipv4Addr::from_bits(IPV4_BASE + (network << 8) + host).into()
-    };
-    SocketAddr::new(ip, (FIRST_PORT + network + generation) as u16)
+    }
 }
 
 /// The inverse of [`get_player_address`].
@@ -56,7 +63,7 @@ fn find_player(address: SocketAddr) -> Option<PlayerIndex> {
 struct Session {
     player_id: u64,
     client_tag: ClientTag,
-    /// The session whose index determines the IP address.
+    /// The index that determines the IP address: that of the first session, or one that was allocated.
     first_session: PlayerIndex,
     port: u16,
 }
@@ -71,17 +78,60 @@ impl Session {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PlayerAddresses {
     sessions: BTreeMap<PlayerIndex, Session>,
-    /// Both forms of the address of each session that is not the first of its player.
+    /// Both forms of the address of each session whose own index does not determine it.
     further_sessions: BTreeMap<SocketAddr, PlayerIndex>,
     departed_sessions: VecDeque<PlayerIndex>,
+    /// A bit for each index below `ADDRESS_COUNT` whose IP address a player has had.
+    used_addresses: Vec<u64>,
+    /// Where the search for an unused address resumes, once a session index has reached `ADDRESS_COUNT`.
+    next_address_index: Option<u32>,
 }
 
 impl PlayerAddresses {
-    pub(super) fn add_session(&mut self, player: PlayerIndex, identity: &SessionIdentity) {
+    fn mark_address_used(&mut self, PlayerIndex(index): PlayerIndex) {
+        let word_index = index as usize / 64;
+        self.used_addresses.resize(self.used_addresses.len().max(word_index + 1), 0);
+        self.used_addresses[word_index] |= 1 << (index % 64);
+    }
+
+    /// Returns the index of the IP address for a new player whose first session is `player`.
+    fn allocate_address(&mut self, player: PlayerIndex) -> PlayerIndex {
+        let Some(start_index) = self.next_address_index else { return player };
+        let is_unused = |&index: &u32| {
+            let word = self.used_addresses.get(index as usize / 64);
+            word.is_none_or(|word| word & 1 << (index % 64) == 0)
+        };
+        if let Some(index) = (start_index..ADDRESS_COUNT).find(is_unused) {
+            self.next_address_index = Some(index + 1);
+            return PlayerIndex(index);
+        }
+        // Each address has had a player. Those of forgotten players are released.
+        self.used_addresses.clear();
+        for index in Vec::from_iter(self.sessions.values().map(|it| it.first_session)) {
+            self.mark_address_used(index);
+        }
+        self.next_address_index = Some(0);
+        self.allocate_address(player)
+    }
+
+    pub(super) fn add_session(
+        &mut self,
+        player: PlayerIndex,
+        identity: &SessionIdentity,
+        machine_version: MachineVersion,
+    ) {
+        let allocates_addresses = machine_version >= MachineVersion::Third;
+        if allocates_addresses && player.0 >= ADDRESS_COUNT {
+            self.next_address_index.get_or_insert(0);
+        }
         let (player_id, client_tag) = (identity.claims.player_id, identity.get_client_tag());
         let mut sessions = self.sessions.values();
         let sibling = sessions.find(|it| (it.player_id, it.client_tag) == (player_id, client_tag));
-        let first_session = sibling.map_or(player, |sibling| sibling.first_session);
+        let first_session =
+            sibling.map(|it| it.first_session).unwrap_or_else(|| self.allocate_address(player));
+        if allocates_addresses {
+            self.mark_address_used(first_session);
+        }
         let port = get_player_address(player, false).port();
         let mut session = Session { player_id, client_tag, first_session, port };
         if first_session != player {
@@ -114,7 +164,18 @@ impl PlayerAddresses {
         {
             return session.get_address(is_ipv6);
         }
-        get_player_address(player, is_ipv6)
+        let mut address = get_player_address(player, is_ipv6);
+        if self.next_address_index.is_some() && !self.sessions.contains_key(&player) {
+            // The session is forgotten, and another player may have the address of its index.
+            address.set_ip(compose_ip_address(player.0 % NETWORK_COUNT, 255, is_ipv6));
+        }
+        address
+    }
+
+    /// Returns whether `address`, for which [`Self::find_player`] has returned `player`, is the address of
+    /// that session, and not of a forgotten one.
+    pub(super) fn has_address(&self, player: PlayerIndex, address: SocketAddr) -> bool {
+        self.next_address_index.is_none() || self.get_address(player, address.is_ipv6()) == address
     }
 
     /// Returns the session, present or not, that has `address`.
@@ -161,9 +222,11 @@ mod tests {
         let mut addresses = PlayerAddresses::default();
         // These indexes have equal ports.
         let players = [0, 1, 2].map(|round| PlayerIndex(round * NETWORK_COUNT));
-        players.iter().for_each(|&player| addresses.add_session(player, &identity));
+        players
+            .iter()
+            .for_each(|&player| addresses.add_session(player, &identity, MachineVersion::Third));
         for player in (3 * NETWORK_COUNT..4 * NETWORK_COUNT + 9).map(PlayerIndex) {
-            addresses.add_session(player, &identity);
+            addresses.add_session(player, &identity, MachineVersion::Third);
             addresses.end_session(player);
         }
         for (player, port) in players.into_iter().zip(40_000..) {
@@ -172,6 +235,49 @@ mod tests {
         }
         assert_eq!(addresses.sessions.len(), players.len() + MAX_DEPARTED_SESSION_COUNT);
         assert_eq!(addresses.further_sessions.len(), 2 * (addresses.sessions.len() - 1));
+    }
+
+    /// Adds the session `index` of `player_id`, and returns its address.
+    fn join_player(addresses: &mut PlayerAddresses, index: u32, player_id: u64) -> SocketAddr {
+        let claims = TokenClaims { player_id, expires_at: WallTime(0), session_limit: 9 };
+        let identity = SessionIdentity { claims, salt: [0; 16] };
+        addresses.add_session(PlayerIndex(index), &identity, MachineVersion::Third);
+        let address = addresses.get_address(PlayerIndex(index), false);
+        assert_eq!(addresses.find_player(address), Some(PlayerIndex(index)));
+        assert!(addresses.has_address(PlayerIndex(index), address));
+        address
+    }
+
+    #[test]
+    fn gives_unused_addresses_once_session_indexes_exceed_the_range() {
+        let mut addresses = PlayerAddresses::default();
+        let mut ips = BTreeSet::from([join_player(&mut addresses, 0, 0).ip()]);
+        join_player(&mut addresses, 1, 0);
+        let mut old_addresses = Vec::new();
+        for index in (2..1500).chain(ADDRESS_COUNT..ADDRESS_COUNT + 1500) {
+            let address = join_player(&mut addresses, index, index.into());
+            assert!(ips.insert(address.ip()), "{address} of session {index} is reused");
+            addresses.end_session(PlayerIndex(index));
+            old_addresses.push(address);
+        }
+        // Session 1 is present, and a forgotten player has had the address of its index.
+        for address in old_addresses {
+            let player = addresses.find_player(address);
+            assert_ne!(
+                player.filter(|&it| addresses.has_address(it, address)),
+                Some(PlayerIndex(1))
+            );
+        }
+        assert!(!ips.contains(&addresses.get_address(PlayerIndex(ADDRESS_COUNT), false).ip()));
+    }
+
+    #[test]
+    fn skips_present_players_once_all_addresses_are_used() {
+        let mut addresses = PlayerAddresses::default();
+        join_player(&mut addresses, 0, 0);
+        (0..ADDRESS_COUNT).for_each(|index| addresses.mark_address_used(PlayerIndex(index)));
+        let address = join_player(&mut addresses, ADDRESS_COUNT, 1);
+        assert_eq!(address.ip(), Ipv4Addr::new(100, 64, 1, 1));
     }
 
     #[test]

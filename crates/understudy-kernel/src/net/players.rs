@@ -242,7 +242,8 @@ impl Context<'_> {
         if !self.kernel.is_first_release_log()
             && let Some(identity) = SessionIdentity::decode_bytes(identity)
         {
-            self.kernel.network.player_addresses.add_session(player, &identity);
+            let machine_version = self.kernel.machine_version;
+            self.kernel.network.player_addresses.add_session(player, &identity, machine_version);
         }
         let is_third_machine = self.kernel.machine_version >= MachineVersion::Third;
         let join_count = self.kernel.network.join_counts.entry(port).or_default();
