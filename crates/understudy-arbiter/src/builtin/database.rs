@@ -32,6 +32,11 @@ const MAX_PAGE_VALUE_BYTES: usize = 16 * 1024 * 1024;
 /// SQLite's default size of the write-ahead log at a checkpoint.
 const CHECKPOINT_PAGE_COUNT: i64 = 1000;
 
+/// A longer time without a committed transaction is an outage, since clients send several each second.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+/// No record expires within this time after an outage, during which no client could renew it.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum OpenError {
     #[error(transparent)]
@@ -42,6 +47,8 @@ pub(super) enum OpenError {
 
 pub(super) struct Database {
     connection: Connection,
+    /// The time since 1970 of the latest committed transaction, or zero before the first.
+    committed_at: Duration,
 }
 
 impl Database {
@@ -63,7 +70,7 @@ impl Database {
             version => return Err(OpenError::UnsupportedVersion(version)),
         }
         transaction.commit()?;
-        Ok(Self { connection })
+        Ok(Self { connection, committed_at: Duration::ZERO })
     }
 
     /// Executes `requests` in order in one transaction. On return it survives a crash of this process,
@@ -80,6 +87,12 @@ impl Database {
         self.connection.pragma_update(None, "wal_autocheckpoint", checkpoint_page_count)?;
         let transaction = self.connection.transaction()?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if now.saturating_sub(self.committed_at) > MIN_OUTAGE_DURATION {
+            transaction.execute(
+                "UPDATE entries SET expiry_unix_milliseconds = ?1 WHERE expiry_unix_milliseconds < ?1",
+                [(now + RENEWAL_TIMEOUT).as_millis() as i64],
+            )?;
+        }
         transaction
             .prepare_cached("DELETE FROM entries WHERE expiry_unix_milliseconds < ?")?
             .execute([now.as_millis() as i64])?;
@@ -89,6 +102,7 @@ impl Database {
         };
         let responses = requests.iter().map(execute_request).collect::<Result<_, _>>()?;
         transaction.commit()?;
+        self.committed_at = now;
         Ok(responses)
     }
 }
@@ -197,4 +211,20 @@ fn read_entry(row: &Row) -> rusqlite::Result<Entry> {
 
 fn read_revision_column(row: &Row, index: usize) -> rusqlite::Result<Revision> {
     Ok(Revision(row.get::<_, i64>(index)? as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expires_no_record_during_an_outage() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut database = Database::open_file(&directory.path().join("database")).unwrap();
+        let insertion = "INSERT INTO entries VALUES ('gateways/a', 1, 1000, x'')";
+        database.connection.execute(insertion, []).unwrap();
+        database.execute_requests(&[], false).unwrap();
+        let scan = Scan { start: "a".into(), end: "z".into(), selection: Selection::Count };
+        assert_eq!(scan_keys(&database.connection, &scan).unwrap().key_count, 1);
+    }
 }
