@@ -91,10 +91,9 @@ async fn acquire_process(
 ) -> anyhow::Result<SpareWriter> {
     let (match_id, is_draining) = (transfer.match_id, host.is_draining());
     ensure!(match_id == descriptor.id, "the transfer and its descriptor name different matches");
-    // A replica that cannot claim yet still protects the match, so a failure is no refusal.
-    if let Err(error) = host.arbiter.discover_shard(descriptor.arbiter_shard).await {
-        tracing::warn!(name = descriptor.name, %error, "cannot find the arbiter shard of the match");
-    }
+    // A replica that does not know its shard could not take over.
+    (host.arbiter.discover_shard(descriptor.arbiter_shard).await)
+        .context("the host cannot find the arbiter shard of the match")?;
     let check_slots = host.get_mailbox(match_id).visit_replicas(Some(match_id), move |slots| {
         let mut slots: Vec<_> = slots.collect();
         check_replicas(

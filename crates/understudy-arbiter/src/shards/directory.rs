@@ -9,7 +9,7 @@
 //!   absent, and then changes the pointer unless it was written again.
 //!
 //! So a creator that is paused between its two writes cannot finish after it has lost the pointer.
-//! A pointer without a record means that the key is absent.
+//! A pointer without a record means that the key is absent. A listing deletes it.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -24,6 +24,9 @@ use crate::store::{Call, Queue, create_write};
 /// The text of a pointer around its shard index. A release without shards reports the version.
 const POINTER_PREFIX: &str = r#"{"version":2,"value":{"shard_index":"#;
 const POINTER_SUFFIX: &str = "}}";
+
+/// The bound on the pointers without a record that one page of a listing deletes. The next deletes more.
+const MAX_RELEASED_POINTER_COUNT: usize = 64;
 
 fn encode_pointer(shard_index: u8) -> Vec<u8> {
     format!("{POINTER_PREFIX}{shard_index}{POINTER_SUFFIX}").into_bytes()
@@ -151,6 +154,18 @@ impl Shards {
         });
         let scans: Result<_, ArbiterError> = futures_util::future::try_join_all(scans).await;
         let mut records: HashMap<_, _> = scans?.into_iter().flatten().collect();
+        // A creator that crashed has left such a pointer, which makes listings depend on its shard. A
+        // creator that still runs writes it again.
+        let lacks_record = |entry: &&Entry| {
+            decode_pointer(entry).is_some_and(|it| !records.contains_key(&(it, entry.key.clone())))
+        };
+        let releases = (entries.iter().filter(lacks_record).take(MAX_RELEASED_POINTER_COUNT))
+            .map(|entry| self.release_pointer(Call::new(Queue::Background), &entry.key));
+        for result in futures_util::future::join_all(Vec::from_iter(releases)).await {
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot delete a pointer that has no record");
+            }
+        }
         let find_record = |entry| match decode_pointer(&entry) {
             Some(shard_index) => records.remove(&(shard_index, entry.key)),
             None => Some(entry),
@@ -200,16 +215,47 @@ impl Shards {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Arbiter;
+    use crate::{Arbiter, ListOptions};
     use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+    use understudy_protocol::records::MatchRecord;
 
-    #[tokio::test]
-    async fn refuses_a_creator_that_was_paused_after_it_wrote_its_pointer() {
+    /// Returns shards 0 and 1, and the client that has added shard 1.
+    async fn start_shards() -> ([LocalEtcd; 2], Arbiter) {
         let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
         let start_etcd = || LocalEtcd::start_cluster(options.clone());
         let (root, other) = tokio::try_join!(start_etcd(), start_etcd()).unwrap();
         let arbiter = Arbiter::connect_client(&root.get_config()).await.unwrap();
         arbiter.add_shard(&other.get_endpoints()).await.unwrap();
+        ([root, other], arbiter)
+    }
+
+    #[tokio::test]
+    async fn a_listing_deletes_a_pointer_without_a_record_and_omits_another_version() {
+        let ([_root, other], arbiter) = start_shards().await;
+        let entries: [(_, &[u8]); 2] =
+            [("matches/a", &encode_pointer(1)), ("matches/b", br#"{"version":9,"value":0}"#)];
+        for (key, value) in entries {
+            let call = Call::new(Queue::Claims);
+            arbiter.shards.root.write_key(call, key, None, Some(value)).await.unwrap();
+        }
+        let list_matches = || arbiter.list_records::<MatchRecord>(ListOptions::default());
+        assert!(list_matches().await.unwrap().records.is_empty());
+        other.stop_member(0).unwrap();
+        assert!(list_matches().await.unwrap().records.is_empty());
+    }
+
+    #[tokio::test]
+    async fn an_unknown_shard_is_an_error_while_the_root_does_not_answer() {
+        let ([root, _other], _) = start_shards().await;
+        let arbiter = Arbiter::connect_client(&root.get_config()).await.unwrap();
+        root.stop_member(0).unwrap();
+        assert!(arbiter.discover_shard(0).await.is_ok());
+        assert!(arbiter.discover_shard(1).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn refuses_a_creator_that_was_paused_after_it_wrote_its_pointer() {
+        let (_clusters, arbiter) = start_shards().await;
         let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
         let store = shards.get_store(create_call(), 1).await.unwrap();
 

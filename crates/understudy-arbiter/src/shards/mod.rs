@@ -142,12 +142,15 @@ impl Arbiter {
     }
 
     /// Reads the shard table if `shard_index` is new to this client, so that later calls to that shard
-    /// do not need the root. It does not wait for a root that has not answered lately.
+    /// do not need the root. For a new shard it fails at once if the root has not answered lately.
     pub async fn discover_shard(&self, shard_index: u8) -> Result<(), ArbiterError> {
-        if self.is_answering(0) {
-            self.shards.get_store(Call::new(Queue::Reads), shard_index).await?;
+        let is_known = usize::from(shard_index) < self.shards.stores.borrow().len();
+        if !is_known && !self.is_answering(0) {
+            return Err(ArbiterError::Unavailable(format!(
+                "shard 0, which has the endpoints of shard {shard_index}, does not answer"
+            )));
         }
-        Ok(())
+        self.shards.get_store(Call::new(Queue::Reads), shard_index).await.map(drop)
     }
 
     /// Adapts the batches of claims to a fleet of `host_count` hosts, which the known shards share.
