@@ -13,7 +13,7 @@ use understudy_protocol::records::StoredRecord;
 
 use crate::client::{Arbiter, Versioned, decode_entry, format_checked_key};
 use crate::error::ArbiterError;
-use crate::store::{Call, Store};
+use crate::store::{Call, Queue, Store};
 
 /// The number of logs over which keys are spread. It is part of the stored format.
 const LOG_COUNT: u64 = 4096;
@@ -74,6 +74,33 @@ impl Arbiter {
     pub async fn get_generation<T: StoredRecord>(&self, name: &str) -> Result<u64, ArbiterError> {
         let (_, log_name) = locate_key(&format_checked_key::<T>(name)?);
         Ok(self.get_record::<RemovalLog>(&log_name).await?.map_or(0, |log| log.value.generation))
+    }
+
+    /// Returns whether `name` may have been removed after [`Self::get_generation`] returned `generation`.
+    pub async fn has_removal_since<T: StoredRecord>(
+        &self,
+        name: &str,
+        generation: u64,
+    ) -> Result<bool, ArbiterError> {
+        let key = format_checked_key::<T>(name)?;
+        has_removal_since(&self.shards.root, Call::new(Queue::Reads), &key, generation).await
+    }
+
+    /// Returns the highest revision of shard 0 that this client has seen.
+    pub fn get_observed_revision(&self) -> Revision {
+        self.shards.root.get_observed_revision()
+    }
+
+    /// Returns whether `name` may have been removed after shard 0 had `revision`.
+    pub async fn has_removal_after_revision<T: StoredRecord>(
+        &self,
+        name: &str,
+        revision: Revision,
+    ) -> Result<bool, ArbiterError> {
+        let (key_hash, log_name) = locate_key(&format_checked_key::<T>(name)?);
+        let log = self.get_record::<RemovalLog>(&log_name).await?;
+        Ok(log
+            .is_some_and(|log| log.revision > revision && log.value.has_removal_since(key_hash, 0)))
     }
 
     /// Like [`Self::delete_record`], and makes [`Self::create_record`] refuse all earlier generations

@@ -34,6 +34,11 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for UrlQuery<T> {
     }
 }
 
+/// The query of a route that has no parameters.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EmptyQuery {}
+
 /// A JSON body, whatever its declared content type. An empty body is an empty object.
 pub(super) struct JsonBody<T>(pub(super) T);
 

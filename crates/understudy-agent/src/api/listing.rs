@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::ListOptions;
 use understudy_operator::api::{
-    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchState, NEXT_PAGE_HEADER,
+    ListMatchesQuery, MatchDetails, MatchInfo, MatchPage, MatchQuery, MatchState, NEXT_PAGE_HEADER,
 };
 
 use super::SharedState;
@@ -137,14 +137,15 @@ fn parse_labels(text: &str) -> ApiResult<Vec<(String, String)>> {
 
 /// Describe a match and its failover history.
 #[utoipa::path(
-    get, path = "/v1/matches/{name}", params(("name" = String, Path)),
+    get, path = "/v1/matches/{name}", params(("name" = String, Path), MatchQuery),
     responses((status = OK, description = "The match", body = MatchDetails)),
 )]
 pub(super) async fn get_match(
     State(state): SharedState,
     PathName(name): PathName,
+    UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<Json<MatchDetails>> {
-    let mut view = state.read_match(&name, None).await?;
+    let mut view = state.read_match(&name, query.id.as_deref()).await?;
     // A report enters the archive before it leaves the status, so this order of reads misses none.
     if let Some(status) = &mut view.stored.status
         && status.history.len() >= MAX_STATUS_HISTORY_LENGTH

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::{
@@ -12,11 +11,13 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, delete, get, post};
+use axum::{Extension, Router};
 use understudy_operator::api::{ApiError, ErrorCode};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 
 use super::error::RequestError;
+use super::extract::{EmptyQuery, UrlQuery};
 use super::request_limits::{RequestLimits, limit_request};
 use super::{
     ApiState, SharedState, commands, downloads, hosts, listing, monitoring, overview, signals,
@@ -86,6 +87,15 @@ impl Modify for CommonParts {
 
 pub(super) fn create_router(state: Arc<ApiState>) -> Router {
     let document = serde_json::to_vec(&ApiDocument::openapi()).expect("all maps have string keys");
+    let routes_without_query = Router::new()
+        .route("/v1/hosts", get(hosts::list_hosts))
+        .route("/v1/hosts/{name}", delete(hosts::remove_host))
+        .route("/v1/hosts/{name}/replicas", get(hosts::list_replicas))
+        .route("/v1/hosts/{name}/drain", post(hosts::drain_host))
+        .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
+        .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
+        .route("/v1/overview", get(overview::get_overview))
+        .route_layer(middleware::from_extractor::<UrlQuery<EmptyQuery>>());
     Router::new()
         .route("/v1/matches", get(listing::list_matches).post(start::start_match))
         .route("/v1/matches/{name}", get(listing::get_match).delete(commands::remove_match))
@@ -98,13 +108,8 @@ pub(super) fn create_router(state: Arc<ApiState>) -> Router {
         .route("/v1/matches/{name}/files", get(downloads::download_files))
         .route("/v1/matches/{name}/recording", get(downloads::download_recording))
         .route("/v1/matches/{name}/copy", post(downloads::copy_results))
-        .route("/v1/hosts", get(hosts::list_hosts))
-        .route("/v1/hosts/{name}", delete(hosts::remove_host))
-        .route("/v1/hosts/{name}/replicas", get(hosts::list_replicas))
-        .route("/v1/hosts/{name}/drain", post(hosts::drain_host))
-        .route("/v1/hosts/{name}/cordon", post(hosts::cordon_host))
-        .route("/v1/hosts/{name}/uncordon", post(hosts::uncordon_host))
-        .route("/v1/overview", get(overview::get_overview))
+        .merge(routes_without_query)
+        .layer(Extension(start::PauseMonitor::start_monitor(state.arbiter.clone())))
         .route_layer(middleware::from_fn_with_state(RequestLimits::default(), limit_request))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_operator_token))
         // The routes below reveal no name of a match or host, and change nothing.

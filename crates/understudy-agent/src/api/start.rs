@@ -1,13 +1,15 @@
 //! The handler that starts a match.
 
+mod generation;
+
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::Method;
+use axum::{Extension, Json};
 use rustix::fs::{Access, access};
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::{CpuShortage, HostSummary, PlacementRequest, Purpose};
@@ -19,9 +21,11 @@ use understudy_operator::client::transport::{ApiRequest, decode_body};
 use understudy_protocol::records::{HostIdentity, HostRecord, MatchDescriptor, MatchRecord};
 use utoipa::IntoParams;
 
+pub(super) use self::generation::PauseMonitor;
+use self::generation::{infer_generation, read_generation};
 use super::downloads::read_console_tail;
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
+use super::extract::{EmptyQuery, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use super::host_table::require_same_class;
 use super::records::MatchView;
@@ -45,6 +49,7 @@ const MAX_STARTING_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// An earlier release ignores this query, and starts the match itself.
 #[derive(serde::Serialize, serde::Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StartQuery {
     /// The start fails if a match with the name is removed after this generation was read. The default is
@@ -79,10 +84,9 @@ enum PlacementScope {
 pub(super) async fn get_generation(
     State(state): SharedState,
     PathName(name): PathName,
+    _: UrlQuery<EmptyQuery>,
 ) -> ApiResult<Json<NameGeneration>> {
-    Ok(Json(NameGeneration {
-        generation: state.arbiter.get_generation::<MatchRecord>(&name).await?,
-    }))
+    Ok(Json(NameGeneration { generation: read_generation(&state, &name).await? }))
 }
 
 /// Start a match.
@@ -95,6 +99,7 @@ pub(super) async fn get_generation(
 )]
 pub(super) async fn start_match(
     State(state): SharedState,
+    Extension(pause_monitor): Extension<Arc<PauseMonitor>>,
     IsForwarded(is_forwarded): IsForwarded,
     UrlQuery(query): UrlQuery<StartQuery>,
     JsonBody(request): JsonBody<StartMatchRequest>,
@@ -102,7 +107,7 @@ pub(super) async fn start_match(
     request.validate_values().map_err(RequestError::reject_request)?;
     let generation = match query.generation {
         Some(generation) => generation,
-        None => state.arbiter.get_generation::<MatchRecord>(&request.name).await?,
+        None => infer_generation(&state, &pause_monitor, &request.name).await?,
     };
     let start @ Start { request, .. } = &Start { request, generation };
     if is_forwarded && !query.is_delegated {
@@ -110,7 +115,7 @@ pub(super) async fn start_match(
     }
     // The chosen host looks for an earlier start too, but a named host may have failed since.
     if (request.primary_host.is_some() || request.backup_host.is_some())
-        && let Some(summary) = find_earlier_start(&state, request).await?
+        && let Some(summary) = find_earlier_start(&state, start).await?
     {
         return Ok(Json(summary));
     }
@@ -138,29 +143,38 @@ pub(super) async fn start_match(
 /// other match has the name.
 async fn find_earlier_start(
     state: &Arc<ApiState>,
-    request: &StartMatchRequest,
+    Start { request, generation }: &Start,
 ) -> ApiResult<Option<MatchInfo>> {
     let name = &request.name;
     let Some(view) = state.find_match(name).await? else { return Ok(None) };
+    // A removal is logged before the name is free, so this order of reads exposes a later match.
+    if state.arbiter.has_removal_since::<MatchRecord>(name, *generation).await? {
+        let message = format!("cannot start match {name}: {}", StartError::NameRemoved);
+        return Err(RequestError::new(ErrorCode::Conflict, message));
+    }
     let reason = match view.require_running() {
         Err(error) => format!("{}; `understudy match remove {name}` frees it", error.0.message),
         Ok(()) if view.get_record().descriptor.request_hash != request.compute_hash() => {
             format!("match {name} runs with other arguments")
         }
-        Ok(()) => return wait_until_protected(state, name, STAGING_TIMEOUT).await.map(Some),
+        Ok(()) => {
+            let descriptor = &view.get_record().descriptor;
+            return wait_until_protected(state, descriptor, STAGING_TIMEOUT).await.map(Some);
+        }
     };
     Err(RequestError::new(ErrorCode::NameTaken, format!("the name is taken: {reason}")))
 }
 
 /// Returns the match once it is protected, and has a spare or has lacked one for `staging_timeout`.
+/// A match that has listened and ended meanwhile has started, like one that ends after the response.
 async fn wait_until_protected(
     state: &Arc<ApiState>,
-    name: &str,
+    MatchDescriptor { id, name, .. }: &MatchDescriptor,
     staging_timeout: Duration,
 ) -> ApiResult<MatchInfo> {
     let (first_read_at, mut started_at) = (Instant::now(), Instant::now());
     loop {
-        let view = state.read_match(name, None).await?;
+        let view = state.read_match(name, Some(&id.to_string())).await?;
         let summary = view.summarize_match();
         match summary.state {
             // The primary kills a program that does not listen in time.
@@ -173,6 +187,7 @@ async fn wait_until_protected(
             MatchState::Ended if !has_listened(view.get_record(), view.stored.status.as_ref()) => {
                 return Err(describe_early_end(state, view, &summary).await);
             }
+            MatchState::Ended => return Ok(summary),
             _ => view.require_running()?,
         }
         let elapsed = started_at.elapsed();
@@ -276,11 +291,18 @@ async fn place_match(
             {
                 last_error = error;
             }
+            // If this agent can read the name, only the chosen host has lost its path to the arbiter.
+            Err(error) if error.has_code(ErrorCode::ArbiterUnavailable) => {
+                if let Some(summary) = find_earlier_start(state, start).await? {
+                    return Ok(summary);
+                }
+                last_error = error;
+            }
             result => return result,
         }
     }
     // A host that failed to answer may have completed the start first.
-    find_earlier_start(state, request).await?.ok_or(last_error)
+    find_earlier_start(state, start).await?.ok_or(last_error)
 }
 
 /// Fails at once if the cluster is full, but waits if a paused host may have room, or if earlier starts
@@ -348,9 +370,9 @@ fn choose_arbiter_shard(state: &ApiState) -> u8 {
 
 async fn start_locally(
     state: &Arc<ApiState>,
-    Start { request, generation }: &Start,
+    start @ Start { request, generation }: &Start,
 ) -> ApiResult<MatchInfo> {
-    if let Some(summary) = find_earlier_start(state, request).await? {
+    if let Some(summary) = find_earlier_start(state, start).await? {
         return Ok(summary);
     }
     let (checked_request, host_name) = (request.clone(), state.host_name.clone());
@@ -396,13 +418,13 @@ async fn start_locally(
             let hosts = state.read_match_hosts(&record, Some(&status)).await?;
             return match summarize_match(&record, Some(&status), &hosts) {
                 summary if summary.state == MatchState::Protected => Ok(summary),
-                _ => wait_until_protected(state, &request.name, Duration::ZERO).await,
+                _ => wait_until_protected(state, &record.descriptor, Duration::ZERO).await,
             };
         }
         Err(error) => error,
     };
     let (code, console_tail) = match &error {
-        StartError::NameTaken(_) => match find_earlier_start(state, request).await? {
+        StartError::NameTaken(_) => match find_earlier_start(state, start).await? {
             Some(summary) => return Ok(summary),
             None => (ErrorCode::NameTaken, ""),
         },

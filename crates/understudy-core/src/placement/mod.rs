@@ -51,6 +51,9 @@ const EXPIRY_CONFIRMATION_DELAY: Duration = LIVENESS_RENEWAL_INTERVAL.saturating
 /// How long a restarted host is chosen only when there is no other.
 const RESTART_AVOIDANCE: Duration = Duration::from_secs(2);
 
+/// The same for a host that runs but has no liveness record. It outlasts the interval between scans.
+const ISOLATION_AVOIDANCE: Duration = Duration::from_secs(300);
+
 /// How long after a failure its matches choose their new backups.
 const REPAIR_DURATION: Duration = Duration::from_secs(3);
 
@@ -175,6 +178,11 @@ impl Placement {
             if is_new_period {
                 host.scanned_primary_count = load.map_or(0, |load| load.primary_count);
             }
+            // Such a host cannot reach the arbiter, so it can neither start a match nor claim an epoch.
+            host.avoided_until = match load {
+                None if host.is_heard() => now + ISOLATION_AVOIDANCE,
+                _ => host.avoided_until.min(now + RESTART_AVOIDANCE),
+            };
             let has_liveness = load.is_some() || host.is_heard() || *agent == self.local_agent;
             let was_dead = host.has_earlier_expiry(self.scanned_at);
             host.liveness_missing_since =

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use understudy_core::detector::PeerHealth;
 use understudy_core::placement::Purpose;
+use understudy_protocol::ids::AgentId;
+use understudy_protocol::records::{HostLiveness, HostLoad};
 
 use crate::create_records;
 use crate::fleet::{Fleet, MATCH_MEMORY_BYTES, Match};
@@ -190,6 +192,20 @@ fn prefers_its_own_release_unless_another_has_more_racks() {
     assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[0, 1, 2]), [3, 4, 5, 6, 7]);
     let mut fleet = create_fleet(4, &[0, 4]);
     assert_eq!(list_choices(&mut fleet, Purpose::Primary, &[]), [1, 2, 3, 5, 6, 7]);
+}
+
+#[test]
+fn avoids_a_running_host_while_it_has_no_liveness_record() {
+    let mut fleet = Fleet::new(create_records(5, 5), 1);
+    for (live_count, expected) in [(4, &[1, 2, 3][..]), (5, &[1, 2, 3, 4])] {
+        let create_liveness =
+            |agent| HostLiveness { agent: AgentId(agent), load: HostLoad::default() };
+        let liveness = Vec::from_iter((0..live_count).map(create_liveness));
+        fleet.placements[0].replace_liveness(fleet.now, &liveness);
+        for purpose in [Purpose::Primary, Purpose::Backup] {
+            assert_eq!(list_choices(&mut fleet, purpose, &[0]), expected);
+        }
+    }
 }
 
 #[test]

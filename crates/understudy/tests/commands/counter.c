@@ -6,7 +6,7 @@
 //   reporting  prints a line for each SIGTERM and SIGUSR1, and continues
 //   failing    prints a message and exits with code 3 before it listens
 // It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
-// Each tick counts to $WORK_COUNT.
+// Each tick counts to $WORK_COUNT. It exits after $TICK_COUNT ticks.
 // On SIGUSR2 it reads $OPEN_PATH.
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -65,6 +65,7 @@ int main(int argument_count, char **arguments) {
     for (unsigned long tick = 0; !is_terminating; tick++) {
         for (volatile long count = 0; count < work_count; count++) continue;
         printf("%lu\n", tick);
+        if (getenv("TICK_COUNT") && tick == strtoul(getenv("TICK_COUNT"), NULL, 10)) break;
         poll(&descriptor, 1, 5);
     }
     write_file("result.txt", "finished");

@@ -5,10 +5,23 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use understudy_operator::api::{ErrorCode, NameGeneration, StartMatchRequest};
 use understudy_operator::client::transport::{ApiRequest, Transport, decode_body, read_body};
-use understudy_testing::{assert_success, wait_until};
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
+use understudy_protocol::time::WallTime;
+use understudy_testing::{assert_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::support::{TIMEOUT, TestCluster};
+
+fn create_start_body(cluster: &TestCluster) -> StartMatchRequest {
+    StartMatchRequest {
+        name: "one".into(),
+        program: cluster.get_path("counter").to_str().unwrap().into(),
+        arguments: vec!["handling".into()],
+        udp_ports: vec![7000],
+        primary_host: Some("host-1".into()),
+        ..StartMatchRequest::default()
+    }
+}
 
 fn stop_and_remove_match(cluster: &TestCluster) {
     cluster.run_command("match stop one");
@@ -54,14 +67,7 @@ async fn a_request_from_before_a_removal_is_refused_by_every_agent() {
         decode_body(read_body(response).await.unwrap().body()).unwrap();
     let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches")
         .set_query(&generation)
-        .set_body(&StartMatchRequest {
-            name: "one".into(),
-            program: cluster.get_path("counter").to_str().unwrap().into(),
-            arguments: vec!["handling".into()],
-            udp_ports: vec![7000],
-            primary_host: Some("host-1".into()),
-            ..StartMatchRequest::default()
-        });
+        .set_body(&create_start_body(&cluster));
     for address in &config.endpoints {
         transport.send_request(*address, &request).await.unwrap();
     }
@@ -71,4 +77,81 @@ async fn a_request_from_before_a_removal_is_refused_by_every_agent() {
         assert_eq!(error.get_code(), Some(ErrorCode::Conflict), "{error}");
     }
     assert!(cluster.list_items("match list").is_empty());
+
+    // A later match with equal arguments belongs to another request.
+    let body = create_start_body(&cluster);
+    let later_request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches").set_body(&body);
+    let start_later_match =
+        async || transport.send_request(config.endpoints[0], &later_request).await.is_ok();
+    wait_until_async(start_later_match, TIMEOUT).await;
+    for address in &config.endpoints {
+        let error = transport.send_request(*address, &request).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::Conflict), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_without_a_generation_that_waits_in_a_paused_agent_recreates_no_match() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    let hosts = cluster.list_items("host list");
+    let host = hosts.iter().find(|host| host["name"] == "host-3").unwrap();
+    let address = host["api_address"].as_str().unwrap().parse().unwrap();
+    // The connection must exist before the pause.
+    let probe = ApiRequest::new("GET".parse().unwrap(), "/v1/hosts");
+    read_body(transport.send_request(address, &probe).await.unwrap()).await.unwrap();
+    cluster.signal_host("host-3", Signal::STOP);
+    let body = create_start_body(&cluster);
+    let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches").set_body(&body);
+    let start = tokio::spawn(async move { transport.send_request(address, &request).await });
+    cluster.start_match("one", "");
+    stop_and_remove_match(&cluster);
+    cluster.signal_host("host-3", Signal::CONT);
+    assert!(start.await.unwrap().is_err());
+    assert!(cluster.list_items("match list").is_empty());
+}
+
+#[tokio::test]
+async fn a_start_replaces_a_lost_match_whose_retention_has_passed() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("two", "");
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record = arbiter.get_record::<MatchRecord>("two").await.unwrap().unwrap().value;
+    record.descriptor.name = "one".into();
+    record.descriptor.id.0 ^= 1;
+    record.end = Some(MatchEnd::new(MatchOutcome::Lost, WallTime(0)));
+    arbiter.put_record("one", &record).await.unwrap();
+    cluster.start_match("one", "");
+}
+
+#[test]
+fn a_start_whose_program_exits_after_it_listens_succeeds_or_leaves_no_record() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    for tick_count in 0..20 {
+        let name = format!("brief-{tick_count}");
+        let arguments = format!(
+            "match start --name {name} --udp 7000 --env TICK_COUNT={tick_count} -- ./counter handling"
+        );
+        let output = cluster.create_command(&arguments).output().unwrap();
+        let has_record = cluster.list_items("match list").iter().any(|it| it["name"] == name);
+        assert_eq!(output.status.success(), has_record, "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_with_another_id_or_an_unknown_query_field_is_refused() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    cluster.start_match("one", "");
+    for (method, path, expected) in [
+        ("GET", "/v1/matches/one?id=0", ErrorCode::NotFound),
+        ("GET", "/v1/matches/one/generation?id=0", ErrorCode::InvalidRequest),
+        ("POST", "/v1/hosts/host-1/cordon?id=0", ErrorCode::InvalidRequest),
+    ] {
+        let request = ApiRequest::new(method.parse().unwrap(), path);
+        let error = transport.send_request(config.endpoints[0], &request).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(expected), "{path}: {error}");
+    }
 }
