@@ -71,9 +71,13 @@ impl Shared {
 
     fn record_term(&self, term: u64) {
         if self.lock_route().record_term(term) {
-            self.election.notify_waiters();
-            self.route_changed.notify_waiters();
+            self.announce_election();
         }
+    }
+
+    fn announce_election(&self) {
+        self.election.notify_waiters();
+        self.route_changed.notify_waiters();
     }
 }
 
@@ -232,7 +236,9 @@ impl Cluster {
     /// request before it is resent.
     async fn report_election(&self, index: usize, term: u64) {
         self.change_route(index);
-        self.shared.record_term(term);
+        if self.shared.lock_route().presume_term(term) {
+            self.shared.announce_election();
+        }
         tokio::task::yield_now().await;
     }
 }

@@ -5,8 +5,10 @@ pub(super) struct Route {
     preference: Vec<usize>,
     /// The member to which requests go first: the leader, unless another one has had to answer for it.
     pub index: usize,
-    /// The latest term that had a leader, or 0.
+    /// The latest term that had a leader or is presumed to have one, or 0.
     term: u64,
+    /// The latest term in a response.
+    confirmed_term: u64,
     /// The latest term and index of a member that reported to be the leader.
     leader: Option<(u64, usize)>,
     /// The members that have not answered since they failed, the least recently failed first.
@@ -15,7 +17,14 @@ pub(super) struct Route {
 
 impl Route {
     pub(super) fn new(preference: Vec<usize>) -> Self {
-        Self { index: preference[0], preference, term: 0, leader: None, failed_indexes: Vec::new() }
+        Self {
+            index: preference[0],
+            preference,
+            term: 0,
+            confirmed_term: 0,
+            leader: None,
+            failed_indexes: Vec::new(),
+        }
     }
 
     pub(super) fn get_term(&self) -> u64 {
@@ -67,16 +76,24 @@ impl Route {
         self.failed_indexes.push(index);
     }
 
-    /// A deposed leader may still report its old `term`, which is ignored.
+    /// A deposed leader may still report its old `term`, which is ignored. A report refutes a presumed
+    /// later term: a follower that regains the same leader also fails its reads with "leader changed".
     pub(super) fn record_leader(&mut self, term: u64, index: usize) {
         self.leader = self.leader.max(Some((term, index)));
-        if term >= self.term {
+        if term >= self.confirmed_term {
             self.index = index;
+            self.term = self.term.min(term);
         }
     }
 
     /// Returns whether `term` shows an election that this client did not know of.
     pub(super) fn record_term(&mut self, term: u64) -> bool {
+        self.confirmed_term = self.confirmed_term.max(term);
+        self.presume_term(term)
+    }
+
+    /// Like [`Self::record_term`] for a `term` that etcd may not have reached.
+    pub(super) fn presume_term(&mut self, term: u64) -> bool {
         let is_election = self.term != 0 && term > self.term;
         self.term = self.term.max(term);
         is_election
@@ -113,6 +130,16 @@ mod tests {
         assert_eq!(route.select_follower(), 1);
         route.record_failure(1);
         assert_eq!(route.select_follower(), 2);
+    }
+
+    #[test]
+    fn returns_to_the_leader_after_a_presumed_election_that_did_not_happen() {
+        let mut route = Route::new(vec![0, 1, 2]);
+        route.record_term(5);
+        assert!(route.presume_term(6));
+        route.record_leader(5, 2);
+        assert!(route.index == 2 && route.is_leader(2));
+        assert!(route.record_term(6));
     }
 
     #[test]
