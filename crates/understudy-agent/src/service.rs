@@ -14,7 +14,7 @@ use understudy_arbiter::Arbiter;
 use understudy_operator::AgentConfig;
 use understudy_operator::client::transport::Transport;
 use understudy_operator::credentials::HostCredentials;
-use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
+use understudy_operator::daemon::{TerminationSignals, notify_readiness, raise_descriptor_limit};
 use understudy_protocol::records::HostLiveness;
 
 use crate::api::ApiState;
@@ -81,6 +81,9 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     tokio::spawn(host_name.restore_registration(node.get_membership().clone()));
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(host = config.name, rack = config.rack, %api_address, version, "agent is ready");
+    if let Err(error) = notify_readiness() {
+        tracing::warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
+    }
 
     signals.receive_signal().await;
     let drain_timeout = config.limits.get_drain_timeout();

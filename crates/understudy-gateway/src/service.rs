@@ -18,7 +18,7 @@ use understudy_arbiter::Arbiter;
 use understudy_network::accept::EvictingListener;
 use understudy_network::link::{Link, LinkError, LinkListener, TlsIdentity};
 use understudy_operator::credentials::LinkCredentials;
-use understudy_operator::daemon::{TerminationSignals, raise_descriptor_limit};
+use understudy_operator::daemon::{TerminationSignals, notify_readiness, raise_descriptor_limit};
 use understudy_operator::gateway::GatewayConfig;
 use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::ids::AgentId;
@@ -83,6 +83,9 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
         renew_registration(&arbiter, &config.name, &record).await;
         let version = env!("CARGO_PKG_VERSION");
         tracing::info!(gateway = config.name, address = %record.address, version, "gateway is ready");
+        if let Err(error) = notify_readiness() {
+            tracing::warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
+        }
         let _metrics_server = AbortOnDropHandle::new(tokio::spawn(serve_metrics(
             metrics_listener,
             resources.clone(),

@@ -1,4 +1,4 @@
-//! The limits and signals of a long-running process, such as an agent or a proxy.
+//! The limits, signals and readiness of a long-running process, such as an agent or a proxy.
 
 use std::io;
 
@@ -10,6 +10,11 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Completes the start of the systemd unit of this process, if it has one.
+pub fn notify_readiness() -> io::Result<()> {
+    sd_notify::notify(&[sd_notify::NotifyState::Ready])
 }
 
 /// SIGTERM and SIGINT.

@@ -62,6 +62,22 @@ fn starts_group_leaders_in_racks_and_protects_secrets() {
 }
 
 #[test]
+fn agent_reports_its_readiness_to_systemd() {
+    assert!(
+        include_str!("../../../../packaging/debian/understudy.service").contains("\nType=notify\n")
+    );
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.run_command("cluster down --state-dir cluster");
+    let socket_path = cluster.get_path("notify.socket");
+    let socket = std::os::unix::net::UnixDatagram::bind(&socket_path).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    expect_success(cluster.create_up_command().env("NOTIFY_SOCKET", socket_path));
+    let mut buffer = [0; 64];
+    let length = socket.recv(&mut buffer).unwrap();
+    assert_eq!(&buffer[..length], b"READY=1\n");
+}
+
+#[test]
 fn restarts_only_dead_agents_at_the_same_addresses() {
     let cluster = TestCluster::start_cluster("--hosts 3");
     let hosts_before = cluster.list_items("host list");
