@@ -7,14 +7,14 @@ use axum::extract::State;
 use axum::http::{HeaderMap, Method, StatusCode};
 use tokio::time::{sleep, timeout};
 use understudy_core::replica::SignalCommand;
-use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, SignalRequest};
+use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, MatchQuery, SignalRequest};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::ids::SignalId;
 use understudy_protocol::records::Member;
 
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, JsonBody, PathName};
+use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
 use super::first_release::{accept_anonymous_signal, deliver_signal_once};
 use super::forward::SHORT_PROBE_TIMEOUT;
 use super::host_table::AgentCondition;
@@ -33,6 +33,7 @@ pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
     post, path = "/v1/matches/{name}/signal",
     params(
         ("name" = String, Path),
+        MatchQuery,
         ("idempotency-key" = Option<String>, Header,
             description = "Requests with the same key and signal deliver it once"),
     ),
@@ -42,6 +43,7 @@ pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn signal_match(
     State(state): SharedState,
     PathName(name): PathName,
+    UrlQuery(query): UrlQuery<MatchQuery>,
     IsForwarded(is_forwarded): IsForwarded,
     headers: HeaderMap,
     JsonBody(request): JsonBody<SignalRequest>,
@@ -50,8 +52,15 @@ pub(super) async fn signal_match(
     if !SIGNAL_RANGE.contains(&number) {
         return Err(RequestError::reject_request(format!("signal is {number}; expected 1 to 64")));
     }
+    if i32::from(number) == rustix::process::Signal::STOP.as_raw() {
+        let message = format!("signal is {number} (SIGSTOP), but a match cannot be suspended");
+        return Err(RequestError::reject_request(message));
+    }
+    if query.id.is_some() && request.id.is_some() && query.id != request.id {
+        return Err(RequestError::reject_request("the query and the body have different ids"));
+    }
     let key = headers.get(IDEMPOTENCY_KEY_HEADER);
-    let view = state.read_match(&name, request.id.as_deref()).await?;
+    let view = state.read_match(&name, query.id.as_deref().or(request.id.as_deref())).await?;
     // The key of a forwarded request is the identifier that the first agent has derived.
     let forwarded_id = key.filter(|_| is_forwarded).and_then(|key| key.to_str().ok()?.parse().ok());
     let derive_id = || derive_signal_id(key.map(|key| key.as_bytes()), number);

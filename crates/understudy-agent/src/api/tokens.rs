@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use understudy_operator::api::{ErrorCode, IssueTokensRequest, TokenList};
+use understudy_operator::api::{ErrorCode, IssueTokensRequest, MatchQuery, TokenList};
 use understudy_protocol::program::Port;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{TokenClaims, generate_random_bytes, issue_token};
 
 use super::SharedState;
 use super::error::{ApiResult, RequestError};
-use super::extract::{JsonBody, PathName};
+use super::extract::{JsonBody, PathName, UrlQuery};
 use crate::clock::read_wall_time;
 use crate::token_agents::choose_token_agents;
 
@@ -19,13 +19,14 @@ const MAX_TOKEN_COUNT: u32 = 10_000;
 
 /// Issue connect tokens.
 #[utoipa::path(
-    post, path = "/v1/matches/{name}/tokens", params(("name" = String, Path)),
+    post, path = "/v1/matches/{name}/tokens", params(("name" = String, Path), MatchQuery),
     request_body = IssueTokensRequest,
     responses((status = OK, description = "The tokens", body = TokenList)),
 )]
 pub(super) async fn issue_tokens(
     State(state): SharedState,
     PathName(name): PathName,
+    UrlQuery(query): UrlQuery<MatchQuery>,
     JsonBody(request): JsonBody<IssueTokensRequest>,
 ) -> ApiResult<Json<TokenList>> {
     let IssueTokensRequest { count, player_id, session_limit, lifetime_seconds, .. } = request;
@@ -37,7 +38,7 @@ pub(super) async fn issue_tokens(
         let message = "session_limit and lifetime_seconds must be at least 1";
         return Err(RequestError::reject_request(message));
     }
-    let view = state.read_match(&name, None).await?;
+    let view = state.read_match(&name, query.id.as_deref()).await?;
     view.require_running()?;
 
     let record = view.get_record();

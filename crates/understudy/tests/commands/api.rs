@@ -142,6 +142,7 @@ fn starts_and_pages_matches_and_rejects_bad_requests() {
             "name is taken",
         ),
         ("POST /v1/matches/b/signal", r#"{"signal":0}"#, 400, "expected 1 to 64"),
+        ("POST /v1/matches/b/signal", r#"{"signal":19}"#, 400, "cannot be suspended"),
         ("POST /v1/matches/b/signal", r#"{"signal":15,"id":"0"}"#, 404, "does not exist"),
         ("GET /v1/matches?limit=0", "", 400, "limit is 0"),
         ("GET /v1/matches?state=paused", "", 400, "unknown variant `paused`"),

@@ -147,10 +147,16 @@ async fn a_request_with_another_id_or_an_unknown_query_field_is_refused() {
     cluster.start_match("one", "");
     for (method, path, expected) in [
         ("GET", "/v1/matches/one?id=0", ErrorCode::NotFound),
+        ("POST", "/v1/matches/one/tokens?id=0", ErrorCode::NotFound),
+        ("POST", "/v1/matches/one/tokens?count=2", ErrorCode::InvalidRequest),
+        ("POST", "/v1/matches/one/signal?id=0", ErrorCode::NotFound),
         ("GET", "/v1/matches/one/generation?id=0", ErrorCode::InvalidRequest),
         ("POST", "/v1/hosts/host-1/cordon?id=0", ErrorCode::InvalidRequest),
     ] {
-        let request = ApiRequest::new(method.parse().unwrap(), path);
+        let mut request = ApiRequest::new(method.parse().unwrap(), path);
+        if path.contains("/signal") {
+            request = request.set_body(&serde_json::json!({"signal": 15}));
+        }
         let error = transport.send_request(config.endpoints[0], &request).await.unwrap_err();
         assert_eq!(error.get_code(), Some(expected), "{path}: {error}");
     }
