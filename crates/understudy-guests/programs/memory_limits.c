@@ -117,6 +117,13 @@ static void read_into_sparse_memory(void) {
     PRINT_PORTABLE(read(file, pages, 2000 * MEBIBYTE));
 }
 
+static void clear_pages_repeatedly(void) {
+    for (volatile char *pages = map_pages(64 * MEBIBYTE / PAGE_BYTES, READ_WRITE);; end_step()) {
+        for (long offset = 0; offset < 64 * MEBIBYTE; offset += PAGE_BYTES) pages[offset] = 0;
+        CHECK(write(1, ".", 1) == 1);
+    }
+}
+
 int main(int, char **arguments) {
     const char *name = arguments[1];
     if (strcmp(name, "sparse_file") == 0) map_large_file(create_file("sparse", 0));
@@ -129,5 +136,6 @@ int main(int, char **arguments) {
     else if (strcmp(name, "removed_files") == 0) remove_every_second_file();
     else if (strcmp(name, "moved_pages") == 0) move_many_pages();
     else if (strcmp(name, "huge_read") == 0) read_into_sparse_memory();
+    else if (strcmp(name, "cleared_pages") == 0) clear_pages_repeatedly();
     else return 1;
 }

@@ -25,4 +25,14 @@ int main(void) {
     end_step();
     CHECK(kill(getpid(), SIGHUP) == 0);
     join_thread(reader);
+
+    timer_t timer;
+    for (int index = 0; index < 2; index++) CHECK(timer_create(CLOCK_MONOTONIC, NULL, &timer) == 0);
+    const struct timespec period = convert_nanoseconds(MILLISECOND / 4);
+    CHECK(timer_settime(timer, 0, &(struct itimerspec){period, period}, NULL) == 0);
+    end_step();
+    struct signalfd_siginfo information;
+    CHECK(read(descriptor, &information, sizeof information) == sizeof information);
+    CHECK(information.ssi_tid == (uintptr_t)timer && information.ssi_overrun > 0);
+    CHECK(information.ssi_pid == 0 && information.ssi_uid == 0);
 }

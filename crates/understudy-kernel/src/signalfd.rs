@@ -1,5 +1,6 @@
 //! `signalfd`.
 
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
 use crate::buffers::Buffers;
@@ -15,7 +16,7 @@ const RECORD_BYTES: usize = 128;
 
 const UNBLOCKABLE_SIGNALS: u64 = 1 << (libc::SIGKILL - 1) | 1 << (libc::SIGSTOP - 1);
 
-fn encode_record(signal: SignalInformation) -> [u32; RECORD_BYTES / 4] {
+fn encode_record(signal: SignalInformation, version: MachineVersion) -> [u32; RECORD_BYTES / 4] {
     let mut record = [0; RECORD_BYTES / 4];
     record[..5].copy_from_slice(&[
         signal.number,
@@ -24,6 +25,12 @@ fn encode_record(signal: SignalInformation) -> [u32; RECORD_BYTES / 4] {
         signal.sender_process_id,
         signal.sender_user_id,
     ]);
+    if signal.code == libc::SI_TIMER && version >= MachineVersion::Third {
+        // In `siginfo_t` the timer and its overruns overlay the sender. Here they are `ssi_tid` and
+        // `ssi_overrun`.
+        record.swap(3, 6);
+        record.swap(4, 8);
+    }
     // `ssi_int`, then both halves of `ssi_ptr`.
     record[11..14].copy_from_slice(&[
         signal.value as u32,
@@ -72,7 +79,8 @@ impl Context<'_> {
         while buffers.get_length() >= RECORD_BYTES
             && let Some(signal) = self.guest.dequeue_signal(mask)
         {
-            buffers.write_bytes(self.guest, encode_record(signal).as_bytes())?;
+            let record = encode_record(signal, self.kernel.machine_version);
+            buffers.write_bytes(self.guest, record.as_bytes())?;
             byte_count += RECORD_BYTES;
         }
         if byte_count == 0 { Err(self.block_on_file(id, READABLE)) } else { Ok(byte_count) }

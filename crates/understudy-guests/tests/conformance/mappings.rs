@@ -122,3 +122,16 @@ fn one_read_into_sparse_memory_ends_at_the_memory_limit() {
     let reason = format!("the program exceeded its memory limit of {} bytes", 128 << 20);
     check_exit(&build_limited_guest("huge_read", 128), Aborted(reason));
 }
+
+#[test]
+fn a_digest_protects_few_of_the_pages_that_are_cleared_in_every_step() {
+    let guest = build_limited_guest("cleared_pages", 128);
+    let options = RunnerOptions { digest_interval: Some(1), ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(guest.program.clone(), options).unwrap();
+    for round_count in 1..20 {
+        runner.run_until(TIMEOUT, |transcript| transcript.stdout.len() >= round_count).unwrap();
+        // Each protected page would take a fault in the next step.
+        let unprotected_bytes = runner.get_process().snapshots.count_written_bytes().unwrap();
+        assert!(unprotected_bytes > 48 << 20, "{unprotected_bytes}");
+    }
+}

@@ -26,6 +26,14 @@ const CHANGE_COUNT_MASK: u64 = 3;
 /// The count at which a page is hot. A region of activity that moves on changes a page at two visits.
 const HOT_CHANGE_COUNT: u64 = 3;
 
+/// The entry of a resident page of zeros that has been protected.
+const PROTECTED_ZERO_ENTRY: u64 = 1;
+/// The pages of zeros that one visit protects for the first time. A digest does not count such pages,
+/// so without a bound the next step could take a fault on every one.
+const MAX_NEW_ZERO_PAGE_COUNT: usize = 2048;
+/// A page of zeros that was written after its protection is protected again in one of this many rounds.
+const ZERO_PAGE_RETRY_INTERVAL: u64 = 61;
+
 /// One resident private page.
 #[derive(Debug, Clone, Copy)]
 pub struct PageState {
@@ -65,6 +73,10 @@ pub struct PageIndex {
     tracker: &'static WriteTracker,
     blocks: BTreeMap<u64, Box<[u64; BLOCK_PAGES as usize]>>,
     zero_page_hash: u64,
+    /// How many visits have reached the last page.
+    round_count: u64,
+    /// The pages of zeros that this visit may still protect for the first time.
+    zero_page_budget: usize,
 }
 
 impl PageIndex {
@@ -78,6 +90,8 @@ impl PageIndex {
             tracker: WriteTracker::get_or_create()?,
             blocks: BTreeMap::new(),
             zero_page_hash,
+            round_count: 0,
+            zero_page_budget: 0,
         })
     }
 
@@ -100,7 +114,7 @@ impl PageIndex {
     /// Returns whether `page` was stored at its latest visit.
     pub fn contains_page(&self, page: u64) -> bool {
         let block = self.blocks.get(&(page / BLOCK_PAGES));
-        block.is_some_and(|entries| entries[(page % BLOCK_PAGES) as usize] != 0)
+        block.is_some_and(|entries| entries[(page % BLOCK_PAGES) as usize] > CHANGE_COUNT_MASK)
     }
 
     /// Returns the number of resident private pages that a visit would read. It reads none itself.
@@ -126,6 +140,8 @@ impl PageIndex {
         mut visitor: impl FnMut(PageState) -> ControlFlow<()>,
     ) -> io::Result<u64> {
         let mut next_page = pages.start;
+        self.zero_page_budget =
+            if tracking == Tracking::ProtectStable { MAX_NEW_ZERO_PAGE_COUNT } else { 0 };
         for (region, mut remainder) in iterate_overlaps(regions, pages.clone()) {
             let is_file = region.backing != Backing::Anonymous || region.alias_offset.is_some();
             let mut is_region_registered = false;
@@ -158,6 +174,7 @@ impl PageIndex {
             }
         }
         self.remove_entries(next_page..pages.end);
+        self.round_count += u64::from(pages.end == ALL_PAGES.end);
         Ok(pages.end)
     }
 
@@ -178,14 +195,23 @@ impl PageIndex {
             for index in clip_to_block(&run.pages, block) {
                 let entry = &mut entries[(index % BLOCK_PAGES) as usize];
                 let previous_hash = *entry & !CHANGE_COUNT_MASK;
-                let mut hash = previous_hash;
+                let (mut hash, mut was_protected) = (previous_hash, *entry == PROTECTED_ZERO_ENTRY);
                 if let Some(contents) = contents {
                     let offset = (index - run.pages.start) as usize;
                     // The prefetcher of the CPU stops at the end of each page.
                     contents.get(offset + 1).inspect(|page| prefetch_value(*page));
                     hash = hash_page(&contents[offset]);
                     hash = if hash == omitted_hash { 0 } else { hash };
-                    if hash == previous_hash || previous_hash == 0 {
+                    let is_stable = if hash != 0 {
+                        hash == previous_hash || previous_hash == 0
+                    } else if was_protected {
+                        (block + self.round_count).is_multiple_of(ZERO_PAGE_RETRY_INTERVAL)
+                    } else {
+                        was_protected = previous_hash == 0 && self.zero_page_budget > 0;
+                        self.zero_page_budget -= usize::from(was_protected);
+                        was_protected
+                    };
+                    if is_stable {
                         push_page_index(stable_pages, index);
                     }
                 }
@@ -194,7 +220,11 @@ impl PageIndex {
                     0 => HOT_CHANGE_COUNT - 1,
                     _ => HOT_CHANGE_COUNT.min((*entry & CHANGE_COUNT_MASK) + 1),
                 };
-                *entry = hash | change_count;
+                *entry = if hash == 0 && was_protected {
+                    PROTECTED_ZERO_ENTRY
+                } else {
+                    hash | change_count
+                };
                 let is_hot = change_count == HOT_CHANGE_COUNT;
                 let hash = (hash != 0).then_some(hash);
                 visitor(PageState { index, hash, was_read: contents.is_some(), is_hot })
