@@ -103,7 +103,7 @@ pub trait Guest {
     /// Undoes [`Guest::reserve_memory`] for `byte_count`.
     fn release_memory(&mut self, byte_count: u64);
 
-    /// Maps `length` zero bytes for the data of a written file, and returns their address.
+    /// Maps `length` zero bytes for a written file or a socket queue, and returns their address.
     ///
     /// `length` is a multiple of 4,096 and at most 4 MiB. The memory is part of the snapshot, like
     /// an anonymous mapping, and outlives `execve`. Before machine version 3 it counts against the

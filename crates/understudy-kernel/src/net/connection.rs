@@ -276,14 +276,14 @@ impl Context<'_> {
     pub(super) fn close_connection(&mut self, id: FileId) {
         let socket = self.kernel.get_socket(id);
         let is_abortive = !socket.inbox.is_empty() || socket.options.has_abortive_close();
-        match socket.peer {
+        let (peer, is_tcp) = (socket.peer, socket.is_tcp());
+        self.kernel.get_socket_mut(id).inbox.bytes.free_overflow(self.guest);
+        match peer {
             Peer::Player(player) => self.close_player(player),
             Peer::Connecting(request) | Peer::Backend(request) => {
                 self.close_stream(request, is_abortive)
             }
-            Peer::Local(peer) if socket.is_tcp() && is_abortive => {
-                self.kernel.reset_connection(peer)
-            }
+            Peer::Local(peer) if is_tcp && is_abortive => self.kernel.reset_connection(peer),
             Peer::Local(peer) => {
                 let peer_socket = self.kernel.get_socket_mut(peer);
                 peer_socket.peer = Peer::Closed;

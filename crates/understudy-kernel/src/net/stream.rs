@@ -143,6 +143,7 @@ impl Context<'_> {
         }
         if count > 0 && !is_peek {
             self.kernel.consume_stream(id, count);
+            self.kernel.get_socket_mut(id).inbox.bytes.free_removed_chunks(self.guest);
         }
         let total_count = earlier_count + count;
         let socket = self.kernel.get_socket_mut(id);
@@ -203,7 +204,13 @@ impl Context<'_> {
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
                 Peer::Local(peer) => {
-                    context.kernel.get_socket_mut(peer).inbox.bytes.push_bytes(payload);
+                    // Before machine version 3, the program can observe the use of the store.
+                    let uses_store = context.kernel.machine_version >= MachineVersion::Third;
+                    let queue = &mut context.kernel.get_socket_mut(peer).inbox.bytes;
+                    match uses_store {
+                        true => queue.push_with_overflow(context.guest, payload)?,
+                        false => queue.push_bytes(payload),
+                    }
                     context.kernel.notify_watchers(peer, READABLE);
                 }
                 Peer::Player(player) => {
