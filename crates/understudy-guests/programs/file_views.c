@@ -93,6 +93,25 @@ static void check_end_of_file(int file, const char *) {
     CHECK(load_byte(view + 9) == 'h' && load_byte(view + 10) == 0 && load_byte(view + PAGE_BYTES) == bus_error);
 }
 
+// Maps a written file again at once, after a write, after a change of its size, and in the next step.
+static void check_remapping(int, const char *) {
+    int file = open("database", O_CREAT | O_RDWR, 0600);
+    for (int page = 0; page < 200; page++) write_byte(file, page * PAGE_BYTES, page % 100);
+    for (int round = 0; round < 200; round++) {
+        size_t page_count = 100 + rand() % 110, first_page = rand() % 8 == 0;
+        char *view = map_file(file, page_count, rand() % 8 ? PROT_READ : READ_WRITE, MAP_SHARED, first_page);
+        write_byte(file, rand() % 200 * PAGE_BYTES, round % 100);
+        for (size_t page = 0; page < page_count; page++) {
+            int expected = read_byte(file, (first_page + page) * PAGE_BYTES), actual = load_byte(view + page * PAGE_BYTES);
+            CHECK(expected < 0 ? actual < 0 : actual == expected);
+        }
+        CHECK(munmap(view, page_count * PAGE_BYTES) == 0 && load_byte(view) < 0);
+        if (round % 7 == 0) write_byte(file, rand() % 100 * PAGE_BYTES, round % 100);
+        if (round % 41 == 0) CHECK(ftruncate(file, (150 + rand() % 50) * PAGE_BYTES) == 0);
+        if (round % 11 == 0) end_step();
+    }
+}
+
 // Prints a hash of all that random operations observe. Stores stay within the file.
 static void check_random_operations(int file, const char *) {
     enum { VIEW_COUNT = 5, MAX_PAGE_COUNT = 80 };
@@ -146,6 +165,7 @@ int main(int, char **arguments) {
     } checks[] = {{"aliases", check_aliases},
                   {"read_only_descriptor", check_read_only_descriptor},
                   {"private_mapping", check_private_mapping},
+                  {"remapping", check_remapping},
                   {"end_of_file", check_end_of_file},
                   {"random_operations", check_random_operations}};
     install_handler(SIGBUS, handle_fault, 0);

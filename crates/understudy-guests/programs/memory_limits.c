@@ -124,6 +124,16 @@ static void clear_pages_repeatedly(void) {
     }
 }
 
+static void remap_repeatedly(void) {
+    int file = create_file("database", 20);
+    for (int round = 0; round < 50; round++) {
+        char *view = mmap(NULL, 20 * MEBIBYTE, PROT_READ, MAP_SHARED, file, 0);
+        CHECK(view != MAP_FAILED && view[round] == 'x' && munmap(view, 20 * MEBIBYTE) == 0);
+    }
+    CHECK(write(1, ".", 1) == 1);
+    sleep(1);
+}
+
 int main(int, char **arguments) {
     const char *name = arguments[1];
     if (strcmp(name, "sparse_file") == 0) map_large_file(create_file("sparse", 0));
@@ -137,5 +147,6 @@ int main(int, char **arguments) {
     else if (strcmp(name, "moved_pages") == 0) move_many_pages();
     else if (strcmp(name, "huge_read") == 0) read_into_sparse_memory();
     else if (strcmp(name, "cleared_pages") == 0) clear_pages_repeatedly();
+    else if (strcmp(name, "remapping") == 0) remap_repeatedly();
     else return 1;
 }

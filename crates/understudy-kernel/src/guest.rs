@@ -97,6 +97,11 @@ pub trait Guest {
     /// Makes the mapped pages at `target` the same memory as those of `source`, or returns `ENOMEM`.
     fn alias_mapping(&mut self, source: Range<u64>, target: u64) -> Result<(), Errno>;
 
+    /// Moves the first of the pages that [`Kernel::retain_view`](crate::Kernel::retain_view) has
+    /// retained to `addresses`, and frees the rest. The result may differ between replicas: after
+    /// `false`, the kernel must write the same bytes itself.
+    fn restore_retained_pages(&mut self, addresses: Range<u64>) -> bool;
+
     /// Counts `byte_count` against the memory limit, or returns `ENOMEM`.
     fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno>;
 

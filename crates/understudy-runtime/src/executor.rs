@@ -108,6 +108,7 @@ impl<'a> Executor<'a> {
             self.load_first_program();
             (status.next_timer, status.wakes_on_input) = self.run_threads();
             self.close_guards();
+            self.memory.free_retained_pages();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
             status.measurement = self.finish_computation();
         }

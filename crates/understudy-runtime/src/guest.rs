@@ -76,6 +76,10 @@ impl Guest for Executor<'_> {
         self.memory.alias_pages(source, target)
     }
 
+    fn restore_retained_pages(&mut self, addresses: Range<u64>) -> bool {
+        self.memory.restore_retained_pages(addresses)
+    }
+
     fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno> {
         self.memory.reserve_memory(byte_count, overcommit)
     }

@@ -128,7 +128,12 @@ impl Executor<'_> {
             return self.memory.unmap_range(range);
         }
         self.memory.check_unmapping(range.clone())?;
+        let is_retained = self.memory.is_retainable(range.clone())
+            && self.get_kernel().retain_view(range.clone());
         self.release_range(range.clone());
+        if is_retained {
+            self.memory.retain_pages(range.clone());
+        }
         self.memory.unmap_range_unchecked(range);
         Ok(())
     }

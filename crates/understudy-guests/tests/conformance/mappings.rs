@@ -48,6 +48,11 @@ fn an_access_beyond_the_end_of_a_file_raises_sigbus() {
 }
 
 #[test]
+fn a_file_that_is_mapped_again_shows_its_current_bytes() {
+    check_views("remapping");
+}
+
+#[test]
 fn random_operations_on_shared_mappings_agree_with_linux() {
     check_views("random_operations");
 }
@@ -134,4 +139,16 @@ fn a_digest_protects_few_of_the_pages_that_are_cleared_in_every_step() {
         let unprotected_bytes = runner.get_process().snapshots.count_written_bytes().unwrap();
         assert!(unprotected_bytes > 48 << 20, "{unprotected_bytes}");
     }
+}
+
+#[test]
+fn mapping_a_file_again_in_one_step_does_not_copy_it_again() {
+    const FILE_PAGE_COUNT: u64 = (20 << 20) / 4096;
+    let guest = build_limited_guest("remapping", 128);
+    let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
+    runner.run_until(TIMEOUT, |transcript| !transcript.stdout.is_empty()).unwrap();
+    let path = format!("/proc/{}/stat", runner.get_process().steps.get_process_id());
+    let status = std::fs::read_to_string(path).unwrap();
+    let fault_count: u64 = status.split(' ').nth(9).unwrap().parse().unwrap();
+    assert!(fault_count < 10 * FILE_PAGE_COUNT, "{fault_count}");
 }

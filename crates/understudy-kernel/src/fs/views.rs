@@ -27,6 +27,8 @@ const MAX_VIEW_COUNT: usize = 65_530;
 const ALL_OFFSETS: Range<u64> = 0..u64::MAX;
 /// How much of an unmapped writer is stored before its pages are freed.
 const WRITE_BACK_BYTES: usize = 4 << 20;
+/// The copies for which a view is worth retaining.
+const MIN_RETAINED_BYTES: u64 = 256 << 10;
 
 /// The bytes of a file that a mapping shows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +74,7 @@ impl FileSystem {
         bytes: &[u8],
         overcommit: Overcommit,
     ) -> SyscallResult<()> {
+        self.views.retained_view = None;
         let end = offset + bytes.len() as u64;
         let (blocks, data) = (align_to_blocks(offset..end), self.get_data(node));
         let copies = self.views.iterate_by_offset(node, blocks.clone());
@@ -95,6 +98,7 @@ impl FileSystem {
 
     /// Sets the size of the file, and makes the pages of its views accessible exactly up to it.
     pub(super) fn resize_with_views(&mut self, guest: &mut dyn Guest, node: NodeId, size: u64) {
+        self.views.retained_view = None;
         let old_size = self.get_data(node).size;
         if size >= old_size {
             self.extend_views(guest, node, size);
@@ -274,7 +278,15 @@ impl Context<'_> {
         if let Some(part) = view.restrict_offsets(end..u64::MAX) {
             self.guest.truncate_mapping(part.get_addresses());
         }
-        self.fill_view(view);
+        let retained_length = (file_system.views.retained_view.take())
+            .filter(|retained| (retained.node, retained.offset) == (view.node, view.offset))
+            .map_or(0, |retained| retained.length.min(view.length));
+        let has_restored =
+            self.guest.restore_retained_pages(view.address..view.address + retained_length);
+        let filled_length = if has_restored { retained_length } else { 0 };
+        if let Some(part) = view.restrict_offsets(view.offset + filled_length..u64::MAX) {
+            self.fill_view(part);
+        }
         self.alias_view(view).inspect_err(|_| self.guest.release_memory(copied_bytes))?;
         let file_system = &mut self.kernel.file_system;
         if !file_system.has_views(view.node) {
@@ -337,6 +349,21 @@ impl Kernel {
             allows_writing: source.allows_writing,
             was_writable: is_writable,
         })
+    }
+
+    /// Returns whether the runtime should retain the pages of `addresses`, which it is about to unmap.
+    /// SQLite maps its database again after each write by another connection.
+    pub fn retain_view(&mut self, addresses: Range<u64>) -> bool {
+        let file_system = &mut self.file_system;
+        let [view] = file_system.views.list_by_address(addresses.clone())[..] else { return false };
+        let is_retained = view.get_addresses() == addresses
+            && matches!(file_system.get_data(view.node).base, Base::Empty)
+            && file_system.count_copied_bytes(view) >= MIN_RETAINED_BYTES
+            && !file_system.is_mapped(view.node);
+        if is_retained {
+            file_system.views.retained_view = Some(view);
+        }
+        is_retained
     }
 
     /// Returns what the first view within `addresses` shows from its first address there.

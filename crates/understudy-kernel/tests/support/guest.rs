@@ -86,6 +86,10 @@ impl Guest for TestGuest {
         unreachable!("only the conformance tests of the runtime create views");
     }
 
+    fn restore_retained_pages(&mut self, _: Range<u64>) -> bool {
+        false
+    }
+
     fn reserve_memory(&mut self, byte_count: u64, overcommit: Overcommit) -> Result<(), Errno> {
         if self.is_store_full && overcommit == Overcommit::Refuse {
             return Err(Errno(libc::ENOMEM));

@@ -1,5 +1,6 @@
 //! The table of regions and the operations that change it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -32,6 +33,8 @@ pub struct AddressSpace {
     pub(super) access_cache: AccessCache,
     #[serde(skip)]
     pub(super) resident_check: ResidentCheck,
+    #[serde(skip)]
+    pub(super) retained_bytes: Cell<u64>,
 }
 
 impl AddressSpace {

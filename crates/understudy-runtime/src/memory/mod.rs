@@ -11,6 +11,7 @@ mod file_pages;
 pub mod host;
 mod region;
 mod resident;
+mod retained;
 mod store;
 
 use std::os::fd::BorrowedFd;

@@ -20,7 +20,10 @@ impl AddressSpace {
     /// Returns why the match must end, if it has too much resident memory.
     pub fn check_resident_memory(&self) -> Result<(), String> {
         let limit_bytes = self.get_limit_bytes();
-        if cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES) {
+        let is_exceeded = || {
+            cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES)
+        };
+        if is_exceeded() && (!self.free_retained_pages() || is_exceeded()) {
             return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));
         }
         Ok(())
