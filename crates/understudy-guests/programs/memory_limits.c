@@ -102,6 +102,9 @@ static void remove_every_second_file(void) {
 static void move_many_pages(void) {
     enum { PAGE_COUNT = 80000 };
     char *table = map_pages(PAGE_COUNT, READ_WRITE);
+    // Next to the table, all moved pages would share one `anon_vma` and one offset in it, which makes
+    // the memory compaction of Linux take quadratic time.
+    map_pages(1, PROT_NONE);
     for (long index = 0; index < PAGE_COUNT; index++) {
         long *page = (long *)map_pages(1, READ_WRITE);
         *page = index;
