@@ -21,6 +21,9 @@ const CONVERGED_PAGE_COUNT: usize = 128;
 /// The bound on passes. They end earlier once one copies more than 7/8 of the pages of its predecessor.
 const MAX_PASS_COUNT: usize = 12;
 
+/// The bound on slots that are filled ahead of a snapshot. Most pages of a large pass have a slot already.
+const MAX_RESERVED_SLOT_COUNT: usize = 4096;
+
 /// 2 MiB. The allocator maps a block of this size separately, so dropping it frees it at once.
 const BLOCK_PAGE_COUNT: usize = 512;
 
@@ -104,6 +107,11 @@ impl PageBuffer {
             }
         }
         Ok(())
+    }
+
+    /// Returns the memory that the buffer holds for pages.
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.pages.slot_count * PAGE_BYTES
     }
 
     /// Completes the buffer at the current step boundary. The process must run no step until this
@@ -206,7 +214,7 @@ impl PageStore {
     }
 
     fn reserve_slots(&mut self, slot_count: usize) {
-        while self.free_slots.len() < slot_count
+        while self.free_slots.len() < slot_count.min(MAX_RESERVED_SLOT_COUNT)
             && let Some(slot_index) = self.allocate_slot()
         {
             self.free_slots.push(slot_index);

@@ -410,6 +410,19 @@ fn a_buffered_snapshot_needs_its_process_only_for_the_pages_of_the_last_steps() 
 }
 
 #[test]
+fn a_buffer_holds_each_page_once_if_its_passes_do_not_converge() {
+    let mut runner = start_guest("write 32768 32768 1", RunnerOptions::default());
+    let mut buffer = create_buffer(&runner, &spawn_spare(&runner), usize::MAX);
+    let run_step = || {
+        run_ticks(&mut runner, 1);
+        true
+    };
+    buffer.copy_changed_pages(run_step).unwrap();
+    let allocated_bytes = buffer.get_allocated_bytes();
+    assert!(allocated_bytes < (32 + 17) * 1024 * KIB, "{allocated_bytes}");
+}
+
+#[test]
 fn a_buffer_refuses_more_pages_than_its_bound() {
     let runner = start_guest(WRITING_GUEST, create_options());
     let mut buffer = create_buffer(&runner, &spawn_spare(&runner), 1024 * KIB);
