@@ -122,6 +122,10 @@ async fn a_host_without_a_liveness_record_is_up_while_its_agent_answers() {
 
     wait_until(|| cluster.get_host_state("running") == "up", TIMEOUT);
     assert_eq!(cluster.get_host_state("predecessor"), "down");
+    // A record that stays missing beyond several renewals is no further evidence. This is the length of
+    // that outage, not a wait for a condition.
+    thread::sleep(Duration::from_secs(13));
+    wait_until(|| cluster.get_host_state("running") == "up", TIMEOUT);
     other_cell.signal_host("host-1", Signal::STOP);
     wait_until(|| cluster.get_host_state("running") == "down", TIMEOUT);
 }
