@@ -1,9 +1,11 @@
 //! A drain and the exit of an agent leave no member and no only copy of results behind.
 
 use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use understudy_guests::build::compile_source;
 use understudy_testing::wait_until;
 
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
@@ -63,7 +65,7 @@ impl Drop for ChildAgent<'_> {
 }
 
 /// Makes `host` fail every copy of the results of `name`, until the returned file is removed.
-fn block_copies(cluster: &TestCluster, host: &str, name: &str) -> std::path::PathBuf {
+fn block_copies(cluster: &TestCluster, host: &str, name: &str) -> PathBuf {
     let id = get_text(&cluster.get_match(name)["id"]).to_owned();
     let path = cluster.get_path(format!("cluster/hosts/{host}/state/matches/{id}"));
     let replace_directory = || {
@@ -116,7 +118,9 @@ fn an_agent_whose_results_no_host_takes_fails_and_serves_them_after_its_restart(
 #[test]
 fn an_agent_saves_the_files_of_an_aborted_match_before_it_exits() {
     let cluster = TestCluster::start_cluster("--hosts 2 --failure-timeout 2s");
-    cluster.start_match("one", "--primary-host host-1 --backup-host host-2 --env GREETING=saved");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/many_files.c");
+    compile_source(&source, &[], &cluster.get_path("many_files")).unwrap();
+    cluster.run_command("match start --name one --udp 7000 -- ./many_files");
     let pid = cluster.read_agent_pid("host-1");
     kill_process(pid, Signal::TERM).unwrap();
     cluster.signal_host("host-2", Signal::KILL);
@@ -125,8 +129,7 @@ fn an_agent_saves_the_files_of_an_aborted_match_before_it_exits() {
     wait_until(|| !is_process_alive(pid), TIMEOUT);
     cluster.restart_dead_agents();
     cluster.run_command("match files one --output-dir files");
-    let greeting = fs::read(cluster.get_path("files/home/match/saves/greeting.txt"));
-    assert_eq!(greeting.unwrap(), b"saved");
+    assert!(cluster.get_path("files/home/match/9999").exists());
 }
 
 #[test]
