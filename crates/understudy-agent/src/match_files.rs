@@ -100,7 +100,11 @@ impl MatchFiles {
                 HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths)
             });
             if should_capture {
-                host_files.capture_declared_paths(is_recorded, progress)
+                let mut results = host_files.capture_declared_paths(is_recorded, progress)?;
+                if !results.is_empty() {
+                    results.insert(0, host_files.get_resolved_paths());
+                }
+                Ok(results)
             } else {
                 host_files
                     .resolve_with_progress(&resolved_request, progress)

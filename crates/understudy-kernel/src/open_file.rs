@@ -48,15 +48,38 @@ pub(crate) enum Object {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct NodeFile {
     pub offset: u64,
-    /// The target of `/proc/self/fd/N`.
+    /// The path of the directory entry that was opened, or else the target of `/proc/self/fd/N`.
     pub path: ByteBuf,
-    /// The directory that held the node when it was opened. It is not a counted reference.
+    /// The directory of that entry. It is not a counted reference.
     pub parent: NodeId,
+    pub entry_state: EntryState,
     /// For a directory, the last name returned. For a generated file, its content.
     pub buffer: ByteBuf,
+    /// For a directory, the offset from which entries are newer than the listing. 0 before the listing.
+    pub listing_end: u64,
+}
+
+/// What has become of the directory entry through which a file was opened.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EntryState {
+    /// There was none, or the machine version does not follow entries.
+    #[default]
+    Untracked,
+    Linked,
+    Removed,
+    /// Its directory is removed too. `parent` is the nearest ancestor that remains.
+    Orphaned,
 }
 
 impl NodeFile {
+    pub fn get_name(&self) -> &[u8] {
+        self.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(self.entry_state, EntryState::Removed | EntryState::Orphaned)
+    }
+
     /// Creates the state of a file that is in no directory.
     pub fn new_unlinked(path: impl Into<Vec<u8>>) -> Self {
         Self { path: ByteBuf::from(path), parent: ROOT_NODE, ..Self::default() }

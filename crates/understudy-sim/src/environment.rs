@@ -7,7 +7,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::placement::PlacementRequest;
 use understudy_core::replica::{Action, ArtifactKind, Environment, ReplicaEvent};
 use understudy_protocol::codec::encode_value;
-use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
+use understudy_protocol::files::{ContentReference, FileResult};
 use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId};
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
@@ -131,9 +131,7 @@ impl World {
                 self.call_arbiter(host, [Call::SwapRecord { slot, expected, record }]);
             }
             Action::ResolveFile { request, .. } => {
-                let (FileRequest::Metadata(path)
-                | FileRequest::Listing(path)
-                | FileRequest::Content(path)) = request;
+                let path = request.get_path().to_vec();
                 let mut hash = ContentHash([0; 32]);
                 hash.0[..path.len()].copy_from_slice(&path);
                 self.hosts[host].disk.contents.insert(hash);

@@ -1,5 +1,6 @@
 //! Answering the file requests of one match.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -8,13 +9,14 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use understudy_protocol::codec::encode_value;
 use understudy_protocol::files::{
     ContentReference, Declaration, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
-    PathSource,
+    HardLinks, InodeMetadata, PathSource,
 };
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
@@ -23,10 +25,13 @@ use crate::tree_capture::capture_tree;
 use crate::visibility::{Access, CaptureScope, Visibility};
 use crate::{ContentCache, Progress};
 
-/// The largest encoded listing: about 150,000 entries. A larger one gives `EOVERFLOW`.
+/// The bound on the encoded entries of one result. A larger listing has several parts.
 const MAX_LISTING_BYTES: usize = MAX_RECORD_BYTES / 4 * 3;
 
-/// The bound on the indexes of a recorded match, about 200,000 entries. They count as held output until
+/// The bound on the system files that one primary copies into the cache. Opening more gives `EDQUOT`.
+const MAX_SYSTEM_FILE_BYTES: u64 = 16 << 30;
+
+/// The bound on the indexes of a recorded match, about 180,000 entries. They count as held output until
 /// the match is protected, and must leave room for the rest of its start.
 const MAX_RECORDED_INDEX_BYTES: usize = 12 << 20;
 const INDEX_PART_BYTES: usize = 1 << 20;
@@ -50,6 +55,7 @@ const PATH_ERRNOS: [i32; 9] = [
 pub struct HostFiles {
     visibility: Visibility,
     cache: Arc<ContentCache>,
+    system_file_bytes: AtomicU64,
 }
 
 impl HostFiles {
@@ -60,10 +66,19 @@ impl HostFiles {
             .iter()
             .map(PathBuf::as_path)
             .chain([cache.get_directory(), Path::new("/proc")]);
-        Self { visibility: Visibility::new(program, hidden_paths), cache }
+        Self {
+            visibility: Visibility::new(program, hidden_paths),
+            cache,
+            system_file_bytes: AtomicU64::new(0),
+        }
     }
 
-    /// Copies the declared paths into the cache, and returns the results that answer the first requests
+    /// Returns the result that answers the very first request of the match.
+    pub fn get_resolved_paths(&self) -> FileResult {
+        FileResult::ResolvedPaths(Box::new(self.visibility.get_resolved_paths()))
+    }
+
+    /// Copies the declared paths into the cache, and returns the results that answer the next requests
     /// of the match. An error of kind `InvalidInput` names a limit that the paths exceed.
     pub fn capture_declared_paths(
         &self,
@@ -122,8 +137,8 @@ impl HostFiles {
         let mut index = Vec::new();
         let source = match (&metadata.kind, scope) {
             (FileKind::Regular, _) => match self.import_content(&encoded_path, progress) {
-                Ok(content) => {
-                    metadata.size = content.size;
+                Ok((content, opened_metadata)) => {
+                    metadata = opened_metadata;
                     PathSource::File(content)
                 }
                 Err(error) => PathSource::Unreadable(get_path_errno(error)?),
@@ -159,12 +174,9 @@ impl HostFiles {
             FileRequest::Metadata(path) => {
                 self.open_path(path).map(|(_, metadata)| FileResult::Metadata(metadata))
             }
-            FileRequest::Listing(path) => {
-                self.list_directory(path, progress).map(FileResult::Listing)
-            }
-            FileRequest::Content(path) => {
-                self.import_content(path, progress).map(FileResult::Content)
-            }
+            FileRequest::Listing(path) => self.list_directory(path, b"", progress),
+            FileRequest::ListingAfter(path, name) => self.list_directory(path, name, progress),
+            FileRequest::Content(path) => self.import_within_quota(path, progress),
         };
         result.or_else(|error| get_path_errno(error).map(FileResult::Error))
     }
@@ -185,13 +197,26 @@ impl HostFiles {
         Ok((handle, metadata))
     }
 
-    fn list_directory(&self, path: &[u8], progress: &Progress) -> io::Result<Vec<DirectoryEntry>> {
+    /// Returns as many of the entries that follow `previous_name` as one result holds.
+    fn list_directory(
+        &self,
+        path: &[u8],
+        previous_name: &[u8],
+        progress: &Progress,
+    ) -> io::Result<FileResult> {
         let (handle, metadata) = self.open_path(path)?;
         if metadata.kind != FileKind::Directory {
             return Err(Errno::NOTDIR.into());
         }
-        let (mut entries, mut encoded_bytes) = (Vec::new(), 0);
+        let (mut entries, mut encoded_bytes) = (BTreeMap::new(), 0);
+        let mut first_omitted_name: Option<Vec<u8>> = None;
         read_directory(&handle, progress, |entry, metadata| {
+            let name = entry.file_name().into_vec();
+            if name.as_slice() <= previous_name
+                || first_omitted_name.as_ref().is_some_and(|omitted| name >= *omitted)
+            {
+                return Ok(());
+            }
             let access = self.visibility.get_access(&convert_path(path).join(entry.file_name()));
             let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
             let Ok(mut metadata) = convert_metadata(&metadata, access, read_target) else {
@@ -200,19 +225,44 @@ impl HostFiles {
             if access == Access::Full {
                 mark_unreadable_directory(&entry.path(), &mut metadata);
             }
-            let entry = DirectoryEntry { name: entry.file_name().into_vec(), metadata };
+            let entry = DirectoryEntry { name: name.clone(), metadata };
             encoded_bytes += encode_value(&entry).len();
-            if encoded_bytes > MAX_LISTING_BYTES {
-                return Err(Errno::OVERFLOW.into());
+            entries.insert(name, entry);
+            while encoded_bytes > MAX_LISTING_BYTES
+                && let Some((name, entry)) = entries.pop_last()
+            {
+                encoded_bytes -= encode_value(&entry).len();
+                first_omitted_name = Some(name);
             }
-            entries.push(entry);
             Ok(())
         })?;
-        entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        Ok(entries)
+        let entries = entries.into_values().collect();
+        Ok(match first_omitted_name {
+            Some(_) => FileResult::ListingPart(entries),
+            None => FileResult::Listing(entries),
+        })
     }
 
-    fn import_content(&self, path: &[u8], progress: &Progress) -> io::Result<ContentReference> {
+    fn import_within_quota(&self, path: &[u8], progress: &Progress) -> io::Result<FileResult> {
+        let is_declared =
+            convert_path(path).ancestors().any(|tree| self.visibility.is_captured_tree(tree));
+        let size = if is_declared { 0 } else { self.open_path(path)?.1.size };
+        // The requests of a match are sequential.
+        if size
+            > MAX_SYSTEM_FILE_BYTES.saturating_sub(self.system_file_bytes.load(Ordering::Relaxed))
+        {
+            return Ok(FileResult::Error(libc::EDQUOT));
+        }
+        let file = self.import_content(path, progress)?;
+        self.system_file_bytes.fetch_add(size, Ordering::Relaxed);
+        Ok(FileResult::OpenedFile(Box::new(file)))
+    }
+
+    fn import_content(
+        &self,
+        path: &[u8],
+        progress: &Progress,
+    ) -> io::Result<(ContentReference, FileMetadata)> {
         let (handle, metadata) = self.open_path(path)?;
         match metadata.kind {
             FileKind::Regular => {}
@@ -226,7 +276,10 @@ impl HostFiles {
                 (convert_path(path).display(), self.cache.get_directory().display());
             io::Error::other(format!("cannot copy {source} to {cache}: {error}"))
         })?;
-        Ok(ContentReference { hash, size, path: path.to_vec() })
+        Ok((
+            ContentReference { hash, size, path: path.to_vec() },
+            FileMetadata { size, ..metadata },
+        ))
     }
 }
 
@@ -304,5 +357,22 @@ pub(crate) fn convert_metadata(
         size: metadata.len(),
         modified_seconds: metadata.mtime(),
         modified_nanoseconds: metadata.mtime_nsec() as u32,
+        inode: convert_inode_metadata(metadata),
     })
+}
+
+fn convert_inode_metadata(metadata: &Metadata) -> InodeMetadata {
+    let change_delay_nanoseconds = (metadata.ctime().saturating_sub(metadata.mtime()))
+        .saturating_mul(1_000_000_000)
+        .saturating_add(metadata.ctime_nsec() - metadata.mtime_nsec());
+    let hard_links = (metadata.is_file() && metadata.nlink() > 1).then(|| {
+        // The change time tells apart the files that have had this inode number, on any host.
+        let version = (metadata.dev(), metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
+        let hash = blake3::hash(&encode_value(&version));
+        HardLinks {
+            id: u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]),
+            count: metadata.nlink() as u32,
+        }
+    });
+    InodeMetadata { change_delay_nanoseconds, hard_links }
 }

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+use understudy_protocol::files::{ResolvedPaths, VIRTUAL_DIRECTORIES};
 use understudy_protocol::program::ProgramSpec;
 
 use crate::interpreter::find_interpreter;
@@ -82,6 +83,8 @@ pub(crate) struct Visibility {
     system_paths: BTreeSet<PathBuf>,
     /// The declared trees, the interpreter trees and the working directory, and the paths on the way to them.
     traversed_paths: BTreeSet<PathBuf>,
+    /// The successive names of the read paths and of the working directory.
+    owned_paths: BTreeSet<PathBuf>,
 }
 
 /// How much of a path a match captures when it starts.
@@ -119,10 +122,12 @@ impl Visibility {
         visibility.system_paths =
             std::mem::replace(&mut visibility.traversed_paths, ["/".into()].into());
         for path in &program.read_paths {
-            visibility.declare_path(Path::new(path), Access::Full);
+            let aliases = visibility.declare_path(Path::new(path), Access::Full);
+            visibility.owned_paths.extend(aliases);
         }
         if let Some(directory) = &program.working_directory {
-            visibility.traverse_path(Path::new(directory));
+            let aliases = visibility.traverse_path(Path::new(directory));
+            visibility.owned_paths.extend(aliases);
         }
         let search_path = program.environment.iter().rfind(|(name, _)| name == "PATH");
         let search_path = search_path.map_or("", |(_, value)| value);
@@ -163,16 +168,34 @@ impl Visibility {
         })
     }
 
+    pub fn get_resolved_paths(&self) -> ResolvedPaths {
+        let encode_path = |path: &PathBuf| path.as_os_str().as_bytes().to_vec().into();
+        let resolve_directory = |directory: &&str| {
+            let target = fs::canonicalize(directory).ok()?;
+            (self.traversed_paths.contains(&target))
+                .then(|| (directory.to_string(), encode_path(&target)))
+        };
+        ResolvedPaths {
+            owned_paths: self.owned_paths.iter().map(encode_path).collect(),
+            merged_directories: VIRTUAL_DIRECTORIES.iter().filter_map(resolve_directory).collect(),
+        }
+    }
+
+    /// Returns whether a match captures `path` with all that it contains.
+    pub fn is_captured_tree(&self, path: &Path) -> bool {
+        // These hold far more than a match reads, or are not made of stored files.
+        let is_system_directory = || {
+            (self.system_paths.contains(path) && path.is_dir())
+                || path == "/dev"
+                || path.starts_with("/sys")
+        };
+        (self.declared_trees.contains(path) || self.interpreter_trees.contains(path))
+            && !is_system_directory()
+    }
+
     /// Returns the paths that a match captures when it starts. A path precedes its ancestors.
     pub fn list_captured_paths(&self) -> Vec<(&Path, CaptureScope)> {
-        let is_whole = |path: &Path| {
-            // These hold far more than a match reads, or are not made of stored files.
-            let is_system_directory = (self.system_paths.contains(path) && path.is_dir())
-                || path == "/dev"
-                || path.starts_with("/sys");
-            (self.declared_trees.contains(path) || self.interpreter_trees.contains(path))
-                && !is_system_directory
-        };
+        let is_whole = |path: &Path| self.is_captured_tree(path);
         let paths = self.traversed_paths.iter().rev().map(PathBuf::as_path);
         let paths = paths.filter(|path| !path.ancestors().skip(1).any(is_whole));
         paths

@@ -60,7 +60,7 @@ impl Host {
 
     fn import_content(&self, files: &HostFiles, name: &str) -> Option<ContentReference> {
         match files.resolve_request(&FileRequest::Content(self.encode_path(name))).unwrap() {
-            FileResult::Content(reference) => Some(reference),
+            FileResult::OpenedFile(file) => Some(file.0),
             _ => None,
         }
     }

@@ -1,5 +1,7 @@
 //! Permissions, owners and times.
 
+use understudy_protocol::log::MachineVersion;
+
 use super::node::{NodeId, Timestamp, convert_wall_time};
 use super::resolve::{Location, Target};
 use crate::context::Context;
@@ -22,9 +24,20 @@ impl Context<'_> {
     }
 
     fn resolve_owned_target(&mut self, target: Target) -> SyscallResult<(NodeId, Location)> {
+        if let Target::Descriptor(descriptor) = target
+            && self.kernel.machine_version >= MachineVersion::Third
+        {
+            self.kernel.get_file(descriptor)?;
+        }
         let (id, location) = self.resolve_target(target)?;
         check_condition(self.kernel.file_system.nodes[id].is_owned, EPERM)?;
         Ok((id, location))
+    }
+
+    /// Sets the change time of `id`, and reports inotify `event`.
+    fn record_attribute_change(&mut self, location: &Location, id: NodeId, event: u32) {
+        self.kernel.file_system.nodes[id].mark_changed(self.guest.get_wall_time());
+        self.kernel.report_node_change(location, id, event);
     }
 
     pub fn handle_chmod(&mut self, target: Target, mode: u32) -> SyscallResult {
@@ -33,19 +46,25 @@ impl Context<'_> {
             self.prepare_attribute_change(&location, id)?;
         }
         self.kernel.file_system.nodes[id].permissions = mode as u16 & 0o7777;
-        self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
+        self.record_attribute_change(&location, id, libc::IN_ATTRIB);
         Ok(0)
     }
 
     /// Accepts only the current owner and group, since the user has no other.
     pub fn handle_chown(&mut self, target: Target, user_id: i32, group_id: i32) -> SyscallResult {
         if (user_id, group_id) == (-1, -1) {
-            return self.resolve_target(target).map(|_| 0);
+            let (id, _) = self.resolve_target(target)?;
+            self.kernel.file_system.nodes[id].mark_changed(self.guest.get_wall_time());
+            return Ok(0);
         }
-        self.resolve_owned_target(target)?;
+        let (id, location) = self.resolve_owned_target(target)?;
         let is_unchanged =
             [-1, USER_ID as i32].contains(&user_id) && [-1, GROUP_ID as i32].contains(&group_id);
-        check_condition(is_unchanged, EPERM).map(|()| 0)
+        check_condition(is_unchanged, EPERM)?;
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.record_attribute_change(&location, id, libc::IN_ATTRIB);
+        }
+        Ok(0)
     }
 
     pub fn set_times(
@@ -64,6 +83,13 @@ impl Context<'_> {
                 .map(|[seconds, microseconds]| [seconds, microseconds.saturating_mul(1000)]),
             TimesFormat::Timespecs => self.read_value(address)?,
         };
+        let event = match times.map(|[_, nanoseconds]| nanoseconds != libc::UTIME_OMIT) {
+            _ if self.kernel.machine_version < MachineVersion::Third => libc::IN_ATTRIB,
+            [true, true] => libc::IN_ATTRIB,
+            [true, false] => libc::IN_ACCESS,
+            [false, true] => libc::IN_MODIFY,
+            [false, false] => return Ok(0),
+        };
         let (id, location) = self.resolve_owned_target(target)?;
         let now = convert_wall_time(self.guest.get_wall_time());
         let select_time = |requested: Timestamp, current: Timestamp| match requested[1] {
@@ -80,7 +106,7 @@ impl Context<'_> {
         }
         let node = &mut self.kernel.file_system.nodes[id];
         (node.accessed, node.modified) = (Some(accessed), modified);
-        self.kernel.report_node_change(&location, id, libc::IN_ATTRIB);
+        self.record_attribute_change(&location, id, event);
         Ok(0)
     }
 }

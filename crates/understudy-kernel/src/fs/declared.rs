@@ -83,7 +83,7 @@ fn find_in_tree(index: TreeIndex<'_>, relative_path: &[u8], request: &FileReques
     let Some(entry) = index.find_entry(relative_path) else { return NOT_FOUND };
     match (request, &entry.body) {
         (FileRequest::Metadata(_), _) => FileResult::Metadata(entry.metadata),
-        (FileRequest::Listing(_), _) => FileResult::Listing(
+        (FileRequest::Listing(_) | FileRequest::ListingAfter(..), _) => FileResult::Listing(
             index
                 .iterate_children(&entry)
                 .map(|child| DirectoryEntry { name: child.name.to_vec(), metadata: child.metadata })

@@ -1,6 +1,6 @@
 //! Requests for host files, and the nodes that their logged results become.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Component, Path, PathBuf};
@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use understudy_protocol::files::index::{EntryBody, TreeIndex};
 use understudy_protocol::files::{
-    ContentReference, FileKind, FileMetadata, FileRequest, FileResult,
+    ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
+    ResolvedPaths,
 };
 
 use super::data::{Base, FileData};
 use super::declared::DeclaredPaths;
-use super::node::{Node, NodeId, NodeKind};
-use super::tree::{FileSystem, join_path};
+use super::node::{Node, NodeId, NodeKind, Timestamp};
+use super::tree::{FileSystem, ROOT_NODE, join_path};
 use crate::failure::*;
 use crate::guest::Guest;
 
@@ -23,12 +24,36 @@ use crate::guest::Guest;
 /// repeats requests.
 const MAX_MISSING_PATH_COUNT: usize = 256;
 
+/// The number of entries beyond which listing a host directory fails with `EOVERFLOW`.
+const MAX_LISTING_ENTRY_COUNT: usize = 1_000_000;
+
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+
+/// Returns the modification time, and the change time if it differs.
+fn convert_times(metadata: &FileMetadata) -> (Timestamp, Option<Timestamp>) {
+    let modified = [metadata.modified_seconds, metadata.modified_nanoseconds.into()];
+    let nanoseconds = modified[1].saturating_add(metadata.inode.change_delay_nanoseconds);
+    let changed = [
+        modified[0].saturating_add(nanoseconds.div_euclid(NANOSECONDS_PER_SECOND)),
+        nanoseconds.rem_euclid(NANOSECONDS_PER_SECOND),
+    ];
+    (modified, Some(changed).filter(|_| metadata.inode.change_delay_nanoseconds != 0))
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct HostCache {
     /// The declared paths. The user of the match owns them, so the overlay accepts writes there.
     owned_paths: BTreeSet<ByteBuf>,
+    /// The virtual directories that are symbolic links on the host. Their host entries appear as links
+    /// to the canonical paths, so that a file has one node.
+    linked_directories: Vec<NodeId>,
     pub declared_paths: DeclaredPaths,
     missing_paths: BTreeSet<ByteBuf>,
+    /// The nodes with names that have not been looked up, and the number of those, by `HardLinks::id` and
+    /// ownership. `Node::link_count` includes that number, so these nodes stay allocated.
+    linked_files: BTreeMap<(u64, bool), (NodeId, u32)>,
+    /// The last name of each listing whose remaining entries have not arrived, by path.
+    partial_listings: BTreeMap<ByteBuf, ByteBuf>,
     /// The unanswered request, with the node that it lists, fills or looks in.
     pending: Option<(FileRequest, NodeId)>,
 }
@@ -69,8 +94,12 @@ impl HostCache {
         self.missing_paths.insert(ByteBuf::from(path));
     }
 
-    /// Returns the node for the host file at `path`.
-    fn create_node(&mut self, path: &[u8], metadata: &FileMetadata) -> Node {
+    /// Returns the node for the host file at `path`, as an entry of `parent`.
+    fn create_node(&mut self, parent: NodeId, path: &[u8], metadata: &FileMetadata) -> Node {
+        let (modified, changed) = convert_times(metadata);
+        if self.linked_directories.contains(&parent) {
+            return Node::new(NodeKind::Symlink(ByteBuf::from(path)), 0o777, modified);
+        }
         let kind = match &metadata.kind {
             FileKind::Regular => NodeKind::Regular(FileData::new_unknown(metadata.size)),
             FileKind::Directory => NodeKind::new_directory(Some(path.to_vec())),
@@ -79,9 +108,8 @@ impl HostCache {
                 NodeKind::Symlink(ByteBuf::from(target.as_slice()))
             }
         };
-        let modified = [metadata.modified_seconds, metadata.modified_nanoseconds.into()];
         let node = Node::new(kind, metadata.permissions, modified);
-        Node { is_owned: self.is_owned(path), ..node }
+        Node { is_owned: self.is_owned(path), changed, ..node }
     }
 
     fn is_owned(&self, path: &[u8]) -> bool {
@@ -143,14 +171,14 @@ impl FileSystem {
             self.host.insert_missing_path(path);
             return Ok(None);
         };
-        let mut node = self.host.create_node(&path, &entry.metadata);
+        let mut node = self.host.create_node(parent, &path, &entry.metadata);
         // An open usually follows, and would search the index again.
         if let (NodeKind::Regular(data), EntryBody::Content { hash, .. }) =
             (&mut node.kind, entry.body)
         {
             *data = FileData::from_content(&ContentReference { hash, size: data.size, path });
         }
-        Ok(Some(self.add_node(parent, name, node)))
+        Ok(Some(self.add_host_entry(parent, name, node, &entry.metadata)))
     }
 
     /// Makes sure that directory `id` has all its entries.
@@ -158,7 +186,14 @@ impl FileSystem {
         let directory = self.get_directory(id)?;
         match &directory.host_path {
             Some(path) if !directory.is_complete => {
-                self.request_from_host(guest, FileRequest::Listing(path.to_vec()), id)
+                let request = match self.host.partial_listings.get(path) {
+                    None => FileRequest::Listing(path.to_vec()),
+                    Some(_) if directory.entries.len() >= MAX_LISTING_ENTRY_COUNT => {
+                        return Err(Failure::Errno(libc::EOVERFLOW));
+                    }
+                    Some(name) => FileRequest::ListingAfter(path.to_vec(), name.clone()),
+                };
+                self.request_from_host(guest, request, id)
             }
             _ => Ok(()),
         }
@@ -193,22 +228,37 @@ impl FileSystem {
                 self.host.declared_paths.insert_declaration(declaration)
             }
             (_, FileResult::IndexPart(_)) => {}
+            (_, FileResult::ResolvedPaths(paths)) => self.apply_resolved_paths(paths),
             (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
                 self.add_host_node(id, path, metadata)
             }
             (FileRequest::Metadata(path), _) => self.host.insert_missing_path(path),
-            (FileRequest::Listing(path), result) => {
+            (
+                FileRequest::Listing(path) | FileRequest::ListingAfter(path, _),
+                FileResult::ListingPart(entries),
+            ) => {
+                self.add_host_nodes(id, &path, entries);
+                let last_name = entries.last().map(|entry| entry.name.clone()).unwrap_or_default();
+                self.host.partial_listings.insert(ByteBuf::from(path), ByteBuf::from(last_name));
+            }
+            (FileRequest::Listing(path) | FileRequest::ListingAfter(path, _), result) => {
                 let entries = match result {
                     FileResult::Listing(entries) => entries.as_slice(),
                     _ => &[],
                 };
-                for entry in self.host.declared_paths.list_entries(&path).iter().chain(entries) {
-                    self.add_host_node(id, join_path(&path, &entry.name), &entry.metadata);
-                }
+                self.add_host_nodes(id, &path, entries);
+                self.host.partial_listings.remove(Bytes::new(&path));
                 self.get_directory_mut(id).is_complete = true;
             }
             (FileRequest::Content(_), FileResult::Content(content)) => {
                 *self.get_data_mut(id) = FileData::from_content(content)
+            }
+            (FileRequest::Content(_), FileResult::OpenedFile(file)) => {
+                let (content, metadata) = &**file;
+                *self.get_data_mut(id) = FileData::from_content(content);
+                let node = &mut self.nodes[id];
+                (node.modified, node.changed) = convert_times(metadata);
+                node.permissions = metadata.permissions;
             }
             (FileRequest::Content(_), FileResult::Error(errno)) => {
                 self.get_data_mut(id).base = Base::Unreadable(*errno)
@@ -219,12 +269,60 @@ impl FileSystem {
         }
     }
 
+    /// Replaces what the text of the declared paths implied. No host file has a node yet.
+    fn apply_resolved_paths(&mut self, paths: &ResolvedPaths) {
+        let trim_path = |path: &ByteBuf| ByteBuf::from(path.strip_suffix(b"/").unwrap_or(path));
+        self.host.owned_paths = paths.owned_paths.iter().map(trim_path).collect();
+        for (path, host_path) in &paths.merged_directories {
+            let id = (path.split('/').skip(1))
+                .try_fold(ROOT_NODE, |id, name| self.find_cached_entry(id, name.as_bytes()));
+            let Some(id) = id.filter(|&id| self.nodes[id].is_directory()) else { continue };
+            if path.as_bytes() != host_path.as_slice() {
+                self.host.linked_directories.push(id);
+            }
+            let directory = self.get_directory_mut(id);
+            (directory.host_path, directory.is_complete) = (Some(host_path.clone()), false);
+        }
+    }
+
     /// Adds the host file at `path` to `parent`, unless its name is taken.
     fn add_host_node(&mut self, parent: NodeId, path: Vec<u8>, metadata: &FileMetadata) {
         let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
         if self.find_cached_entry(parent, name).is_none() {
-            let node = self.host.create_node(&path, metadata);
-            self.add_node(parent, name, node);
+            let node = self.host.create_node(parent, &path, metadata);
+            self.add_host_entry(parent, name, node, metadata);
+        }
+    }
+
+    /// Adds the entry `name` for `node`, or for the node that another hard link to its file already has.
+    fn add_host_entry(
+        &mut self,
+        parent: NodeId,
+        name: &[u8],
+        mut node: Node,
+        metadata: &FileMetadata,
+    ) -> NodeId {
+        let is_regular = matches!(node.kind, NodeKind::Regular(_));
+        let Some(links) = metadata.inode.hard_links.filter(|links| is_regular && links.count > 1)
+        else {
+            return self.add_node(parent, name, node);
+        };
+        let key = (links.id, node.is_owned);
+        let (id, unseen_count) = self.host.linked_files.remove(&key).unwrap_or_else(|| {
+            node.link_count = links.count;
+            (self.nodes.insert(node), links.count)
+        });
+        if unseen_count > 1 {
+            self.host.linked_files.insert(key, (id, unseen_count - 1));
+        }
+        self.nodes[id].link_count -= 1;
+        self.link_node(parent, name, id);
+        id
+    }
+
+    fn add_host_nodes(&mut self, parent: NodeId, path: &[u8], entries: &[DirectoryEntry]) {
+        for entry in self.host.declared_paths.list_entries(path).iter().chain(entries) {
+            self.add_host_node(parent, join_path(path, &entry.name), &entry.metadata);
         }
     }
 }

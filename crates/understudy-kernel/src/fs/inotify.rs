@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
 use super::node::NodeId;
@@ -13,11 +14,13 @@ use crate::buffers::Buffers;
 use crate::context::Context;
 use crate::failure::*;
 use crate::kernel::Kernel;
-use crate::open_file::{FileId, Object};
+use crate::open_file::{EntryState, FileId, Object};
 use crate::readiness::READABLE;
 
-/// The number of unread events. Further ones become one `IN_Q_OVERFLOW`.
-const MAX_EVENT_COUNT: usize = 1024;
+/// The number of unread events, as on Linux. Further ones become one `IN_Q_OVERFLOW`.
+const MAX_EVENT_COUNT: usize = 16_384;
+/// The same before [`MachineVersion::Third`].
+const EARLIER_MAX_EVENT_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Watch {
@@ -31,6 +34,7 @@ pub(crate) struct Inotify {
     last_watch_descriptor: i32,
     /// The encoded `inotify_event`s.
     events: VecDeque<ByteBuf>,
+    max_event_count: usize,
 }
 
 impl Inotify {
@@ -48,7 +52,7 @@ impl Inotify {
             event.resize(16 + name_length, 0);
             ByteBuf::from(event)
         };
-        let event = if self.events.len() < MAX_EVENT_COUNT {
+        let event = if self.events.len() < self.max_event_count {
             encode_event(watch_descriptor, mask, cookie, name)
         } else {
             encode_event(-1, libc::IN_Q_OVERFLOW, 0, b"")
@@ -86,11 +90,14 @@ impl Kernel {
         }
     }
 
+    /// `IN_EXCL_UNLINK` in `event` excludes the watches that have this flag.
     fn report_event(&mut self, watched_node: NodeId, name: &[u8], event: u32) {
         let cookie = if event & libc::IN_MOVE == 0 { 0 } else { self.file_system.rename_count };
         self.update_watches(watched_node, |inotify, watch| {
-            if watch.mask & event & libc::IN_ALL_EVENTS != 0 {
-                inotify.push_event(watch.descriptor, event, cookie, name);
+            let selected_bits = watch.mask & event;
+            if selected_bits & libc::IN_ALL_EVENTS != 0 && selected_bits & libc::IN_EXCL_UNLINK == 0
+            {
+                inotify.push_event(watch.descriptor, event & !libc::IN_EXCL_UNLINK, cookie, name);
                 if watch.mask & libc::IN_ONESHOT != 0 {
                     inotify.remove_watch(watched_node);
                 }
@@ -106,39 +113,80 @@ impl Kernel {
         node: NodeId,
         event: u32,
     ) {
-        let type_flag =
-            if self.file_system.nodes[node].is_directory() { libc::IN_ISDIR } else { 0 };
-        self.report_event(parent, name, event | type_flag);
-        if event == libc::IN_MOVED_TO {
-            self.report_event(node, b"", libc::IN_MOVE_SELF);
+        self.report_event(parent, name, event | self.get_type_flag(node));
+    }
+
+    fn get_type_flag(&self, node: NodeId) -> u32 {
+        if self.file_system.nodes[node].is_directory() { libc::IN_ISDIR } else { 0 }
+    }
+
+    /// Reports `event` to the watches of `node` itself.
+    fn report_own_change(&mut self, node: NodeId, event: u32) {
+        let has_type_flag = self.machine_version >= MachineVersion::Third;
+        let type_flag = if has_type_flag { self.get_type_flag(node) } else { 0 };
+        self.report_event(node, b"", event | type_flag);
+    }
+
+    /// Selects a new cookie for the following `IN_MOVED_FROM` and `IN_MOVED_TO`.
+    pub(super) fn start_rename(&mut self) {
+        self.file_system.rename_count = self.file_system.rename_count.wrapping_add(1);
+    }
+
+    pub(super) fn report_move(&mut self, node: NodeId) {
+        self.report_event(node, b"", libc::IN_MOVE_SELF);
+    }
+
+    pub(super) fn report_link_count_change(&mut self, node: NodeId) {
+        if self.machine_version >= MachineVersion::Third {
+            self.report_own_change(node, libc::IN_ATTRIB);
         }
     }
 
     /// Reports `event` to the watches of `node` and of the directory of `location`.
     pub(super) fn report_node_change(&mut self, location: &Location, node: NodeId, event: u32) {
         if let Some(file) = location.file {
-            return self.report_file_change(file, event);
+            return self.report_open_entry_change(file, event);
         }
         if location.has_ordinary_name() {
             self.report_entry_change(location.parent, &location.name, node, event);
+        } else if self.machine_version >= MachineVersion::Third
+            && !self.inotify_files.is_empty()
+            && let Some((parent, name)) = self.find_directory_entry(node)
+        {
+            self.report_entry_change(parent, &name, node, event);
         }
-        self.report_event(node, b"", event);
+        self.report_own_change(node, event);
     }
 
-    /// Reports `event` to the watches of file `id` and of the directory that it was opened in.
+    /// Returns the parent and the name of `node` if it is a directory that has them.
+    fn find_directory_entry(&self, node: NodeId) -> Option<(NodeId, ByteBuf)> {
+        let parent = self.file_system.get_directory(node).ok()?.parent;
+        let mut entries = self.file_system.get_directory(parent).ok()?.entries.iter();
+        Some((parent, entries.find(|&(_, &child)| child == node)?.0.clone()))
+    }
+
+    /// Reports a write to or the close of file `id`, which `IN_EXCL_UNLINK` omits after its removal.
     pub(super) fn report_file_change(&mut self, id: FileId, event: u32) {
+        let is_removed = matches!(&self.files[id].object, Object::Node(file) if file.is_removed());
+        self.report_open_entry_change(
+            id,
+            if is_removed { event | libc::IN_EXCL_UNLINK } else { event },
+        );
+    }
+
+    /// Reports `event` to the watches of file `id` and of the directory of its entry.
+    fn report_open_entry_change(&mut self, id: FileId, event: u32) {
         let node = self.files[id].node;
         if !self.inotify_files.is_empty()
             && let Object::Node(file) = &self.files[id].object
         {
-            let (parent, name) = (
-                file.parent,
-                file.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default().to_vec(),
-            );
-            if self.file_system.find_cached_entry(parent, &name) == Some(node) {
+            let (parent, name) = (file.parent, file.get_name().to_vec());
+            if file.entry_state == EntryState::Removed
+                || self.file_system.find_cached_entry(parent, &name) == Some(node)
+            {
                 self.report_entry_change(parent, &name, node, event);
             }
-            self.report_event(node, b"", event);
+            self.report_own_change(node, event);
         }
     }
 
@@ -149,7 +197,10 @@ impl Kernel {
     }
 
     pub(crate) fn handle_inotify_init(&mut self, flags: i32) -> SyscallResult {
-        let descriptor = self.open_anonymous_file(Object::Inotify(Inotify::default()), flags)?;
+        let is_earlier = self.machine_version < MachineVersion::Third;
+        let max_event_count = if is_earlier { EARLIER_MAX_EVENT_COUNT } else { MAX_EVENT_COUNT };
+        let inotify = Inotify { max_event_count, ..Inotify::default() };
+        let descriptor = self.open_anonymous_file(Object::Inotify(inotify), flags)?;
         self.inotify_files.push(self.get_file(descriptor as i32)?);
         Ok(descriptor)
     }
@@ -187,6 +238,9 @@ impl Context<'_> {
             mask & libc::IN_ONLYDIR == 0 || self.kernel.file_system.nodes[node].is_directory(),
             ENOTDIR,
         )?;
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.file_system.nodes[node].check_access(libc::R_OK)?;
+        }
         let inotify = self.kernel.get_inotify(id)?;
         check_condition(
             mask & libc::IN_MASK_CREATE == 0 || !inotify.watches.contains_key(&node),

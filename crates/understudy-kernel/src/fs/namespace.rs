@@ -1,6 +1,7 @@
 //! Syscalls that add, remove and move directory entries.
 
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 
 use super::data::FileData;
 use super::node::{Node, NodeId, NodeKind};
@@ -35,15 +36,19 @@ impl Context<'_> {
         self.record_entry_change(location, node, event);
     }
 
-    /// Removes `node` from `location`, and reports it to watchers as inotify `event`.
-    fn remove_entry(&mut self, location: &Location, node: NodeId, event: u32) {
-        self.kernel.file_system.unlink_node(location.parent, &location.name, node);
-        self.record_entry_change(location, node, event);
-    }
-
     fn record_entry_change(&mut self, location: &Location, node: NodeId, event: u32) {
         self.kernel.file_system.nodes[location.parent].mark_modified(self.guest.get_wall_time());
         self.kernel.report_entry_change(location.parent, &location.name, node, event);
+    }
+
+    /// Removes `node` from `location`. The entry keeps its offset in listings if `is_replaced`.
+    fn remove_entry(&mut self, location: &Location, node: NodeId, is_replaced: bool) {
+        let file_system = &mut self.kernel.file_system;
+        file_system.unlink_node(location.parent, &location.name, node);
+        file_system.nodes[node].mark_changed(self.guest.get_wall_time());
+        if !is_replaced {
+            file_system.get_directory_mut(location.parent).offsets.remove_entry(&location.name);
+        }
     }
 
     /// Creates a node at `location`. The umask applies to `mode`, except for a symbolic link.
@@ -108,6 +113,8 @@ impl Context<'_> {
         let is_stored = matches!(node.kind, NodeKind::Regular(_)) || existing.file.is_none();
         check_condition(is_stored, EXDEV)?;
         file_system.load_content(self.guest, existing.parent, &existing.name, id)?;
+        file_system.nodes[id].mark_changed(self.guest.get_wall_time());
+        self.kernel.report_link_count_change(id);
         self.add_entry(&location, id, libc::IN_CREATE);
         Ok(0)
     }
@@ -158,7 +165,19 @@ impl Context<'_> {
         }
         self.prepare_removal(&location, id, removes_directory)?;
         self.check_no_children(id)?;
-        self.remove_entry(&location, id, libc::IN_DELETE);
+        let open_entries = self.kernel.find_open_entries(&location);
+        self.kernel.remove_open_entries(&open_entries, location.parent);
+        self.remove_entry(&location, id, false);
+        if !removes_directory {
+            self.kernel.report_link_count_change(id);
+        }
+        let node = &self.kernel.file_system.nodes[id];
+        let is_unused = node.link_count == 0 && node.reference_count == 0;
+        // Linux reports `IN_DELETE_SELF` before `IN_DELETE`.
+        if is_unused && self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.remove_node_watches(id);
+        }
+        self.record_entry_change(&location, id, libc::IN_DELETE);
         self.free_unused_node(id);
         Ok(0)
     }
@@ -207,19 +226,37 @@ impl Context<'_> {
         }
         let file_system = &mut self.kernel.file_system;
         file_system.load_content(self.guest, old.parent, &old.name, id)?;
-
-        file_system.rename_count = file_system.rename_count.wrapping_add(1);
-        if let Some(other) = new.node {
-            file_system.unlink_node(new.parent, &new.name, other);
-        }
-        self.remove_entry(&old, id, libc::IN_MOVED_FROM);
-        self.add_entry(&new, id, libc::IN_MOVED_TO);
-        match new.node {
-            Some(other) if is_exchange => self.add_entry(&old, other, libc::IN_MOVED_TO),
-            Some(other) => self.free_unused_node(other),
-            None => {}
-        }
+        self.move_entry(&old, &new, id, is_exchange);
         Ok(0)
+    }
+
+    /// Moves `id` from `old` to `new`, and the node of `new` to `old` if `is_exchange`.
+    fn move_entry(&mut self, old: &Location, new: &Location, id: NodeId, is_exchange: bool) {
+        let [old_entries, new_entries] = [old, new].map(|it| self.kernel.find_open_entries(it));
+        if let Some(other) = new.node {
+            self.remove_entry(new, other, true);
+        }
+        self.remove_entry(old, id, is_exchange);
+        self.kernel.start_rename();
+        self.record_entry_change(old, id, libc::IN_MOVED_FROM);
+        self.add_entry(new, id, libc::IN_MOVED_TO);
+        self.kernel.move_open_entries(&old_entries, new);
+        if let Some(other) = new.node.filter(|_| !is_exchange) {
+            self.kernel.remove_open_entries(&new_entries, new.parent);
+            self.kernel.report_link_count_change(other);
+        }
+        self.kernel.report_move(id);
+        let Some(other) = new.node else { return };
+        if !is_exchange {
+            return self.free_unused_node(other);
+        }
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.start_rename();
+            self.record_entry_change(new, other, libc::IN_MOVED_FROM);
+        }
+        self.add_entry(old, other, libc::IN_MOVED_TO);
+        self.kernel.move_open_entries(&new_entries, old);
+        self.kernel.report_move(other);
     }
 
     /// Checks the names and the ancestry of a rename, and returns the node that moves.

@@ -8,6 +8,7 @@ use understudy_protocol::time::WallTime;
 
 use super::data::FileData;
 use super::device::Device;
+use super::directory::offsets::EntryOffsets;
 use crate::failure::*;
 use crate::guest::ThreadId;
 use crate::open_file::FileId;
@@ -31,10 +32,13 @@ pub(crate) struct Node {
     pub is_owned: bool,
     /// Whether the program created, changed or moved the node.
     pub is_written: bool,
+    /// It includes the names on the host that have not been looked up.
     pub link_count: u32,
     /// The number of open files, shared mappings, bound sockets and working directories.
     pub reference_count: u32,
     pub modified: Timestamp,
+    /// The time of the last change of the content or of the metadata, unless it equals `modified`.
+    pub changed: Option<Timestamp>,
     /// The access time, if the program has set one. Reads do not change it.
     pub accessed: Option<Timestamp>,
 }
@@ -62,6 +66,7 @@ pub(crate) struct Directory {
     /// The directory itself for the root and after removal.
     pub parent: NodeId,
     pub entries: BTreeMap<ByteBuf, NodeId>,
+    pub offsets: EntryOffsets,
     /// The host directory that supplies further entries.
     pub host_path: Option<ByteBuf>,
     /// Whether `entries` has all names. A directory is listed before it is first changed, so removed
@@ -74,6 +79,7 @@ impl NodeKind {
         Self::Directory(Box::new(Directory {
             parent: 0,
             entries: BTreeMap::new(),
+            offsets: EntryOffsets::default(),
             is_complete: host_path.is_none(),
             host_path: host_path.map(ByteBuf::from),
         }))
@@ -91,6 +97,7 @@ impl Node {
             link_count: 0,
             reference_count: 0,
             modified,
+            changed: None,
             accessed: None,
         }
     }
@@ -137,8 +144,13 @@ impl Node {
         check_condition(mode & !granted == 0, EACCES)
     }
 
+    /// Records a change of the metadata alone.
+    pub fn mark_changed(&mut self, now: WallTime) {
+        self.changed = Some(convert_wall_time(now));
+    }
+
     pub fn mark_modified(&mut self, now: WallTime) {
-        self.modified = convert_wall_time(now);
+        (self.modified, self.changed) = (convert_wall_time(now), None);
         // The shared directories, such as `/tmp`, belong to root.
         self.is_written |= self.is_owned || !self.is_directory();
     }

@@ -1,9 +1,10 @@
 //! Opening and closing of nodes.
 
+mod entries;
+
 use libc::{
     O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_NOFOLLOW, O_PATH, O_RDONLY, O_TRUNC, O_WRONLY,
 };
-use serde_bytes::ByteBuf;
 
 use super::data::FileData;
 use super::node::{Node, NodeId, NodeKind};
@@ -79,9 +80,7 @@ impl Context<'_> {
             }
             None => return Err(ENOENT),
         };
-        let path = ByteBuf::from(self.kernel.get_location_path(&location));
-        let object =
-            Object::Node(NodeFile { path, parent: location.parent, ..NodeFile::default() });
+        let object = Object::Node(self.kernel.create_node_file(&location, node));
         let file = self.kernel.create_file(object, node, flags & !CREATION_FLAGS);
         if location.node.is_some()
             && has_flags(O_TRUNC)

@@ -149,6 +149,7 @@ impl Kernel {
     /// Returns the target of `/proc/self/fd/N` for file `id`.
     pub(super) fn describe_open_file(&self, id: FileId) -> Vec<u8> {
         match &self.files[id].object {
+            Object::Node(file) if file.is_removed() => [&file.path[..], b" (deleted)"].concat(),
             Object::Node(file) => file.path.to_vec(),
             Object::Socket(_) => format!("socket:[{}]", get_socket_inode(id)).into(),
             Object::Epoll(_) => "anon_inode:[eventpoll]".into(),

@@ -1,5 +1,6 @@
 //! `stat`, `statx` and `statfs`.
 
+use understudy_protocol::log::MachineVersion;
 use zerocopy::{FromZeros, Immutable, IntoBytes};
 
 use super::data::BLOCK_BYTES;
@@ -101,6 +102,7 @@ impl Context<'_> {
         let device_minor =
             if let NodeKind::Device(device) = node.kind { device.get_minor_number() } else { None };
         let is_pipe = node.get_file_type() == libc::S_IFIFO;
+        let has_change_time = self.kernel.machine_version >= MachineVersion::Third;
         Ok(Status {
             device: libc::makedev(0, DEVICE_MINOR),
             inode: location
@@ -118,7 +120,7 @@ impl Context<'_> {
             block_count: size.div_ceil(BLOCK_BYTES as u64) * (BLOCK_BYTES as u64 / 512),
             accessed: node.accessed.unwrap_or(node.modified),
             modified: node.modified,
-            changed: node.modified,
+            changed: node.changed.filter(|_| has_change_time).unwrap_or(node.modified),
             ..Status::new_zeroed()
         })
     }

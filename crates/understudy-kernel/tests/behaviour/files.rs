@@ -1,10 +1,12 @@
 //! The overlay over host files, mappings, and the virtual directories.
 
+mod changes;
 mod fifos;
+mod listings;
 
 use libc::*;
 use understudy_kernel::{Errno, FileError, WrittenKind};
-use understudy_protocol::files::FileKind;
+use understudy_protocol::files::{FileKind, FileResult, ResolvedPaths};
 use understudy_protocol::output::ConsoleStream;
 
 use crate::*;
@@ -166,6 +168,22 @@ fn writes_over_a_declared_path_that_is_a_symbolic_link() {
     machine.add_host_file("/releases/5/map", FileKind::Regular, b"host");
     assert!(machine.open_path("/game/log", O_CREAT | O_WRONLY) >= 0);
     assert_eq!(machine.open_path("/releases/log", O_CREAT | O_WRONLY), negate_errno(EACCES));
+}
+
+#[test]
+fn shows_a_declared_path_in_a_virtual_directory_that_is_a_link_on_the_host() {
+    let mut machine = create_machine();
+    machine.add_host_file("/data/home/game/map", FileKind::Regular, b"host");
+    let arguments = pack_arguments!(c"/game".as_ptr(), F_OK);
+    machine.kernel.handle_syscall(&mut machine.guest, 100, SYS_access, arguments);
+    machine.apply_event(Event::FileResult(FileResult::ResolvedPaths(Box::new(ResolvedPaths {
+        owned_paths: vec![b"/data/home/game".to_vec().into()],
+        merged_directories: vec![("/home".into(), b"/data/home".to_vec().into())],
+    }))));
+    let descriptor = machine.open_path("/home/game/map", O_WRONLY | O_APPEND);
+    machine.write_bytes(descriptor, b"+new");
+    assert_eq!(read_whole_file(&mut machine, "/data/home/game/map"), "host+new");
+    assert!(machine.open_path("/home/match/log", O_CREAT) >= 0);
 }
 
 #[test]

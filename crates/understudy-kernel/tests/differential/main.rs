@@ -10,6 +10,7 @@ mod support;
 mod descriptors;
 mod files;
 mod sockets;
+mod watches;
 
 use std::ops::Range;
 use std::process::Command;
@@ -143,6 +144,11 @@ fn matches_linux_on_files() {
         lock_file,
         descriptors::manage_descriptor,
     ]);
+}
+
+#[test]
+fn matches_linux_on_inotify_and_descriptor_paths() {
+    compare_kernels(&[watches::watch_operation]);
 }
 
 #[test]

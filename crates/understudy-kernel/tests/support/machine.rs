@@ -71,19 +71,18 @@ impl Machine {
             size: content.len() as u64,
             modified_seconds: 1,
             modified_nanoseconds: 2,
+            inode: Default::default(),
         })
     }
 
     pub fn answer_request(&mut self, request: FileRequest) {
         self.request_count += 1;
-        let (FileRequest::Metadata(path) | FileRequest::Listing(path) | FileRequest::Content(path)) =
-            &request;
-        let path = str::from_utf8(path).unwrap();
+        let path = str::from_utf8(request.get_path()).unwrap();
         let result = match request {
             FileRequest::Metadata(_) => self
                 .get_metadata(path)
                 .map_or(FileResult::Error(libc::ENOENT), FileResult::Metadata),
-            FileRequest::Listing(_) => {
+            FileRequest::Listing(_) | FileRequest::ListingAfter(..) => {
                 let describe_child = |child: &String| {
                     let (parent, name) = child.rsplit_once('/')?;
                     (parent == path.trim_end_matches('/')).then_some(DirectoryEntry {

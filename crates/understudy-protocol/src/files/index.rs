@@ -175,6 +175,7 @@ mod tests {
             size: 7,
             modified_seconds: 0,
             modified_nanoseconds: 0,
+            inode: Default::default(),
         };
         IndexEntry { name: name.as_bytes(), metadata, body }
     }

@@ -7,6 +7,7 @@ pub mod index;
 pub mod pack;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::ids::ContentHash;
 
@@ -15,16 +16,21 @@ use crate::ids::ContentHash;
 pub enum FileRequest {
     /// Asks for [`FileResult::Metadata`], without following a final symbolic link.
     Metadata(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Asks for [`FileResult::Listing`].
+    /// Asks for [`FileResult::Listing`] or [`FileResult::ListingPart`].
     Listing(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Asks for [`FileResult::Content`].
+    /// Asks for [`FileResult::OpenedFile`].
     Content(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Like [`Self::Listing`], for the entries that follow the name in the second field.
+    ListingAfter(#[serde(with = "serde_bytes")] Vec<u8>, ByteBuf),
 }
 
 impl FileRequest {
     /// Returns the path that the request is about.
     pub fn get_path(&self) -> &[u8] {
-        let (Self::Metadata(path) | Self::Listing(path) | Self::Content(path)) = self;
+        let (Self::Metadata(path)
+        | Self::Listing(path)
+        | Self::Content(path)
+        | Self::ListingAfter(path, _)) = self;
         path
     }
 }
@@ -39,7 +45,7 @@ pub enum FileResult {
     Metadata(FileMetadata),
     /// The visible entries of the directory, sorted by name.
     Listing(Vec<DirectoryEntry>),
-    /// The content of the regular file.
+    /// The content of a regular file whose metadata cannot have changed.
     Content(ContentReference),
     /// One of the declarations that precede all answers. The process repeats its request. The
     /// declaration of `/` is the last, and from then on the process answers what they cover by itself.
@@ -47,6 +53,13 @@ pub enum FileResult {
     /// The next bytes of the index that the next declaration names, so that a recording holds it. The
     /// process ignores them, and repeats its request.
     IndexPart(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Precedes the declarations. The process repeats its request.
+    ResolvedPaths(Box<ResolvedPaths>),
+    /// The first entries of a listing that exceeds one record. The process asks for the others.
+    ListingPart(Vec<DirectoryEntry>),
+    /// The content of the regular file, with the metadata of that version. An earlier result may describe
+    /// another version, from another time or host.
+    OpenedFile(Box<(ContentReference, FileMetadata)>),
 }
 
 impl FileResult {
@@ -54,6 +67,7 @@ impl FileResult {
     pub fn get_content(&self) -> Option<&ContentReference> {
         match self {
             Self::Content(content) => Some(content),
+            Self::OpenedFile(file) => Some(&file.0),
             Self::Declaration(declaration) => match &declaration.source {
                 PathSource::File(content) | PathSource::Tree(content) => Some(content),
                 _ => None,
@@ -61,6 +75,19 @@ impl FileResult {
             _ => None,
         }
     }
+}
+
+/// The directories of the virtual kernel in which declared paths can appear.
+pub const VIRTUAL_DIRECTORIES: [&str; 7] =
+    ["/dev/shm", "/etc", "/home", "/home/match", "/tmp", "/var", "/var/tmp"];
+
+/// Where the paths of the program lead on the first primary, through symbolic links and `..`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolvedPaths {
+    /// The read paths and the working directory, in the form of a request. The user of the match owns them.
+    pub owned_paths: Vec<ByteBuf>,
+    /// Those of the [`VIRTUAL_DIRECTORIES`] that lead to a declared path, each with its canonical path.
+    pub merged_directories: Vec<(String, ByteBuf)>,
 }
 
 /// A declared path, or a directory or symbolic link on the way to one, as it was at the start.
@@ -115,13 +142,42 @@ pub struct FileMetadata {
     pub modified_seconds: i64,
     /// The fraction of the modification time. It is 0 in recordings of the first two machine versions.
     pub modified_nanoseconds: u32,
+    /// The default in recordings of the first two machine versions.
+    pub inode: InodeMetadata,
+}
+
+/// The metadata that a copy of a file does not share with it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeMetadata {
+    /// The change time minus the modification time.
+    pub change_delay_nanoseconds: i64,
+    /// Present for a regular file with more than one name.
+    pub hard_links: Option<HardLinks>,
+}
+
+/// What the names of one regular file have in common.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardLinks {
+    /// Identifies the version of the file.
+    pub id: u64,
+    /// The number of its names on the host, visible or not.
+    pub count: u32,
+}
+
+/// The encoding of [`FileKind`], with a further variant that adds [`InodeMetadata`].
+#[derive(Serialize, Deserialize)]
+enum EncodedKind {
+    Regular,
+    Directory,
+    Symlink(#[serde(with = "serde_bytes")] Vec<u8>),
+    WithInode(FileKind, InodeMetadata),
 }
 
 /// The encoding of [`FileMetadata`]. Recordings fix its fields, but integers have a variable length, so
 /// the upper bits of one can hold a further value.
 #[derive(Serialize, Deserialize)]
 struct EncodedMetadata {
-    kind: FileKind,
+    kind: EncodedKind,
     /// `permissions` in the low 16 bits, and `modified_nanoseconds` above them.
     permissions_and_nanoseconds: u64,
     size: u64,
@@ -130,8 +186,14 @@ struct EncodedMetadata {
 
 impl From<FileMetadata> for EncodedMetadata {
     fn from(metadata: FileMetadata) -> Self {
-        let FileMetadata { kind, permissions, size, modified_seconds, modified_nanoseconds } =
+        let FileMetadata { kind, permissions, size, modified_seconds, modified_nanoseconds, inode } =
             metadata;
+        let kind = match kind {
+            _ if inode != InodeMetadata::default() => EncodedKind::WithInode(kind, inode),
+            FileKind::Regular => EncodedKind::Regular,
+            FileKind::Directory => EncodedKind::Directory,
+            FileKind::Symlink(target) => EncodedKind::Symlink(target),
+        };
         let permissions_and_nanoseconds =
             u64::from(modified_nanoseconds) << u16::BITS | u64::from(permissions);
         Self { kind, permissions_and_nanoseconds, size, modified_seconds }
@@ -144,7 +206,13 @@ impl From<EncodedMetadata> for FileMetadata {
             metadata;
         let permissions = permissions_and_nanoseconds as u16;
         let modified_nanoseconds = (permissions_and_nanoseconds >> u16::BITS) as u32;
-        Self { kind, permissions, size, modified_seconds, modified_nanoseconds }
+        let (kind, inode) = match kind {
+            EncodedKind::Regular => (FileKind::Regular, InodeMetadata::default()),
+            EncodedKind::Directory => (FileKind::Directory, InodeMetadata::default()),
+            EncodedKind::Symlink(target) => (FileKind::Symlink(target), InodeMetadata::default()),
+            EncodedKind::WithInode(kind, inode) => (kind, inode),
+        };
+        Self { kind, permissions, size, modified_seconds, modified_nanoseconds, inode }
     }
 }
 
@@ -192,9 +260,11 @@ mod tests {
             size: 7,
             modified_seconds: -5,
             modified_nanoseconds: 0,
+            inode: InodeMetadata::default(),
         };
         assert_eq!(decode_value(&released_encoding), Ok(expected.clone()));
         expected.modified_nanoseconds = 999_999_999;
+        expected.inode.change_delay_nanoseconds = -3;
         assert_eq!(decode_value(&encode_value(&expected)), Ok(expected));
     }
 }

@@ -170,8 +170,11 @@ impl LocalRunner {
             .transpose()
             .map_err(RunnerError::HostFile)?;
         let mut runner = Self {
+            declarations: [files.get_resolved_paths()]
+                .into_iter()
+                .chain(declarations.unwrap_or_default())
+                .collect(),
             files,
-            declarations: declarations.unwrap_or_default().into(),
             process: host.launcher.spawn_process()?,
             host,
             options,

@@ -48,7 +48,9 @@ impl ReplayFiles {
                 state.index.extend(bytes);
                 return Ok(());
             }
-            (FileResult::Content(file), _) if !self.import_file(file) => {
+            (FileResult::Content(_) | FileResult::OpenedFile(_), Some(file))
+                if !self.import_file(file) =>
+            {
                 return Err(describe_missing_file(file));
             }
             (FileResult::Declaration(_), Some(tree)) if tree.is_tree() => {

@@ -138,8 +138,8 @@ impl<R: Read> Replayer<R> {
         for event in record.iterate_events() {
             if let Event::FileResult(result) = event? {
                 self.files.apply_result(&result)?;
-                if let FileResult::Content(reference) = result {
-                    self.contents.push(reference);
+                if matches!(result, FileResult::Content(_) | FileResult::OpenedFile(_)) {
+                    self.contents.extend(result.get_content().cloned());
                 }
             }
         }
