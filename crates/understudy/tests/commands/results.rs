@@ -393,3 +393,25 @@ async fn unread_responses_block_no_other_request_on_their_connection() {
     };
     tokio::time::timeout(TIMEOUT, read_last_response).await.unwrap();
 }
+
+#[test]
+#[ignore = "expected to fail: without the backup, only the uncommitted files of the primary exist"]
+fn the_files_of_an_aborted_match_agree_with_its_output() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    let script = "import itertools, os, socket, time
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(('', 7000))
+file = os.open('tick', os.O_CREAT | os.O_WRONLY, 0o644)
+for tick in itertools.count():
+    os.pwrite(file, b'%d' % tick, 0)
+    print(tick, flush=True)
+    time.sleep(0.005)";
+    let arguments =
+        format!("match start --name one --udp 7000 {MEMBER_OPTIONS} -- /usr/bin/python3 -c");
+    expect_success(cluster.create_command(&arguments).arg(script));
+    cluster.signal_host("host-2", Signal::STOP);
+    cluster.run_command("match stop one --timeout 1s");
+    cluster.run_command("match files one --output-dir files");
+    let tick = fs::read_to_string(cluster.get_path("files/home/match/tick")).unwrap();
+    assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
+}
