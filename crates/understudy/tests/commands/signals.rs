@@ -169,6 +169,7 @@ async fn the_host_of_the_backup_passes_a_forwarded_signal_to_the_primary() {
     let address = get_text(&cluster.list_items("host list")[1]["api_address"]).parse().unwrap();
     let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches/one/signal")
         .set_body(&SignalRequest { signal: 15, id: None })
+        .set_idempotency_key(u64::MAX.to_string())
         .mark_forwarded();
     let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
     // The signal ends the match, so only the effect is certain.
