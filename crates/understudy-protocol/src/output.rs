@@ -87,8 +87,7 @@ pub enum Output<'a> {
         /// The receiver.
         player: PlayerIndex,
     },
-    /// The program has closed the TCP connection, or nothing listens on the joined port. The
-    /// session ends once the earlier updates are delivered.
+    /// The program has closed the TCP connection. The session ends once the earlier updates are delivered.
     Closed {
         /// The session.
         player: PlayerIndex,
@@ -116,6 +115,12 @@ pub enum Output<'a> {
     },
     /// The program waits for traffic from outside on this port, which is not declared.
     Unreachable(Port),
+    /// Like [`Self::Closed`], but the stream gets no end: the program has reset the connection, or has not
+    /// accepted it.
+    Aborted {
+        /// The session.
+        player: PlayerIndex,
+    },
 }
 
 /// A borrowed, encoded step output with its decoded status.

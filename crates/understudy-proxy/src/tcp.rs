@@ -28,6 +28,7 @@ pub(crate) struct TcpPeer {
     /// Whether the client has shut down its direction, so that a short read is not the last.
     is_read_closed: bool,
     pending_bytes: Vec<u8>,
+    has_joined: bool,
     has_update_end: bool,
     is_shut_down: bool,
     /// The error of a write. Updates are then discarded, and the inputs in the socket still forwarded.
@@ -49,6 +50,7 @@ impl TcpPeer {
             is_writable: true,
             is_read_closed: false,
             pending_bytes: Vec::new(),
+            has_joined: false,
             has_update_end: false,
             is_shut_down: false,
             write_error: None,
@@ -186,7 +188,8 @@ impl TcpPeer {
                 match event {
                     Event::Update(payload) => self.pending_bytes.extend_from_slice(payload),
                     Event::UpdateEnd => self.has_update_end = true,
-                    Event::Connected | Event::Disconnected(_) => {}
+                    Event::Connected => self.has_joined = true,
+                    Event::Disconnected(_) => {}
                 }
             }
             if self.pending_bytes.is_empty() {
@@ -215,7 +218,7 @@ impl TcpPeer {
     pub(crate) fn prepare_close(&self, reason: Option<&DisconnectReason>) -> io::Result<()> {
         let has_exited =
             matches!(reason, Some(DisconnectReason::Closed(CloseReason::MatchEnded(_))));
-        if self.is_shut_down || (has_exited && self.pending_bytes.is_empty()) {
+        if self.is_shut_down || (has_exited && self.has_joined && self.pending_bytes.is_empty()) {
             return SockRef::from(&self.stream).set_linger(None);
         }
         SockRef::from(&self.stream).set_linger(Some(Duration::ZERO))
@@ -314,11 +317,14 @@ mod tests {
     }
 
     /// Returns what a client reads after its session is dropped at the end of the match.
-    fn read_after_match_end(pending_bytes: &[u8]) -> Result<usize, io::ErrorKind> {
+    fn read_after_match_end(
+        has_joined: bool,
+        pending_bytes: &[u8],
+    ) -> Result<usize, io::ErrorKind> {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut peer = TcpPeer::new(TcpStream::from_std(listener.accept().unwrap().0));
-        peer.pending_bytes = pending_bytes.to_vec();
+        (peer.has_joined, peer.pending_bytes) = (has_joined, pending_bytes.to_vec());
         let reason = DisconnectReason::Closed(CloseReason::MatchEnded(ExitStatus::Exited(0)));
         peer.prepare_close(Some(&reason)).unwrap();
         drop(peer);
@@ -327,7 +333,12 @@ mod tests {
 
     #[test]
     fn resets_the_connection_of_an_ended_match_only_if_updates_are_unwritten() {
-        assert_eq!(read_after_match_end(b""), Ok(0));
-        assert_eq!(read_after_match_end(b"update"), Err(io::ErrorKind::ConnectionReset));
+        assert_eq!(read_after_match_end(true, b""), Ok(0));
+        assert_eq!(read_after_match_end(true, b"update"), Err(io::ErrorKind::ConnectionReset));
+    }
+
+    #[test]
+    fn resets_a_client_that_an_ended_match_refuses() {
+        assert_eq!(read_after_match_end(false, b""), Err(io::ErrorKind::ConnectionReset));
     }
 }

@@ -250,7 +250,13 @@ impl Link {
         if let Some(reason) = &self.closing_reason
             && self.updates.get_received_offset() >= self.committed.update_length
         {
-            self.request_leave(reason.clone());
+            // The end of the match stands for the end of every stream but an aborted one.
+            let is_aborted = self.committed.is_aborted;
+            self.request_leave(if is_aborted {
+                CloseReason::ClosedByProgram
+            } else {
+                reason.clone()
+            });
         }
     }
 

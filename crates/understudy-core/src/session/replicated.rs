@@ -43,6 +43,8 @@ pub(super) struct Progress {
     pub(super) consumed_count: u64,
     /// Whether the program has closed the connection.
     pub(super) is_closed: bool,
+    /// Whether it has done so without ending the stream.
+    pub(super) is_aborted: bool,
 }
 
 /// The effect of a step on one session.
@@ -105,6 +107,7 @@ pub(super) struct PlayerState {
     acknowledged_byte_count: u64,
     is_update_ended: bool,
     is_closed: bool,
+    is_aborted: bool,
     pub(super) failed_checks: FailedChecks,
 }
 
@@ -122,6 +125,7 @@ impl PlayerState {
             acknowledged_byte_count: 0,
             is_update_ended: false,
             is_closed: false,
+            is_aborted: false,
             failed_checks: FailedChecks::default(),
         }
     }
@@ -132,6 +136,7 @@ impl PlayerState {
             consumed_offset: self.consumed_offset,
             consumed_count: self.consumed_count,
             is_closed: self.is_closed,
+            is_aborted: self.is_aborted,
         }
     }
 
@@ -209,6 +214,9 @@ impl PlayerState {
             Output::Closed { .. } => {
                 self.end_updates();
                 self.is_closed = true;
+            }
+            Output::Aborted { .. } => {
+                (self.is_update_ended, self.is_closed, self.is_aborted) = (true, true, true);
             }
             _ => return Ok(false),
         }
@@ -350,7 +358,8 @@ impl ReplicatedState {
             let (Output::Update { player, .. }
             | Output::InputsConsumed { player, .. }
             | Output::UpdateEnd { player }
-            | Output::Closed { player }) = output
+            | Output::Closed { player }
+            | Output::Aborted { player }) = output
             else {
                 continue;
             };

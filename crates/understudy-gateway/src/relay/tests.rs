@@ -271,6 +271,20 @@ async fn a_stalled_backend_gets_all_bytes_of_a_closed_or_aborted_connection() {
 }
 
 #[tokio::test]
+async fn the_reset_of_an_aborted_connection_waits_for_its_send_queue() {
+    let mut fixture = Fixture::new().await;
+    socket2::SockRef::from(&fixture.listener).set_recv_buffer_size(4096).unwrap();
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.send_frame(MatchFrame::Data(FIRST, &[0; CREDIT_BYTES]));
+    let credit = encode_value(&GatewayFrame::Credit(FIRST, CREDIT_BYTES as u32));
+    assert_eq!(fixture.receive_frame().await, credit);
+    fixture.send_frame(MatchFrame::Abort(FIRST));
+    skip_time(Duration::from_secs(60)).await;
+    let (bytes, error) = read_to_end(&mut backend).await;
+    assert_eq!((bytes.len(), error), (CREDIT_BYTES, Some(ErrorKind::ConnectionReset)));
+}
+
+#[tokio::test]
 async fn a_stalled_backend_is_reset_some_time_after_the_session() {
     let mut fixture = Fixture::new().await;
     let mut backend = fixture.open_stream(FIRST).await;

@@ -34,6 +34,18 @@ fn gateway_keeps_its_session_through_a_pause_of_less_than_4_s() {
 }
 
 #[test]
+fn paused_gateway_keeps_its_session_while_the_match_leaves_the_hosts_of_its_route() {
+    let faults = [
+        plan_fault(START, Primary, Fault::PauseGateway, 3_800),
+        plan_fault(START + 100, Primary, Fault::Crash, 0),
+        plan_fault(START + 1_100, Primary, Fault::Crash, 0),
+        plan_fault(START + 2_100, Primary, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(7, &faults, |scenario| scenario.matches[0].has_gateway = true);
+    assert_each(&outcomes, |it| it.gateway_count == 1);
+}
+
+#[test]
 fn silent_gateway_is_replaced_and_players_do_not_notice() {
     for fault in [Fault::CrashGateway, Fault::PauseGateway] {
         let outcomes = run_with_gateway(&[plan_fault(START, Primary, fault, 8_000)], 2);

@@ -68,7 +68,7 @@ impl Transcript {
                 Output::UpdateEnd { player } => {
                     self.update_player(player, |player| player.has_update_end = true);
                 }
-                Output::Closed { player } => {
+                Output::Closed { player } | Output::Aborted { player } => {
                     self.update_player(player, |player| player.is_closed = true);
                 }
                 Output::Console { stream: ConsoleStream::Stdout, bytes } => {

@@ -15,6 +15,9 @@ pub const TCP_SEND_BUFFER_BYTES: u64 = 128 << 10;
 /// The input that makes the game close the connection.
 pub const CLOSE_COMMAND: &[u8] = b"close";
 
+/// The input that makes the game reset the connection.
+pub const ABORT_COMMAND: &[u8] = b"abort";
+
 /// What the game does.
 #[derive(Debug, Clone, Copy)]
 pub struct Behavior {
@@ -97,7 +100,7 @@ impl Game {
             {
                 updates.push(Some(self.state_hash.to_le_bytes().repeat(length / 8)));
             }
-            let mut is_closed = false;
+            let (mut is_closed, mut is_aborted) = (false, false);
             while behavior.reads_inputs
                 && !is_closed
                 && (state.transport == Transport::Udp
@@ -108,7 +111,8 @@ impl Game {
                 let input_count = state.consumed_count;
                 encode_into(&Output::InputsConsumed { player, input_count }, &mut output);
                 effects.push((state.salt, Effect::Consumed(input.clone())));
-                is_closed = input.as_deref() == Some(CLOSE_COMMAND);
+                is_aborted = input.as_deref() == Some(ABORT_COMMAND);
+                is_closed = is_aborted || input.as_deref() == Some(CLOSE_COMMAND);
                 if behavior.echoes_inputs && !is_closed {
                     state.sent_bytes += input.as_ref().map_or(0, Vec::len) as u64;
                     updates.push(input);
@@ -121,7 +125,9 @@ impl Game {
                 }
                 effects.push((state.salt, Effect::Sent(update)));
             }
-            if is_closed {
+            if is_aborted {
+                encode_into(&Output::Aborted { player }, &mut output);
+            } else if is_closed {
                 encode_into(&Output::Closed { player }, &mut output);
                 effects.push((state.salt, Effect::Sent(None)));
             }

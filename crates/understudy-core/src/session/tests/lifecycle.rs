@@ -142,6 +142,21 @@ fn the_backlog_of_a_match_disconnects_the_players_that_are_furthest_behind() {
 }
 
 #[test]
+fn an_aborted_stream_gets_no_end_even_if_the_match_ends() {
+    let mut world = World::new(3, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].is_deaf = true;
+    for input in [b"answer", super::game::ABORT_COMMAND] {
+        world.players[0].send_input(Some(input.to_vec())).unwrap();
+    }
+    world.run_for(Duration::from_millis(100));
+    world.get_primary().sessions.end_match(&ExitStatus::Exited(0));
+    world.players[0].is_deaf = false;
+    expect_close(&mut world, 0, CloseReason::ClosedByProgram);
+    assert_eq!(world.players[0].update_times.len(), 1);
+}
+
+#[test]
 fn an_idle_session_expires_and_its_player_learns_why() {
     let mut world = World::new(4, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(UDP_PORT, 2);
