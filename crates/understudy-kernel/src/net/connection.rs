@@ -275,11 +275,13 @@ impl Context<'_> {
     /// Tells the peer of socket `id`, which is being destroyed.
     pub(super) fn close_connection(&mut self, id: FileId) {
         let socket = self.kernel.get_socket(id);
-        let is_abortive = !socket.inbox.is_empty() || socket.options.has_abortive_close();
+        let has_abortive_close = socket.options.has_abortive_close();
+        let is_abortive = !socket.inbox.is_empty() || has_abortive_close;
         let (peer, is_tcp) = (socket.peer, socket.is_tcp());
         self.kernel.get_socket_mut(id).inbox.bytes.free_overflow(self.guest);
         match peer {
-            Peer::Player(player) => self.close_player(player),
+            // A game sends until it sees the end, so unread input does not cost it the end of its stream.
+            Peer::Player(player) => self.close_player(player, has_abortive_close),
             Peer::Connecting(request) | Peer::Backend(request) => {
                 self.close_stream(request, is_abortive)
             }

@@ -12,6 +12,7 @@ mod options;
 mod outbound;
 pub(crate) mod player_address;
 mod players;
+mod send_budget;
 pub(crate) mod socket;
 mod stream;
 pub(crate) mod tables;
@@ -48,6 +49,7 @@ pub(crate) struct Network {
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.
     undelivered_datagrams: inbox::Inbox,
+    send_budget: send_budget::SendBudget,
     outbound: outbound::Outbound,
 }
 

@@ -172,6 +172,11 @@ impl Options {
         usize::try_from(value).unwrap_or(usize::MAX).max(1)
     }
 
+    /// Returns whether the program has set `SO_SNDBUF`.
+    pub fn has_fixed_send_buffer(&self) -> bool {
+        self.values.contains_key(&SEND_BUFFER)
+    }
+
     /// Returns whether `close` resets a connection.
     pub fn has_abortive_close(&self) -> bool {
         self.linger == [1, 0]

@@ -222,11 +222,13 @@ impl Kernel {
     }
 
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
-        if let Some(id) = self.get_connection(player) {
-            self.release_send_space(id, |kernel| {
-                kernel.network.acknowledge_bytes(player, byte_count)
-            });
-        }
+        let Some(id) = self.get_connection(player) else {
+            return self.network.send_budget.acknowledge_bytes(player, byte_count);
+        };
+        self.release_send_space(id, |kernel| {
+            kernel.network.acknowledge_bytes(player, byte_count);
+            kernel.network.send_budget.acknowledge_bytes(player, byte_count);
+        });
     }
 }
 
@@ -253,7 +255,7 @@ impl Context<'_> {
         // The inputs of a UDP player wait for a socket.
         if socket.is_none() && !(is_third_machine && port.transport == Transport::Udp) {
             self.kernel.network.player_addresses.end_session(player);
-            return self.guest.emit_output(&Output::Closed { player });
+            return self.report_close(player, true);
         }
         let connection = socket.filter(|_| port.transport == Transport::Tcp).map(|id| {
             let [remote, local] = self
@@ -274,6 +276,7 @@ impl Context<'_> {
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue
     /// overflow: nothing else bounds what departed players leave there.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
+        self.kernel.network.send_budget.remove_player(player);
         let Some(state) = self.kernel.network.players.remove(player) else { return };
         if self.kernel.is_gateway(player) {
             return self.apply_gateway_leave();
@@ -306,11 +309,21 @@ impl Context<'_> {
     }
 
     /// Ends the session of `player`, whose connection the program has closed.
-    pub(super) fn close_player(&mut self, player: PlayerIndex) {
+    pub(super) fn close_player(&mut self, player: PlayerIndex, is_abortive: bool) {
         if let Some(mut state) = self.kernel.network.players.remove(player) {
             self.kernel.network.player_addresses.end_session(player);
             state.report_consumption(self.guest, player);
-            self.guest.emit_output(&Output::Closed { player });
+            self.report_close(player, is_abortive);
         }
+    }
+
+    fn report_close(&mut self, player: PlayerIndex, is_abortive: bool) {
+        self.guest.emit_output(&if is_abortive
+            && self.kernel.machine_version >= MachineVersion::Third
+        {
+            Output::Aborted { player }
+        } else {
+            Output::Closed { player }
+        });
     }
 }

@@ -3,6 +3,7 @@
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 
+use super::send_budget::REDUCED_SEND_CAPACITY;
 use super::socket::{Kind, Peer, Socket};
 use crate::buffers::{Buffers, Source};
 use crate::context::Context;
@@ -45,12 +46,24 @@ impl Kernel {
         }
     }
 
-    /// Returns whether an outbound connection waits for the gateway, whatever room its own buffer has.
-    fn is_waiting_for_gateway(&self, socket: &Socket) -> bool {
+    fn get_send_capacity(&self, socket: &Socket) -> usize {
         match socket.peer {
-            Peer::Connecting(_) => true,
-            Peer::Backend(_) => !self.has_gateway_capacity(),
-            _ => false,
+            Peer::Player(player)
+                if self.network.send_budget.is_reduced(player)
+                    && !socket.options.has_fixed_send_buffer() =>
+            {
+                REDUCED_SEND_CAPACITY
+            }
+            _ => socket.get_send_capacity(),
+        }
+    }
+
+    /// Returns the bytes that the gateway lets `socket` write, whatever room its own buffer has.
+    fn get_gateway_allowance(&self, socket: &Socket) -> usize {
+        match socket.peer {
+            Peer::Connecting(_) => 0,
+            Peer::Backend(request) => self.get_session_allowance(request),
+            _ => usize::MAX,
         }
     }
 
@@ -59,8 +72,8 @@ impl Kernel {
     pub(super) fn is_socket_writable(&self, socket: &Socket) -> bool {
         match (socket.kind, socket.peer) {
             (Kind::Stream, _) => {
-                self.count_unsent_bytes(socket) <= socket.get_send_capacity() / 3 * 2
-                    && !self.is_waiting_for_gateway(socket)
+                self.count_unsent_bytes(socket) <= self.get_send_capacity(socket) / 3 * 2
+                    && self.get_gateway_allowance(socket) > 0
             }
             (_, Peer::Local(peer)) => self.get_socket(peer).has_datagram_capacity(),
             _ => true,
@@ -193,13 +206,17 @@ impl Context<'_> {
         }
         self.check_sendable(id, flags)?;
         source.skip_bytes(self.guest, sent_count)?;
+        if let Peer::Player(player) = self.kernel.get_socket(id).peer
+            && self.kernel.machine_version >= MachineVersion::Third
+        {
+            self.kernel.network.send_budget.prepare_write(player);
+        }
         let socket = self.kernel.get_socket(id);
-        let free_length = match self.kernel.is_waiting_for_gateway(socket) {
-            true => 0,
-            false => {
-                socket.get_send_capacity().saturating_sub(self.kernel.count_unsent_bytes(socket))
-            }
-        };
+        let free_length = self
+            .kernel
+            .get_send_capacity(socket)
+            .saturating_sub(self.kernel.count_unsent_bytes(socket))
+            .min(self.kernel.get_gateway_allowance(socket));
         let (peer, count) = (socket.peer, source.get_length().min(free_length));
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
@@ -215,6 +232,7 @@ impl Context<'_> {
                 }
                 Peer::Player(player) => {
                     context.kernel.network.count_sent_bytes(player, payload.len());
+                    context.kernel.network.send_budget.count_sent_bytes(player, payload.len());
                     context.guest.emit_output(&Output::Update { player, payload });
                 }
                 Peer::Backend(request) => context.send_segments(request, payload),

@@ -236,7 +236,8 @@ fn writes_stop_at_the_window_of_the_connection_and_of_the_session() {
     let payload = vec![1; 1 << 20];
     let counts: Vec<_> =
         sockets.iter().map(|&it| fixture.machine.write_bytes(it, &payload)).collect();
-    assert_eq!(counts, [[208 << 10; 3].as_slice(), &[negate_errno(EAGAIN)]].concat());
+    assert_eq!(counts, [208 << 10, 208 << 10, 208 << 10, 4 << 10]);
+    assert_eq!(fixture.machine.write_bytes(sockets[3], &payload), negate_errno(EAGAIN));
     fixture.take_frames();
     let epoll = run_syscall!(fixture.machine, SYS_epoll_create1, 0);
     for &socket in &sockets {
@@ -250,6 +251,24 @@ fn writes_stop_at_the_window_of_the_connection_and_of_the_session() {
     fixture.send_frame(GatewayFrame::Credit(FIRST, 100 << 10));
     assert_eq!(fixture.machine.poll_epoll(epoll), Ok(vec![(sockets[0], EPOLLOUT)]));
     assert_eq!(fixture.machine.write_bytes(sockets[0], &payload), 100 << 10);
+}
+
+#[test]
+fn the_stream_that_wrote_longest_ago_gets_the_window_first() {
+    let mut fixture = Fixture::new();
+    let sockets = [1, 2, 3, 4, 5].map(|id| fixture.establish_connection(RequestId(id)));
+    let epoll = run_syscall!(fixture.machine, SYS_epoll_create1, 0);
+    for socket in sockets.into_iter().rev() {
+        fixture.machine.write_bytes(socket, &vec![1; 128 << 10]);
+        fixture.machine.control_epoll(epoll, EPOLL_CTL_ADD, socket, EPOLLOUT | EPOLLET);
+    }
+    assert_eq!(fixture.machine.poll_epoll(epoll), Ok(Vec::new()));
+    fixture.take_frames();
+    let (player, byte_count) = (fixture.gateway, fixture.sent_byte_count);
+    fixture.machine.apply_event(Event::UpdatesAcknowledged { player, update_count: 0, byte_count });
+    let mut event = epoll_event { events: 0, u64: 0 };
+    assert_eq!(run_syscall!(fixture.machine, SYS_epoll_wait, epoll, &raw mut event, 1, 0), 1);
+    assert_eq!(event.u64 as i64, sockets[4]);
 }
 
 #[test]

@@ -236,13 +236,48 @@ fn reports_an_edge_for_each_input_and_for_freed_send_space() {
 }
 
 #[test]
+fn a_close_with_a_linger_time_of_0_aborts_the_stream() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(0);
+    let linger = [1i32, 0];
+    run_syscall!(machine, SYS_setsockopt, connection, SOL_SOCKET, SO_LINGER, linger.as_ptr(), 8);
+    run_syscall!(machine, SYS_close, connection);
+    machine.assert_outputs(&[Output::Aborted { player: PLAYER }]);
+}
+
+#[test]
+fn send_buffers_shrink_while_the_players_together_are_far_behind() {
+    let mut machine = create_machine();
+    let listener = machine.open_server("0.0.0.0", TCP_PORT, 0);
+    let payload = vec![0; 1 << 20];
+    let mut connection = 0;
+    for index in 0..160 {
+        // The backlog of a closed connection counts too.
+        run_syscall!(machine, SYS_close, connection);
+        machine.join_player(PlayerIndex(index), TCP_PORT);
+        connection = run_syscall!(machine, SYS_accept4, listener, 0, 0, SOCK_NONBLOCK);
+        let expected_count = if index < 158 { 208 << 10 } else { 16 << 10 };
+        assert_eq!(machine.write_bytes(connection, &payload), expected_count, "player {index}");
+        machine.guest.encoded_outputs.clear();
+    }
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    machine.control_epoll(epoll, EPOLL_CTL_ADD, connection, EPOLLOUT | EPOLLET);
+    machine.apply_event(Event::Leave { player: PlayerIndex(0) });
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), []);
+    let player = PlayerIndex(159);
+    machine.apply_event(Event::UpdatesAcknowledged { player, update_count: 0, byte_count: 1 });
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), [(connection, EPOLLOUT)]);
+    assert_eq!(machine.write_bytes(connection, &payload), (192 << 10) + 1);
+}
+
+#[test]
 fn closes_players_that_nothing_accepts() {
     let mut machine = create_machine();
     let listener = machine.open_server("::", TCP_PORT, 0);
     machine.join_player(PlayerIndex(0), TCP_PORT);
     run_syscall!(machine, SYS_close, listener);
     machine.join_player(PlayerIndex(1), TCP_PORT);
-    machine.assert_outputs(&[0, 1].map(|index| Output::Closed { player: PlayerIndex(index) }));
+    machine.assert_outputs(&[0, 1].map(|index| Output::Aborted { player: PlayerIndex(index) }));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use understudy_protocol::gateway::{
 };
 use understudy_protocol::program::Transport;
 
+use super::session::RESERVE_WINDOW_BYTES;
 use super::{Connection, Phase};
 use crate::context::Context;
 use crate::failure::*;
@@ -17,10 +18,6 @@ const MAX_QUEUED_DATAGRAM_BYTES: usize = 64 << 10;
 
 /// The closed flows whose datagrams wait for a gateway. Those of further ones are dropped.
 const MAX_CLOSED_FLOW_COUNT: usize = 64;
-
-/// Up to this backlog of the session, a close sends the queued datagrams at once, since it may be part of the
-/// exit. Streams stay below it, and an agent ends a session whose backlog stays above 1 MiB.
-const CLOSE_WINDOW_BYTES: usize = 896 << 10;
 
 impl Kernel {
     pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
@@ -74,10 +71,11 @@ impl Context<'_> {
         let connections = outbound.connections.iter().filter(|(_, it)| it.socket == id);
         for request in connections.map(|(&request, _)| request).collect::<Vec<_>>() {
             let connection = self.kernel.remove_connection(request).expect("it was just listed");
+            // The close may be part of the exit, after which nothing is sent.
             let is_sendable = connection.phase != Phase::Queued
                 && connection.queued_datagrams.is_empty()
                 || self.kernel.has_third_outbound_version()
-                    && self.kernel.is_session_backlog_below(CLOSE_WINDOW_BYTES);
+                    && self.kernel.is_session_backlog_below(RESERVE_WINDOW_BYTES);
             let closed_flows = &mut self.kernel.network.outbound.closed_flows;
             if is_sendable {
                 self.send_closed_flow(request, connection);

@@ -52,6 +52,8 @@ struct Connection {
     deadline: Option<GuestTime>,
     /// The sent bytes that the gateway has not credited.
     uncredited_send_bytes: usize,
+    /// The value of `Outbound::sent_stream_bytes` after the latest write of a stream.
+    last_write_offset: u64,
     /// The bytes that the program has read, and for which the gateway has no credit.
     uncredited_read_bytes: usize,
     /// The datagrams that wait for a gateway or for its window. They count as `uncredited_send_bytes`.
@@ -64,6 +66,7 @@ pub(super) struct Outbound {
     /// The session of the gateway.
     gateway: Option<PlayerIndex>,
     last_request_id: RequestId,
+    sent_stream_bytes: u64,
     /// At most `MAX_CONNECTION_COUNT`; the program gets an error for a further one.
     connections: BTreeMap<RequestId, Connection>,
     /// The attempts that have timed out in this step.
@@ -179,6 +182,7 @@ impl Context<'_> {
             phase: Phase::Queued,
             deadline,
             uncredited_send_bytes: 0,
+            last_write_offset: 0,
             uncredited_read_bytes: 0,
             queued_datagrams: Vec::new(),
         };

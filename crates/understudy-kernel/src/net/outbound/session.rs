@@ -19,6 +19,12 @@ use crate::readiness::{ERROR, WRITABLE};
 /// windows of all connections together exceed the backlog of 1 MiB at which an agent ends a session.
 const SESSION_WINDOW_BYTES: usize = 512 << 10;
 
+/// Small writes, and the datagrams of a socket that is closed, are sent up to this backlog.
+pub(super) const RESERVE_WINDOW_BYTES: usize = 896 << 10;
+
+/// The uncredited bytes that a stream may have in that reserve.
+const STREAM_RESERVE_BYTES: usize = 4 << 10;
+
 impl Kernel {
     pub(crate) fn is_gateway(&self, player: PlayerIndex) -> bool {
         self.network.outbound.gateway == Some(player)
@@ -29,14 +35,34 @@ impl Kernel {
         self.is_session_backlog_below(SESSION_WINDOW_BYTES)
     }
 
+    /// Returns the bytes of stream `request` that the session can take. A short message does not wait behind
+    /// uploads, in whichever order the program serves its connections.
+    pub(in crate::net) fn get_session_allowance(&self, request: RequestId) -> usize {
+        if self.has_gateway_capacity() {
+            usize::MAX
+        } else if self.has_third_outbound_version()
+            && self.is_session_backlog_below(RESERVE_WINDOW_BYTES)
+        {
+            STREAM_RESERVE_BYTES.saturating_sub(self.network.outbound.count_unsent_bytes(request))
+        } else {
+            0
+        }
+    }
+
     /// Returns whether a gateway is present, and has fewer than `byte_count` bytes to acknowledge.
     pub(super) fn is_session_backlog_below(&self, byte_count: usize) -> bool {
         let gateway = self.network.outbound.gateway;
         gateway.is_some_and(|gateway| self.network.count_unacknowledged_bytes(gateway) < byte_count)
     }
 
+    /// Returns the connections in the order in which they get the window: the one that wrote longest ago first.
     fn list_requests(&self) -> Vec<RequestId> {
-        self.network.outbound.connections.keys().copied().collect()
+        let connections = &self.network.outbound.connections;
+        let mut requests: Vec<_> = connections.keys().copied().collect();
+        if self.has_third_outbound_version() {
+            requests.sort_by_cached_key(|request| connections[request].last_write_offset);
+        }
+        requests
     }
 }
 

@@ -109,8 +109,11 @@ impl Context<'_> {
     }
 
     pub(in crate::net) fn send_segments(&mut self, request: RequestId, payload: &[u8]) {
-        if let Some(connection) = self.kernel.network.outbound.connections.get_mut(&request) {
+        let outbound = &mut self.kernel.network.outbound;
+        if let Some(connection) = outbound.connections.get_mut(&request) {
             connection.uncredited_send_bytes += payload.len();
+            outbound.sent_stream_bytes += payload.len() as u64;
+            connection.last_write_offset = outbound.sent_stream_bytes;
             for segment in payload.chunks(MAX_SEGMENT_BYTES) {
                 self.send_frame(&MatchFrame::Data(request, segment));
             }
