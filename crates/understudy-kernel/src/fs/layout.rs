@@ -46,6 +46,8 @@ struct Builder<'a> {
     file_system: FileSystem,
     /// The host paths that the specification names.
     declared_paths: Vec<&'a String>,
+    /// Whether one of them has an empty, `.` or `..` component, so that only the host knows where it leads.
+    has_indirect_path: bool,
     start_time: WallTime,
 }
 
@@ -91,7 +93,7 @@ impl Builder<'_> {
                 .is_some_and(|rest| matches!(rest.first(), None | Some(b'/')))
         });
         is_among(&MERGED_DIRECTORIES)
-            || leads_to_declared_path
+            || (leads_to_declared_path || self.has_indirect_path)
                 && (is_among(&TEMPORARY_DIRECTORIES) || is_among(&[HOME_DIRECTORY]))
     }
 
@@ -135,7 +137,12 @@ impl Builder<'_> {
 impl FileSystem {
     pub fn new(program: &ProgramSpec, version: MachineVersion, start_time: WallTime) -> Self {
         let owned_paths = || program.read_paths.iter().chain(&program.working_directory);
+        let is_indirect = |path: &String| {
+            path.split_terminator('/').skip(1).any(|name| matches!(name, "" | "." | ".."))
+        };
         let mut builder = Builder {
+            has_indirect_path: version >= MachineVersion::Third
+                && program.working_directory.iter().chain([&program.program]).any(is_indirect),
             file_system: Self {
                 umask: 0o022,
                 has_whole_extents: version < MachineVersion::Third,
@@ -195,7 +202,12 @@ impl FileSystem {
         {
             self.incomplete_directories.clear();
             let file_system = std::mem::take(self);
-            let mut builder = Builder { file_system, declared_paths: Vec::new(), start_time: time };
+            let mut builder = Builder {
+                file_system,
+                declared_paths: Vec::new(),
+                has_indirect_path: false,
+                start_time: time,
+            };
             builder.add_generated_files(FIRST_FILE_COUNT..);
             *self = builder.file_system;
         }

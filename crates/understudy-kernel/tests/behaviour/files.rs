@@ -187,6 +187,14 @@ fn shows_a_declared_path_in_a_virtual_directory_that_is_a_link_on_the_host() {
 }
 
 #[test]
+fn finds_a_program_whose_path_leads_from_one_writable_directory_to_another() {
+    let path = "/var/tmp/../../tmp/server";
+    let mut machine = Machine::new(&ProgramSpec::new(path, Vec::new()));
+    machine.add_host_file("/tmp/server", FileKind::Regular, b"elf");
+    assert_eq!(read_whole_file(&mut machine, path), "elf");
+}
+
+#[test]
 fn fails_a_write_at_the_memory_limit_and_frees_removed_data() {
     let mut machine = create_machine();
     let descriptor = machine.open_path("data", O_CREAT | O_RDWR);
