@@ -69,6 +69,8 @@ pub enum PeerBody<'a> {
         target_host: Option<&'a str>,
         /// Whether the process of the sender makes no progress.
         is_stalled: bool,
+        /// Present if the sender is the member that has drifted: its delay before a replacement for drift.
+        drift_backoff: Option<Duration>,
     },
     /// Member to member: the sender acknowledges and commits nothing more in its epoch.
     Sealed,
@@ -226,6 +228,8 @@ pub struct Acknowledgement {
     pub has_competing_leader: bool,
     /// Whether a thread of the follower has been preempted, which may explain unequal digests.
     pub was_preempted: bool,
+    /// Whether the program of the follower has ended.
+    pub has_exited: bool,
     /// Whether the follower has accepted [`FollowerRole::Candidate`] from this leader, or is its backup.
     pub is_candidate: bool,
     /// The `version` of the latest [`Configuration`] that has arrived, or 0.

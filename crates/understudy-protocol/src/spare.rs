@@ -20,7 +20,7 @@ use strum::{Display, EnumString, VariantNames};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum SpareMode {
-    /// `Pages` while the match computes a lot and changes few pages, and otherwise `Replay`.
+    /// The same as `Replay`. A request omits it, so agents of every release accept it.
     #[default]
     Auto,
     /// It runs the log, so that a failover sends only records.

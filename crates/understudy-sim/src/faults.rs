@@ -156,6 +156,12 @@ impl World {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
                 is_lasting = false;
             }
+            (Fault::CrashProgram, Some(slot)) => {
+                let program = &mut self.slots[slot].process.program;
+                program.perturb_state(self.random.u64(..));
+                program.is_crashing = true;
+                is_lasting = false;
+            }
             (Fault::DamageMemory, Some(slot)) => {
                 self.slots[slot].process.program.damage_hash = self.random.u64(1..);
                 self.matches[match_index].history.damaged_at = now;

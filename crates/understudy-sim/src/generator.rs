@@ -212,14 +212,16 @@ fn generate_missed_close(random: &mut Rng) -> [PlannedFault; 3] {
     })
 }
 
-/// Returns damage that no output shows, and a migration before the periodic digests have found it.
+/// Returns damage to one process, and a migration before the periodic digests have found it.
 fn generate_latent_damage(random: &mut Rng, end: Time, host_count: usize) -> [PlannedFault; 2] {
     let time = random.u64(..=end + SECOND);
     let destination = random.bool().then(|| random.usize(..host_count));
     let damaged = choose_item(random, [Target::Primary, Target::Backup, Target::Spare]);
     let leaving = choose_item(random, [Target::Primary, Target::Primary, Target::Backup]);
+    let damage =
+        choose_item(random, [Fault::DamageMemory, Fault::DamageMemory, Fault::CrashProgram]);
     [
-        (time, damaged, Fault::DamageMemory),
+        (time, damaged, damage),
         (time + random.u64(..SECOND), leaving, Fault::Migrate { destination }),
     ]
     .map(|(time, target, fault)| PlannedFault {

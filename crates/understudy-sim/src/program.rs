@@ -24,6 +24,8 @@ pub(crate) const DESTINATION: &str = "backend:443";
 /// Ends the program.
 pub(crate) const TERMINATION_SIGNAL: u8 = 15;
 
+const SEGMENTATION_SIGNAL: u8 = 11;
+
 /// Start and stop the ticks. A repeated one has no effect.
 pub(crate) const START_TICKS_SIGNAL: u8 = 10;
 pub(crate) const STOP_TICKS_SIGNAL: u8 = 12;
@@ -107,6 +109,7 @@ pub(crate) struct Program {
     /// A hash of the damage to the last slice of the memory, on which no output depends.
     pub damage_hash: u64,
     digest_cursor: u64,
+    pub is_crashing: bool,
     tick: u32,
     next_tick_at: Option<GuestTime>,
     is_listening: bool,
@@ -157,6 +160,9 @@ impl Program {
         self.step = header.step;
         let mut status = StepStatus { step: self.step, ..StepStatus::default() };
         let mut outputs = Vec::new();
+        if self.is_crashing {
+            self.exit_status.get_or_insert(ExitStatus::Signaled(SEGMENTATION_SIGNAL));
+        }
         if self.exit_status.is_none() {
             self.state_hash = XxHash3_64::oneshot_with_seed(self.state_hash, encoded_record);
             for event in record.iterate_events() {

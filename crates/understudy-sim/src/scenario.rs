@@ -301,6 +301,8 @@ pub enum Fault {
     ArbiterOutage,
     /// The state of the match process changes once, outside the log.
     Drift,
+    /// The program gets SIGSEGV in its next step, in this process only.
+    CrashProgram,
     /// The last slice of the memory of the match process changes. No output shows it.
     DamageMemory,
     /// Every tick of the match differs between its processes.

@@ -36,6 +36,8 @@ pub(crate) struct Process {
     pub program: Program,
     /// The records that have been submitted and have not run. The replica bounds them.
     records: VecDeque<Vec<u8>>,
+    /// The outputs that the replica has not been told of. The submitted records bound them.
+    unannounced_outputs: Vec<Vec<u8>>,
     /// The running digests of the outputs and of the records, which only a defect needs.
     pub digest: OutputDigest,
     pub log_digest: u64,
@@ -81,6 +83,7 @@ impl World {
         let process = Process {
             program,
             records: VecDeque::new(),
+            unannounced_outputs: Vec::new(),
             digest: OutputDigest::default(),
             log_digest: 0,
             stopped_until: 0,
@@ -254,8 +257,19 @@ impl World {
         if !process.records.is_empty() {
             self.start_step(slot);
         }
-        if result.is_ok() {
-            self.visit_replica(slot, |replica, now| replica.handle_step_output(now, &output));
+        // As a real process does, it announces a step without outputs only with a later one.
+        let process = &mut self.slots[slot].process;
+        let is_silent =
+            StepOutput::decode_bytes(&output).is_ok_and(|it| it.encoded_outputs.is_empty());
+        if is_silent && !process.records.is_empty() {
+            process.unannounced_outputs.push(output.clone());
+        } else if result.is_ok() {
+            let earlier_outputs = std::mem::take(&mut process.unannounced_outputs);
+            self.visit_replica(slot, |replica, now| {
+                for output in earlier_outputs.iter().chain([&output]) {
+                    replica.handle_step_output(now, output);
+                }
+            });
         }
         self.record_result(result);
         self.output_buffer = output;

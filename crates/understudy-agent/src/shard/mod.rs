@@ -3,7 +3,6 @@
 
 mod actions;
 mod arbitration;
-mod cost_meter;
 mod deferred_packets;
 mod environment;
 mod mailbox;

@@ -14,7 +14,6 @@ use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::{GuestTime, HostTime};
 use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 
-use super::cost_meter::CostMeter;
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::mailbox::StartReply;
@@ -67,7 +66,6 @@ pub(super) struct Slot {
     pub(super) start_reply: Option<StartReply>,
     gateway_search: GatewaySearch,
     expected_claim: Option<ExpectedClaim>,
-    cost_meter: CostMeter,
     queue_reservation: QueueReservation,
     watched_hosts: [Option<(AgentId, WatchGuard)>; WATCHED_HOST_COUNT],
     pub(super) files: Option<Arc<MatchFiles>>,
@@ -102,7 +100,6 @@ impl Slot {
             start_reply,
             gateway_search: GatewaySearch::default(),
             expected_claim: None,
-            cost_meter: CostMeter::default(),
             queue_reservation: QueueReservation::default(),
             watched_hosts: Default::default(),
             files: None,
@@ -233,9 +230,6 @@ impl Slot {
             hosted.process.steps.defer_outputs(GuestTime(1), true);
             self.is_output_deferred = true;
             self.batch_role = BatchRole::Waiting;
-        }
-        if let Some(hosted) = self.hosted.as_ref().filter(|_| self.replica.chooses_spare_mode()) {
-            self.cost_meter.measure_costs(now, host, &mut self.replica, &hosted.process);
         }
         self.deferred_packets.is_enabled =
             deadline.is_some_and(|deadline| self.replica.can_defer_packets(now, deadline));

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
-use understudy_core::transfer::{PageBudget, TransferPriority, TransferQueue};
+use understudy_core::transfer::{TransferPriority, TransferQueue};
 use understudy_network::link::LinkMonitor;
 use understudy_protocol::ids::{AgentId, ReplicaId};
 
@@ -35,7 +35,6 @@ pub(crate) struct TransferScheduler {
     path_progress: Mutex<HashMap<AgentId, Instant>>,
     /// Held while a runtime executable is fetched from that agent.
     pub(super) runtime_downloads: KeyedLocks<AgentId>,
-    pub(crate) page_budget: Mutex<PageBudget>,
 }
 
 /// The position of a transfer in the queue, whether it waits or runs.

@@ -33,6 +33,8 @@ pub enum Purpose {
     SeparatedBackup,
     /// A backup that replaces the member on the host of this agent, and so needs only memory there.
     InPlaceBackup(AgentId),
+    /// The backup in a migration, made from the spare on the host of this agent unless that is cordoned.
+    PromotedSpare(AgentId),
     /// The backup for a repair, which holds the output of its match until it has a host. Its last
     /// resorts are a cordoned host, then the rack of this host, then a draining host.
     Backup,
@@ -56,6 +58,9 @@ impl Purpose {
             && match self {
                 Self::Primary | Self::FirstBackup | Self::SeparatedBackup => !host.is_cordoned(),
                 Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
+                Self::PromotedSpare(agent) => {
+                    host.record.identity.agent == agent && !host.is_cordoned()
+                }
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
                 Self::Backup => true,
             }

@@ -79,9 +79,11 @@ impl Purpose {
     fn select_count(self, load: &mut HostLoad) -> &mut u32 {
         match self {
             Self::Primary => &mut load.primary_count,
-            Self::FirstBackup | Self::MigratedBackup | Self::SeparatedBackup | Self::Backup => {
-                &mut load.backup_count
-            }
+            Self::FirstBackup
+            | Self::MigratedBackup
+            | Self::SeparatedBackup
+            | Self::PromotedSpare(_)
+            | Self::Backup => &mut load.backup_count,
             Self::Spare | Self::InPlaceBackup(_) => &mut load.spare_count,
         }
     }
@@ -279,6 +281,7 @@ impl Host {
             Purpose::FirstBackup
             | Purpose::MigratedBackup
             | Purpose::SeparatedBackup
+            | Purpose::PromotedSpare(_)
             | Purpose::Backup => count_replicas(load) as f64,
             Purpose::Spare | Purpose::InPlaceBackup(_) => count_processes(load) as f64 / 1.5,
         };

@@ -10,7 +10,9 @@ use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, ArbiterReply, Completion, Environment, StartFailure};
 use super::role::RoleState;
-use super::timeouts::{MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY};
+use super::timeouts::{
+    MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY, RETIREMENT_TIMEOUT,
+};
 
 /// The requests of one replica. At most one is in flight, so replies cannot overtake each other.
 #[derive(Debug, Default)]
@@ -25,6 +27,8 @@ pub(super) struct ArbiterAccess {
     pub reply: Option<ArbiterReply>,
     /// When the arbiter last confirmed the current epoch.
     pub confirmed_at: Option<HostTime>,
+    /// When a transfer of a later epoch first arrived at this host.
+    superseded_at: Option<HostTime>,
     next_request_at: HostTime,
     retry_delay: Duration,
 }
@@ -70,6 +74,13 @@ impl Replica {
     /// Reads the record, which may have changed while this host was away.
     pub(crate) fn request_record(&mut self) {
         self.arbiter.request_read();
+    }
+
+    /// Reads the record for a transfer of a later epoch. Returns whether this member will probably
+    /// retire soon, which it cannot while its host does not reach the arbiter.
+    pub(crate) fn request_retirement(&mut self, now: HostTime) -> bool {
+        self.request_record();
+        now < *self.arbiter.superseded_at.get_or_insert(now) + RETIREMENT_TIMEOUT
     }
 
     /// Returns whether a claim can be sent and will probably be answered. If not, asks for a read.

@@ -197,7 +197,7 @@ impl Replica {
             log: &self.log,
             last_step: sealed_step.unwrap_or(match self.role {
                 RoleState::Backup(_) => self.execution.submitted_step,
-                _ => committed_step,
+                _ => self.get_disputed_step().unwrap_or(committed_step),
             }),
             committed_step,
             role: if is_stable { FollowerRole::Spare } else { FollowerRole::Candidate },

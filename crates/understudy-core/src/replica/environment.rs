@@ -217,8 +217,6 @@ pub enum ReplicaEvent {
     },
     /// Reports on the transfer with this `replica` in its request.
     Transfer(ReplicaId, TransferProgress),
-    /// Answers `Replica::record_core_share`: the bytes that the process has written since they were last copied.
-    WrittenBytes(u64),
     /// The match process has died or has violated its protocol, for this reason.
     ProcessFailed(String),
     /// Calls `Replica::request_signal`.

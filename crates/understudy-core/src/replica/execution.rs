@@ -27,6 +27,7 @@ use super::environment::{ArtifactKind, Environment, Prerequisites};
 use super::memory_comparison::MemoryScan;
 use super::outbound_metadata::OutboundMetadata;
 use super::signals::SignalHistory;
+use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_BLOCKED_ALLOWANCE};
 use crate::digest::extend_digest;
 use crate::session::{PlayerSessions, SessionError};
 
@@ -152,8 +153,8 @@ pub(super) struct ExecutedStep {
     pub step: Step,
     pub digest: OutputDigest,
     pub finished_at: HostTime,
-    /// The time that the process took.
-    pub duration: Duration,
+    /// The time that the process took for all local steps up to this one.
+    cumulative_work: Duration,
     /// The update bytes of all local steps up to this one.
     cumulative_update_bytes: u64,
 }
@@ -175,6 +176,9 @@ pub(super) struct Execution {
     pub submitted_step: Step,
     /// When the process could start the oldest running record, or else finished the latest.
     pub started_at: HostTime,
+    /// The part of the running step in which the process or its host was stopped, up to `observed_at`.
+    blocked_duration: Duration,
+    observed_at: HostTime,
     /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
     /// The latest values of the running memory digest, with their steps.
@@ -188,7 +192,7 @@ impl Execution {
             step,
             digest: metadata.digest,
             finished_at: now,
-            duration: Duration::ZERO,
+            cumulative_work: Duration::ZERO,
             cumulative_update_bytes: 0,
         };
         Self {
@@ -197,6 +201,8 @@ impl Execution {
             running_records: ByteQueue::default(),
             submitted_step: step,
             started_at: now,
+            blocked_duration: Duration::ZERO,
+            observed_at: now,
             history: VecDeque::from([latest]),
             memory_digests: VecDeque::new(),
         }
@@ -316,11 +322,14 @@ impl Execution {
         metadata.status = output.status;
         metadata.digest = digest;
         metadata.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
+        let excess =
+            std::mem::take(&mut self.blocked_duration).saturating_sub(MAX_BLOCKED_ALLOWANCE);
         self.history.push_back(ExecutedStep {
             step,
             digest,
             finished_at: now,
-            duration: now - self.started_at,
+            cumulative_work: self.get_cumulative_work()
+                + (now - self.started_at).saturating_sub(excess),
             cumulative_update_bytes: self.get_cumulative_update_bytes()
                 + effects.update_bytes as u64,
         });
@@ -331,6 +340,41 @@ impl Execution {
 
     pub fn get_cumulative_update_bytes(&self) -> u64 {
         self.history.back().map_or(0, |latest| latest.cumulative_update_bytes)
+    }
+
+    /// Measures for how long the process is blocked in a long step. The host has run since `running_since`.
+    pub fn observe_process(
+        &mut self,
+        now: HostTime,
+        running_since: HostTime,
+        environment: &impl Environment,
+    ) {
+        let since = self.observed_at.max(self.started_at);
+        if !self.is_idle() && now - since >= BLOCKED_STEP_TIMEOUT {
+            let blocked_until = if environment.is_process_blocked() { now } else { running_since };
+            self.blocked_duration += blocked_until - since;
+            self.observed_at = now;
+        }
+    }
+
+    fn get_cumulative_work(&self) -> Duration {
+        self.history.back().map_or(Duration::ZERO, |latest| latest.cumulative_work)
+    }
+
+    /// Returns the time that the retained steps after `step` have taken here.
+    pub fn sum_work_after(&self, step: Step) -> Duration {
+        let first = self.find_step(step.max(self.history[0].step));
+        first.map_or(Duration::ZERO, |first| self.get_cumulative_work() - first.cumulative_work)
+    }
+
+    /// Returns the first step after `step` that had updates or finished after `horizon`. If there is none
+    /// yet, it is the step after the latest.
+    pub fn find_next_report(&self, step: Step, horizon: HostTime) -> Step {
+        let update_bytes = self.find_step(step).unwrap_or(&self.history[0]).cumulative_update_bytes;
+        let index = (self.history).partition_point(|it| {
+            it.cumulative_update_bytes <= update_bytes && it.finished_at <= horizon
+        });
+        Step(self.history[0].step.0 + index as u64)
     }
 
     pub fn find_step(&self, step: Step) -> Option<&ExecutedStep> {

@@ -8,6 +8,7 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
+use super::drift_vote::Verdict;
 use super::environment::Environment;
 use super::follower::FollowerProgress;
 use super::role::{Role, RoleState};
@@ -56,8 +57,10 @@ impl Replica {
         if self.preempted_step.is_some() || backup.is_some_and(FollowerProgress::was_preempted) {
             return decide(ReconfigurationCause::Preemption);
         }
-        if backup.is_some_and(|it| it.drift_step.is_some())
-            && context.is_due(self.epoch_started_at + self.drift_backoff)
+        let has_backup_drifted =
+            backup.is_some_and(|it| it.drift_step.is_some()) && !self.is_state_disputed();
+        if (has_backup_drifted && context.is_due(self.epoch_started_at + self.drift_backoff))
+            || peer.get_replacement_request(context).is_some_and(|it| it.drift_backoff.is_some())
         {
             return decide(ReconfigurationCause::Drift);
         }
@@ -131,7 +134,9 @@ impl Replica {
             }
             _ => self.migration_request.is_some(),
         };
-        if !(self.stage.is_sealed() || is_stalled || is_leaving)
+        let has_drifted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)))
+            && context.is_due(self.epoch_started_at + self.drift_backoff);
+        if !(self.stage.is_sealed() || is_stalled || is_leaving || has_drifted)
             || !self.role.get_peer_mut().is_some_and(|peer| peer.is_notice_due(context))
         {
             return;
@@ -141,7 +146,8 @@ impl Replica {
         } else {
             let request = self.migration_request.as_ref();
             let target_host = request.and_then(|request| request.target_host.as_deref());
-            PeerBody::ReplaceMe { target_host, is_stalled }
+            let drift_backoff = has_drifted.then_some(self.drift_backoff);
+            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff }
         };
         self.send_to_peer(context.environment, body);
     }
@@ -157,7 +163,9 @@ impl Replica {
         } else if now - self.epoch_started_at >= DRIFT_BACKOFF_RESET_TIME {
             MIN_DRIFT_BACKOFF
         } else {
-            (2 * self.drift_backoff).clamp(MIN_DRIFT_BACKOFF, MAX_DRIFT_BACKOFF)
+            let request = self.role.get_peer().and_then(|peer| peer.replacement_request.as_ref());
+            let backoff = request.and_then(|it| it.drift_backoff).unwrap_or(self.drift_backoff);
+            backoff.saturating_mul(2).clamp(MIN_DRIFT_BACKOFF, MAX_DRIFT_BACKOFF)
         }
     }
 }

@@ -226,10 +226,19 @@ impl FollowerProgress {
         }
         let timeout = if self.is_fetching_content() { CONTENT_TIMEOUT } else { STALL_TIMEOUT };
         let since = self.progressed_at.max(observing_since);
-        let next_step = self.get_executed_step().unwrap_or(self.verified_step).get_next();
+        let reported_step = self.get_executed_step().unwrap_or(self.verified_step);
+        let next_step = reported_step.get_next();
         match execution.find_step(next_step) {
             _ if next_step > self.flushed_step => Some(since + timeout),
-            Some(local) => Some(since.max(local.finished_at) + timeout + local.duration),
+            Some(local) => {
+                // A process reports a step without updates only with one of the steps after it.
+                let horizon = since.max(local.finished_at) + STALL_TIMEOUT;
+                let last_step =
+                    execution.find_next_report(reported_step, horizon).min(self.flushed_step);
+                let work =
+                    execution.sum_work_after(reported_step) - execution.sum_work_after(last_step);
+                Some(since.max(execution.find_step(last_step)?.finished_at) + timeout + work)
+            }
             // The limit for a step is known only once that step has finished here.
             None => (next_step <= execution.get_executed_step()).then(|| since + timeout),
         }

@@ -20,22 +20,39 @@ use super::timeouts::{
     DRIFT_BACKOFF_RESET_TIME, MAX_MEMORY_DRIFT_BACKOFF, MIN_MEMORY_DRIFT_BACKOFF,
 };
 
+/// The memory that one digest covers.
+const SLICE_BYTES: u64 = 4 << 20;
+
 /// The progress of the memory digests of a match.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct MemoryScan {
     running_digest: u64,
     pass_count: u64,
     cursor: u64,
+    slice_count: u64,
+    /// The `slice_count` of the latest whole pass.
+    pass_slice_count: Option<u64>,
 }
 
 impl MemoryScan {
     /// Adds the `digest` of the slice before `cursor`, and returns the running digest.
     pub fn add_slice(&mut self, digest: u64, cursor: u64) -> u64 {
         self.pass_count = self.pass_count.saturating_add(u64::from(cursor <= self.cursor));
+        self.slice_count = self.slice_count.saturating_add(1);
+        if cursor <= self.cursor {
+            self.pass_slice_count = Some(std::mem::take(&mut self.slice_count));
+        }
         self.cursor = cursor;
         self.running_digest =
             XxHash3_64::oneshot_with_seed(self.running_digest, &digest.to_le_bytes());
         self.running_digest
+    }
+
+    /// Returns the size of the memory as the digests have found it, or `default_bytes` before the first pass.
+    pub fn estimate_size(&self, default_bytes: u64) -> u64 {
+        let size_bytes =
+            self.pass_slice_count.map_or(default_bytes, |it| it.saturating_mul(SLICE_BYTES));
+        size_bytes.max(self.slice_count.saturating_mul(SLICE_BYTES))
     }
 }
 
@@ -73,6 +90,7 @@ impl Replica {
         // A backup whose output differs is replaced in the foreground.
         state.progress.memory_drift_step.is_some()
             && state.progress.drift_step.is_none()
+            && !self.is_state_disputed()
             && match &self.migration_request {
                 Some(request) => state.backup_snapshot_step <= Some(request.step),
                 None => now >= self.memory_drift_backoff.ends_at,
@@ -104,7 +122,7 @@ impl Replica {
     pub(super) fn advance_comparison(&mut self, now: HostTime, plan: &mut MigrationPlan) {
         let replica = self.find_successor(plan).and_then(|spare| spare.get_replica());
         plan.comparison.take_if(|comparison| Some(comparison.spare) != replica);
-        if !self.stage.is_stable() || self.is_memory_verified(plan) {
+        if !self.stage.is_stable() || self.is_state_disputed() || self.is_memory_verified(plan) {
             return;
         }
         let Some(spare) = replica.and_then(|id| self.spares.find_by_replica(id)) else { return };

@@ -147,10 +147,14 @@ impl Replica {
             PeerBody::Configuration(configuration) => {
                 self.handle_configuration(now, *configuration)
             }
-            PeerBody::ReplaceMe { target_host, is_stalled } => {
+            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff } => {
                 let target_host = target_host.map(str::to_owned);
-                peer.replacement_request =
-                    Some(ReplacementRequest { received_at: now, target_host, is_stalled });
+                peer.replacement_request = Some(ReplacementRequest {
+                    received_at: now,
+                    target_host,
+                    is_stalled,
+                    drift_backoff,
+                });
             }
             // It refused this replica as a spare of an earlier epoch, before it needed it again.
             PeerBody::Dismissed if message.epoch < self.epoch => {}

@@ -14,7 +14,7 @@ use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
 use crate::detector::PeerHealth;
-use crate::placement::Purpose;
+use crate::placement::{PlacementRequest, Purpose};
 
 /// A request that the other member replace this one.
 #[derive(Debug)]
@@ -78,7 +78,8 @@ impl Replica {
     /// Returns the role of the member that can now leave, because its successor follows the log.
     pub(super) fn get_prepared_migration(&self) -> Option<Role> {
         let plan = self.migration_plan.as_ref().filter(|plan| self.is_memory_verified(plan))?;
-        Some(plan.get_leaving_role()).filter(|_| self.spares.spares.len() == 1)
+        (self.spares.spares.len() == 1 && !self.is_state_disputed())
+            .then(|| plan.get_leaving_role())
     }
 
     /// Returns the cause in the record of a planned move.
@@ -188,8 +189,8 @@ impl Replica {
         context.environment.choose_host(&request)
     }
 
-    /// Returns the named host, or else that of the spare, unless only another host keeps the members in
-    /// separate racks.
+    /// Returns the named host, or else that of the spare, unless that should take no member or only
+    /// another host keeps the members in separate racks.
     fn choose_migration_target<E: Environment>(
         &self,
         context: &mut AdvanceContext<'_, E>,
@@ -213,8 +214,16 @@ impl Replica {
             .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
             .filter(|host| self.is_migration_target(context, plan.reason, host))
             .min_by_key(|host| host.rack == survivor.rack);
-        if spare_host.is_some_and(|host| host.rack != survivor.rack) {
-            return spare_host.cloned();
+        if let Some(host) = spare_host.filter(|host| host.rack != survivor.rack) {
+            let request = PlacementRequest {
+                purpose: Purpose::PromotedSpare(host.agent),
+                memory_bytes: 0,
+                avoid_racks: Vec::new(),
+                exclude_agents: Vec::new(),
+            };
+            if context.environment.choose_host(&request).is_some() {
+                return Some(host.clone());
+            }
         }
         if plan.reason == MoveReason::MemoryDrift
             && let Some(host) = self.choose_peer_host(context)

@@ -16,6 +16,7 @@ mod channel;
 mod commit;
 mod console_quota;
 mod digest_schedule;
+mod drift_vote;
 mod ending;
 mod environment;
 mod execution;
@@ -38,7 +39,6 @@ mod role;
 mod sequencer;
 mod signals;
 mod spare;
-mod spare_choice;
 mod standby;
 mod tick_phase;
 mod timeouts;
@@ -82,7 +82,6 @@ use self::sequencer::Sequencer;
 pub use self::sequencer::{MAX_INPUT_POLL_INTERVAL, OutputDeferral};
 pub use self::signals::{MAX_SIGNAL_COUNT, SIGNAL_RETENTION, SignalCommand, SignalState};
 use self::spare::{MAX_SPARE_COUNT, SpareSet};
-use self::spare_choice::SpareChoice;
 pub use self::tick_phase::TickPhase;
 pub(crate) use self::timeouts::MAX_REFRESH_INTERVAL;
 use self::timeouts::compute_base_lease_duration;
@@ -168,7 +167,6 @@ pub struct Replica {
     /// Empty on a backup whose stage is stable, and on a spare.
     spares: SpareSet,
     provisioning: Provisioning,
-    spare_choice: SpareChoice,
     initial_backup_host: Option<String>,
     migration_request: Option<MigrationRequest>,
     migration_plan: Option<MigrationPlan>,
@@ -294,7 +292,6 @@ impl Replica {
             arbiter: ArbiterAccess::default(),
             spares: SpareSet::default(),
             provisioning: Provisioning::default(),
-            spare_choice: SpareChoice::default(),
             initial_backup_host: None,
             migration_request: None,
             migration_plan: None,
@@ -381,9 +378,6 @@ impl Replica {
             ReplicaEvent::Transfer(replica, progress) => {
                 self.handle_transfer_progress(now, replica, progress)
             }
-            ReplicaEvent::WrittenBytes(byte_count) => {
-                self.spare_choice.record_written_bytes(byte_count)
-            }
             ReplicaEvent::ProcessFailed(reason) => self.fail_process(reason),
             ReplicaEvent::Signal(command) => _ = self.request_signal(now, command),
             ReplicaEvent::RequestMigration(target_host) => {
@@ -445,6 +439,7 @@ impl Replica {
 
     /// Each stage may enable the later ones, so one pass suffices.
     fn advance_with_process<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        self.execution.observe_process(context.now, self.observing_since, context.environment);
         self.verify_backup(context.environment);
         self.commit_steps(context);
         self.watch_leaders(context);

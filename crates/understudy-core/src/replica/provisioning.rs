@@ -1,6 +1,8 @@
 //! Decides where a spare is created, and which spares are dropped. A spare is dropped only once its
 //! replacement is ready, so a host that returns from a pause first is simply used again.
 
+use std::time::Duration;
+
 use understudy_protocol::ids::{AgentId, ReplicaId};
 use understudy_protocol::peer::{Offer, PeerBody, SpareLocation, TransferCost};
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
@@ -14,7 +16,9 @@ use super::migration::MigrationPlan;
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
-use super::timeouts::{FOREGROUND_RETRY_DELAY, SPARE_REPLACEMENT_DELAY};
+use super::timeouts::{
+    FOREGROUND_RETRY_DELAY, MAX_FAILOVER_BACKLOG, SPARE_REPLACEMENT_DELAY, STALL_TIMEOUT,
+};
 use super::transfer::Transfer;
 use crate::detector::PeerHealth;
 use crate::placement::{PlacementRequest, Purpose};
@@ -23,6 +27,9 @@ use crate::session::Route;
 /// After this many abandoned transfers, a whole snapshot is no longer cancelled for a host that has
 /// most pages. That host may keep failing.
 const MAX_ABANDONED_COUNT: u32 = 2;
+
+/// The presumed speed of a snapshot, which is that of a link of 1 Gbit/s.
+const SNAPSHOT_BYTES_PER_MILLISECOND: u64 = 100 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Provisioning {
@@ -49,22 +56,7 @@ impl Replica {
     /// Returns whether the spare should replay the log, rather than hold pages.
     fn should_spare_replay(&self) -> bool {
         self.migration_plan.as_ref().is_some_and(MigrationPlan::needs_replay)
-            || match self.execution.metadata.spare_mode {
-                SpareMode::Replay => true,
-                SpareMode::Pages => false,
-                SpareMode::Auto => !self.spare_choice.prefers_pages,
-            }
-    }
-
-    /// Returns whether this primary chooses what its spare holds, so that a driver should measure its costs.
-    pub fn chooses_spare_mode(&self) -> bool {
-        matches!(self.role, RoleState::Primary(_)) && self.execution.metadata.spare_mode.is_auto()
-    }
-
-    /// Records the share of a core that the process has lately used. Returns whether the driver should
-    /// then count its written pages, for `ReplicaEvent::WrittenBytes`.
-    pub fn record_core_share(&mut self, core_share: f32) -> bool {
-        self.spare_choice.record_core_share(core_share)
+            || self.execution.metadata.spare_mode != SpareMode::Pages
     }
 
     pub(super) fn create_placement_request(
@@ -272,8 +264,12 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
         cause: ReconfigurationCause,
     ) {
-        let has_replica =
-            self.spares.spares.iter().any(|it| it.is_replaying() && it.is_responsive());
+        let backlog = (self.spares.spares.iter())
+            .filter(|spare| spare.is_replaying() && spare.is_responsive())
+            .map(|spare| self.get_backlog(spare))
+            .min();
+        let snapshot_time = self.estimate_snapshot_time();
+        let has_replica = backlog.is_some_and(|it| it <= snapshot_time.min(MAX_FAILOVER_BACKLOG));
         if let Some(transfer) = &self.provisioning.transfer {
             let is_better_available = !transfer.is_incremental
                 && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
@@ -291,7 +287,13 @@ impl Replica {
         }
         let is_start = cause == ReconfigurationCause::Start;
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
-        match self.choose_backup_host(context, cause) {
+        // A snapshot goes beside a spare that lags, and replaces it only if there is no other host.
+        let host = self.choose_backup_host(context, cause).or_else(|| {
+            let spare =
+                self.spares.spares.iter().find(|it| it.is_replaying() && it.is_responsive());
+            spare.filter(|_| backlog > Some(snapshot_time)).map(|spare| spare.host.clone())
+        });
+        match host {
             Some(host) => self.start_transfer(context, host, kind),
             None => {
                 self.spares.forgive_hosts(context.environment);
@@ -299,6 +301,19 @@ impl Replica {
                 context.wake_at(self.provisioning.next_attempt_at);
             }
         }
+    }
+
+    /// Returns the time that `spare` needs for the steps that it has not run. It is zero once it has caught up.
+    fn get_backlog(&self, spare: &Spare) -> Duration {
+        let step = spare.get_progress().and_then(|progress| progress.get_executed_step());
+        step.filter(|_| !spare.has_caught_up())
+            .map_or(Duration::ZERO, |step| self.execution.sum_work_after(step))
+    }
+
+    fn estimate_snapshot_time(&self) -> Duration {
+        let size_bytes =
+            self.execution.metadata.memory_scan.estimate_size(self.descriptor.memory_request_bytes);
+        STALL_TIMEOUT + Duration::from_millis(size_bytes / SNAPSHOT_BYTES_PER_MILLISECOND)
     }
 
     fn choose_backup_host<E: Environment>(

@@ -14,12 +14,13 @@ use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
 use super::failure::ReplacementReason;
+use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY, PRIMARY_HEAD_START,
-    SPARE_REPLACEMENT_DELAY,
+    MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY,
+    PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY,
 };
 use crate::authority::CommittedStep;
 
@@ -133,7 +134,9 @@ impl Replica {
         self.answer_offer(context);
         // A primary may have prepared the successor of this backup on its host.
         self.spares.spares.retain(|spare| spare.host.name != self.identity.host.name);
-        self.spares.update_spares(context, &self.execution, &self.log, self.observing_since);
+        self.advance_drift_vote(context);
+        let (since, is_disputed) = (self.observing_since, self.is_state_disputed());
+        self.spares.update_spares(context, &self.execution, &self.log, since, is_disputed);
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
             && self.role.get_backup_progress().is_some_and(|it| it.memory_drift_step.is_none())
@@ -275,21 +278,28 @@ impl Replica {
     /// waits for evidence that the arbiter answers.
     fn try_seal_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Stage::CatchingUp(timeline) = self.stage else { return };
+        let is_planned = timeline.cause == ReconfigurationCause::Migration
+            || (timeline.cause == ReconfigurationCause::Drift
+                && timeline.min_snapshot_step.is_none());
+        // A match that plays has run further steps since the catch-up began, and the seal waits for them.
+        let is_close = |progress: &FollowerProgress| {
+            let running_step = progress.get_executed_step().unwrap_or_default().get_next();
+            !is_planned || self.execution.sum_work_after(running_step) <= MAX_PLANNED_BACKLOG
+        };
         let is_prepared = |spare: &Spare| {
             spare.is_responsive()
+                && spare.get_progress().is_some_and(is_close)
                 && spare.has_caught_up()
                 && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
         };
-        if !self.is_arbiter_ready(context) || !self.spares.spares.iter().any(is_prepared) {
+        let has_prepared_spare = self.spares.spares.iter().any(is_prepared);
+        if !self.is_arbiter_ready(context) || !has_prepared_spare {
             return;
         }
         if self.yield_to_primary(context, timeline) {
             return;
         }
         // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
-        let is_planned = timeline.cause == ReconfigurationCause::Migration
-            || (timeline.cause == ReconfigurationCause::Drift
-                && timeline.min_snapshot_step.is_none());
         if is_planned && !self.arbiter.require_read_within(context, PLANNED_READ_VALIDITY) {
             return;
         }
@@ -463,6 +473,7 @@ impl Replica {
             progress: *progress,
             backup_snapshot_step: snapshot_step,
             is_backup_host_named,
+            drift_vote: None,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),
                 RoleState::Primary(state) => state.predecessor,

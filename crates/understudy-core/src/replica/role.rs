@@ -1,5 +1,7 @@
 //! The three roles of a replica, each with the state that only it has.
 
+use std::time::Duration;
+
 use understudy_protocol::ids::{ReplicaId, Step};
 use understudy_protocol::peer::{LeaseTerm, LogPosition, SpareLocation};
 use understudy_protocol::records::Member;
@@ -7,6 +9,7 @@ use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
 use super::candidacy::Candidacy;
+use super::drift_vote::DriftVote;
 use super::follower::FollowerProgress;
 use super::preview::Preview;
 use super::replay::Replay;
@@ -40,6 +43,8 @@ pub(super) struct PrimaryState {
     pub backup_snapshot_step: Option<Step>,
     /// Whether a command has named the host of the backup, which then stays even in the local rack.
     pub is_backup_host_named: bool,
+    /// Present once the backup is known to differ.
+    pub drift_vote: Option<DriftVote>,
     /// The primary that this replica has replaced, which can return its lease.
     pub predecessor: Option<ReplicaId>,
     /// The end of the latest pause of the local host. The backup may have taken over during it.
@@ -155,6 +160,7 @@ pub(super) struct ReplacementRequest {
     pub received_at: HostTime,
     pub target_host: Option<String>,
     pub is_stalled: bool,
+    pub drift_backoff: Option<Duration>,
 }
 
 /// The other member.

@@ -262,12 +262,13 @@ impl SpareSet {
         execution: &Execution,
         log: &RetainedLog,
         observing_since: HostTime,
+        is_state_disputed: bool,
     ) {
         for spare in &mut self.spares {
             if let Some(progress) = spare.get_progress_mut() {
                 progress.verify_digests(execution, log);
                 progress.update_backlog(context.now, execution);
-                if progress.drift_step.is_some()
+                if (progress.drift_step.is_some() && !is_state_disputed)
                     || progress.was_preempted()
                     || progress.count_missing_bytes(log) > MAX_BUFFERED_BYTES as u64
                 {

@@ -103,6 +103,27 @@ pub(super) const DRIFT_BACKOFF_RESET_TIME: Duration = Duration::from_secs(30);
 pub(super) const MIN_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(2);
 pub(super) const MAX_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(300);
 
+/// The time in which the spare must show which member has drifted. After it the backup is replaced.
+pub(super) const DRIFT_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
+pub(super) const DRIFT_TAKEOVER_TIMEOUT: Duration = from_milliseconds(1_200);
+
+/// The same if the program has crashed on that primary, whose state would only end the match.
+pub(super) const CRASH_TAKEOVER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A planned move seals only if its spare needs at most this long for the steps after its current one.
+pub(super) const MAX_PLANNED_BACKLOG: Duration = from_milliseconds(30);
+
+/// A failover also sends a snapshot to a further host if the spare needs longer than this, whatever the size.
+pub(super) const MAX_FAILOVER_BACKLOG: Duration = from_milliseconds(1_500);
+
+/// The part of the time for which the local process was blocked in a step that a follower gets too.
+pub(super) const MAX_BLOCKED_ALLOWANCE: Duration = Duration::from_secs(1);
+
+/// The time for which a former member that cannot read the record delays transfers to its host.
+pub(super) const RETIREMENT_TIMEOUT: Duration = from_milliseconds(300);
+
 /// The mean interval at which a primary whose backup and spare share its rack asks for a host in another.
 pub(super) const RACK_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -174,6 +195,12 @@ const _: () = {
     assert!(is_shorter(SPARE_LAG.saturating_mul(3), STALL_TIMEOUT));
     assert!(is_shorter(TRANSFER_PROGRESS_INTERVAL.saturating_mul(4), STALL_TIMEOUT));
     assert!(is_shorter(NOTICE_INTERVAL.saturating_mul(8), REPLACEMENT_REQUEST_LIFETIME));
+    assert!(is_shorter(
+        DRIFT_VOTE_TIMEOUT.saturating_add(DRIFT_TAKEOVER_TIMEOUT),
+        RESUMPTION_LIMIT
+    ));
+    // The second attempt of a transfer is not refused.
+    assert!(is_shorter(RETIREMENT_TIMEOUT, STALL_TIMEOUT));
     // A spare outlives the records that could bring it up to date.
     assert!(is_shorter(LOG_RETENTION, ORPHAN_LIFETIME));
 };

@@ -79,8 +79,7 @@ pub fn check_replicas<'a>(
     let is_former_member = |it: &&mut &mut Replica| {
         it.get_peer().is_some() && it.get_epoch() < transfer.epoch && !it.has_process_failed()
     };
-    if let Some(member) = replicas.iter_mut().find(is_former_member) {
-        member.request_record();
+    if replicas.iter_mut().filter(|it| is_former_member(it)).any(|it| it.request_retirement(now)) {
         return Err(Refusal::Retiring);
     }
     // A candidate of an earlier epoch may be the backup of the sender.

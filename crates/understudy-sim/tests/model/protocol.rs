@@ -102,8 +102,9 @@ impl Protocol {
                 state.has_drifted |= drifts;
             }
             Action::Replay { follower: id, leader: leader_id, drifts } => {
+                let shared_length = count_shared_records(replicas, leader_id);
                 let [follower, leader] = borrow_pair(replicas, id, leader_id)?;
-                let record = self.take_record(follower, id, leader, leader_id)?;
+                let record = self.take_record(follower, id, leader, leader_id, shared_length)?;
                 follower.log.push_step(Step { has_drifted: drifts, ..record });
                 state.has_drifted |= drifts;
             }
@@ -222,6 +223,7 @@ impl Protocol {
         id: Id,
         leader: &Replica,
         leader_id: Id,
+        shared_length: usize,
     ) -> Option<Step> {
         require_condition(leader.is_member() && follower.can_follow(&leader.log))?;
         let mut records = &*leader.log;
@@ -237,7 +239,7 @@ impl Protocol {
                 && (follower.confirmed_members == 1 << leader_id
                     || self.has_mutation(Mutation::RecordsOfContestedClaim));
             if !is_nominee && !self.has_mutation(Mutation::UnacknowledgedRecords) {
-                records = &records[..leader.get_acknowledged_length().into()];
+                records = &records[..shared_length];
             }
         }
         records.get(follower.log.len()).copied()
@@ -325,6 +327,20 @@ impl Protocol {
             .all(|action| unbounded.apply_action(&mut state, action).is_some())
             && store_claim(&mut state).is_some()
     }
+}
+
+/// Returns the length of the prefix that the member `id` may give a spare. For a vote on drift, a primary
+/// also gives it what the backup has run with another output.
+fn count_shared_records(replicas: &[Replica], id: Id) -> usize {
+    let member = &replicas[usize::from(id)];
+    let acknowledged_length = usize::from(member.get_acknowledged_length());
+    let Some(backup) = replicas.get(usize::from(member.peer)) else { return acknowledged_length };
+    let backup_log = &backup.log[..backup.get_acknowledged_length().into()];
+    let is_disputed = (member.role, backup.role) == (Role::Primary, Role::Backup)
+        && member.epoch == backup.epoch
+        && has_record_prefix(&member.log, backup_log)
+        && !has_output_prefix(&member.log, backup_log);
+    if is_disputed { backup_log.len().max(acknowledged_length) } else { acknowledged_length }
 }
 
 fn borrow_pair(replicas: &mut [Replica], first: Id, second: Id) -> Option<[&mut Replica; 2]> {

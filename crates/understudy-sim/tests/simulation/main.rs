@@ -2,6 +2,7 @@
 
 mod aborts;
 mod defects;
+mod drift;
 mod fleet;
 mod gateways;
 mod migrations;
@@ -9,6 +10,7 @@ mod pauses;
 mod plans;
 mod scenarios;
 mod spares;
+mod stalls;
 mod variants;
 
 use understudy_sim::{generate_scenario, run_scenario, run_seeds};

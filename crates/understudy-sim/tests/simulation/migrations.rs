@@ -109,7 +109,11 @@ fn migration_names_only_replicas_with_the_memory_of_the_primary() {
                 }
             });
             assert_each(&outcomes, |it| {
-                it.records.last().is_some_and(|last| last.cause == ReconfigurationCause::Migration)
+                // A primary that the spare outvotes leaves for drift instead.
+                let is_outvoted = (damaged, leaving) == (Primary, Primary)
+                    && it.records[1].replaced_host == Some(it.records[0].member_hosts[0]);
+                let last_cause = it.records.last().map(|record| record.cause);
+                (is_outvoted || last_cause == Some(ReconfigurationCause::Migration))
                     && it.page_bytes.foreground == 0
             });
             assert_freeze(&outcomes, 100);
@@ -147,7 +151,9 @@ fn backup_whose_memory_differs_is_replaced_in_the_background() {
 #[test]
 fn memory_that_keeps_differing_is_copied_with_backoff_and_can_migrate() {
     let mut faults: Vec<_> = (0..150)
-        .map(|index| plan_fault(START + 100 * index, Primary, Fault::DamageMemory, 0))
+        .flat_map(|index| {
+            [Primary, Backup].map(|it| plan_fault(START + 100 * index, it, Fault::DamageMemory, 0))
+        })
         .collect();
     faults.push(plan_fault(START + 13_000, Primary, MIGRATION, 1_500));
     let outcomes = run_faults(3, &faults);

@@ -1,0 +1,122 @@
+//! Followers that are slow, behind or stuck, and what a match waits for.
+
+use understudy_sim::run_scenario;
+use understudy_sim::scenario::Target::{Backup, Candidate, Host, Primary, Seeder, Spare};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
+    Trigger,
+};
+use understudy_sim::time::{MILLISECOND, SECOND};
+
+use crate::plans::{START, plan_fault};
+use crate::variants::{assert_freeze, assert_reconfigurations, run_faults, run_variants};
+
+/// Makes the match use 70% of a core, and so catch up slowly.
+fn configure_busy_match(scenario: &mut Scenario) {
+    let plan = &mut scenario.matches[0];
+    (plan.step_duration, plan.spare_mode) = (23 * MILLISECOND, SpareMode::Replay);
+}
+
+#[test]
+fn failover_sends_a_snapshot_if_the_spare_needs_longer_for_its_backlog() {
+    for (host_count, target) in [(3, Primary), (3, Backup), (4, Primary)] {
+        // The primary cannot replace the spare before the crash.
+        let faults = [
+            plan_fault(START, Spare, Fault::Pause, 8_000),
+            plan_fault(START + 8_100, target, Fault::Crash, 0),
+        ];
+        let restart = plan_fault(0, Host(3), Fault::Restart { keeps_disk: true }, START + 8_090);
+        let faults = [&faults[..], &[restart][..host_count - 3]].concat();
+        assert_freeze(&run_variants(host_count, &faults, configure_busy_match), 800);
+    }
+}
+
+#[test]
+fn migration_seals_only_when_its_spare_is_close() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, Spare, Fault::Pause, 4_000),
+            plan_fault(START + 4_100, target, Fault::Migrate { destination: None }, 25_000),
+        ];
+        let outcomes = run_variants(3, &faults, configure_busy_match);
+        assert_reconfigurations(&outcomes, 1);
+        assert_freeze(&outcomes, 250);
+    }
+}
+
+#[test]
+fn long_tick_after_short_steps_replaces_no_backup() {
+    let outcomes = run_variants(3, &[], |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.wakes_on_input, plan.slow_tick) = (true, Some((20, 700 * MILLISECOND)));
+    });
+    assert_reconfigurations(&outcomes, 0);
+}
+
+/// The primary hangs within a step while no member can claim, and its backup hangs from the same time on.
+#[test]
+fn hang_of_the_primary_does_not_prolong_the_wait_for_a_hung_backup() {
+    let faults = [
+        plan_fault(START, Primary, Fault::StopProcess, 4_000),
+        plan_fault(START, Backup, Fault::StopProcess, 20_000),
+    ];
+    assert_freeze(&run_faults(4, &faults), 5_600);
+}
+
+#[test]
+fn former_member_without_the_arbiter_does_not_block_a_repair() {
+    let partition = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+    for delay in [600, 5_000] {
+        let faults = [
+            plan_fault(START, Backup, partition, 20_000),
+            plan_fault(START + 1_000, Backup, Fault::Pause, 500),
+            plan_fault(START + 1_000 + delay, Primary, Fault::Crash, 0),
+        ];
+        assert_freeze(&run_faults(3, &faults), 1_000);
+    }
+}
+
+/// It was seed 988788 of the generator at `f525bdb`.
+#[test]
+fn gateway_keeps_its_session_through_a_long_pause_among_failovers() {
+    let at_stage = |stage, not_before, delay| Trigger::Stage { stage, not_before, delay };
+    let delay = Impairment { delay: 2_659_324, ..Impairment::default() };
+    let slow_path = Fault::Network(Remote::Host(Backup), Direction::Both, delay);
+    let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
+    let (paused_at, migrated_at, drifted_at) = (1_624_184_181, 1_695_634_550, 2_483_878_073);
+    let restart = Fault::Restart { keeps_disk: true };
+    let faults = [
+        (Trigger::At(paused_at), Primary, Fault::Pause, 2_122_513_200),
+        (Trigger::At(1_603_004_910), Seeder, Fault::Pause, 26_517_736),
+        (at_stage(Stage::SeedingStarted, paused_at, 0), Spare, Fault::Join, 0),
+        (at_stage(Stage::Sealed, paused_at, 14_026_025), Candidate, restart, 147_681_725),
+        (Trigger::At(1_395_634_550), Primary, slow_path, SECOND / 2),
+        (Trigger::At(migrated_at), Primary, Fault::Migrate { destination: None }, SECOND / 2),
+        (at_stage(Stage::Sealed, migrated_at, 0), Primary, partition, SECOND / 2),
+        (at_stage(Stage::ClaimStored, migrated_at, 0), Seeder, Fault::KillProcess, 0),
+        (Trigger::At(drifted_at), Backup, Fault::PersistentDrift, 111_779_370),
+        (
+            at_stage(Stage::StagingStarted, drifted_at, 1_387_429),
+            Primary,
+            Fault::PauseGateway,
+            3_844_434_116,
+        ),
+    ]
+    .map(|(trigger, target, fault, duration)| PlannedFault {
+        trigger,
+        match_index: 0,
+        target,
+        fault,
+        duration,
+    });
+    for seed in 988_788..988_988 {
+        let mut scenario = Scenario::new(seed, 4, faults.to_vec());
+        let (cluster, plan) = (&mut scenario.cluster, &mut scenario.matches[0]);
+        (cluster.rack_count, cluster.latency, cluster.max_clock_rate_error) =
+            (2, 1_824_638, 0.004_9);
+        (plan.player_count, plan.tick_interval, plan.step_duration) = (1, SECOND / 10, 608_131);
+        (plan.memory_bytes, plan.changing_bytes) = (MEBIBYTE, MEBIBYTE / 16);
+        (plan.answers_inputs, plan.has_gateway) = (true, true);
+        assert_eq!(run_scenario(scenario).err(), None, "seed {seed}");
+    }
+}
