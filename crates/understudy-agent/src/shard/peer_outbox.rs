@@ -175,7 +175,11 @@ mod tests {
                 FIRST_PREVIEWED_MATCH.. => {
                     PeerBody::Preview { offset: 0, fragment: padding.as_bytes() }
                 }
-                _ => PeerBody::ReplaceMe { target_host: Some(&padding), is_stalled: false },
+                _ => PeerBody::ReplaceMe {
+                    target_host: Some(&padding),
+                    is_stalled: false,
+                    drift_backoff: None,
+                },
             };
             let (sender, receiver) = (ReplicaId(0), ReplicaId(match_id));
             outbox.queue_message(
