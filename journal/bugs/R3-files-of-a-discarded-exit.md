@@ -8,9 +8,7 @@ After a drain to the first host, `match files` named another winner than `match 
 **Fix.** The name of an archive has the identifier of its replica, and it counts only if the recorded end names that replica. A lost match
 serves none. A rename after the end was rejected, since a crash between the two would lose valid files.
 
-The primary of a frozen match can be ahead of the committed state when an operator aborts it. The backup has run every committed step, so its
-files come first, and every other host replaces those of the primary with them. If the backup's are gone, those of the primary are served: they hold all
-committed writes and some later ones, no other history exists, and a process cannot undo steps.
+The members of a frozen match can be at different steps when an operator aborts it; see [NO2](NO2-files-of-an-aborted-match.md).
 
 **Tests.** `a_drain_replaces_the_files_of_a_discarded_exit`, `the_primary_of_an_aborted_match_takes_the_files_of_the_backup`.
 

@@ -38,11 +38,7 @@ const WRITE_PART_BYTES: usize = 1 << 20;
 
 /// What a host has of the final files of a match.
 pub(crate) enum StoredFiles {
-    Archive {
-        file: File,
-        /// Whether it has the name of the last primary.
-        is_from_primary: bool,
-    },
+    Archive(File),
     Directory(PathBuf),
     /// With the reason, if an export has failed.
     Missing(Option<String>),
@@ -197,19 +193,19 @@ impl MatchStore {
         record: &MatchRecord,
         is_holder: bool,
     ) -> anyhow::Result<StoredFiles> {
-        if record.end.as_ref().is_none_or(|end| end.outcome == MatchOutcome::Lost) {
+        let Some(end) = record.end.as_ref().filter(|end| end.outcome != MatchOutcome::Lost) else {
             return Ok(StoredFiles::Missing(None));
-        }
-        let (match_id, replicas) =
-            (record.descriptor.id, [record.backup.replica, record.primary.replica]);
+        };
+        let match_id = record.descriptor.id;
+        let mut replicas = vec![record.backup.replica, record.primary.replica];
+        replicas.retain(|replica| end.final_replica.is_none_or(|it| it == *replica));
         self.wait_for_export(match_id).await?;
         let directory = self.get_directory(match_id);
         run_download_operation(move |progress| {
-            for name in [COPY_NAME.to_owned()].into_iter().chain(replicas.map(format_archive_name))
-            {
+            let replica_names = replicas.into_iter().map(format_archive_name);
+            for name in [COPY_NAME.to_owned()].into_iter().chain(replica_names) {
                 if let Some(file) = open_archive(&directory, &name, progress)? {
-                    let is_from_primary = name == format_archive_name(replicas[1]);
-                    return Ok(StoredFiles::Archive { file, is_from_primary });
+                    return Ok(StoredFiles::Archive(file));
                 }
             }
             let path = directory.join(DIRECTORY_NAME);
@@ -222,18 +218,17 @@ impl MatchStore {
     }
 
     /// Returns an operation that stores the archive of another host, which it reads from `source`. The
-    /// archive does not exist unless all of it has arrived. One that may be ahead of the committed state
-    /// keeps the name of its `uncommitted_replica`.
+    /// archive does not exist unless all of it has arrived.
     pub fn prepare_copy<R: io::Read>(
         &self,
         match_id: MatchId,
-        uncommitted_replica: Option<ReplicaId>,
         mut source: R,
     ) -> impl FnOnce() -> anyhow::Result<()> + use<R> {
         let directory = self.get_directory(match_id);
-        let name = uncommitted_replica.map_or(COPY_NAME.to_owned(), format_archive_name);
         move || {
-            store_archive(&directory, &name, |output| Ok(io::copy(&mut source, output).map(drop)?))
+            store_archive(&directory, COPY_NAME, |output| {
+                Ok(io::copy(&mut source, output).map(drop)?)
+            })
         }
     }
 
@@ -353,7 +348,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
         let path = store.get_directory(MatchId(1)).join(COPY_NAME);
-        store.prepare_copy(MatchId(1), None, &b"archive"[..])().unwrap();
+        store.prepare_copy(MatchId(1), &b"archive"[..])().unwrap();
         assert!(!path.exists());
         store.sync_all_results().await.unwrap();
         assert_eq!(fs::read(path).unwrap(), b"archive");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{AgentId, Step};
+use understudy_protocol::ids::{AgentId, ReplicaId, Step};
 use understudy_protocol::peer::PeerBody;
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
 use understudy_protocol::time::HostTime;
@@ -97,6 +97,23 @@ impl Replica {
             || self.execution.metadata.committed_step >= self.execution.get_executed_step()
     }
 
+    /// Returns the member of `record` whose state an abort makes final, or `None` for any other end. No
+    /// history can follow a recorded end, so the claim of a primary commits the steps that it has run. Its
+    /// process could not undo their writes.
+    fn choose_final_replica(
+        &self,
+        record: &MatchRecord,
+        outcome: &MatchOutcome,
+    ) -> Option<ReplicaId> {
+        let has_exited = self.execution.metadata.status.exit_status.is_some();
+        if *outcome == MatchOutcome::Lost || (has_exited && self.are_executed_steps_final()) {
+            return None;
+        }
+        let can_export = self.process_failure.is_none()
+            && self.execution.submitted_step == self.execution.get_executed_step();
+        Some(if can_export { self.identity.replica } else { record.backup.replica })
+    }
+
     pub(super) fn claim_end<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -107,7 +124,9 @@ impl Replica {
         }
         let Some(current) = self.arbiter.get_current_record() else { return };
         let metadata = &self.execution.metadata;
-        let is_final = self.are_executed_steps_final();
+        let final_replica = self.choose_final_replica(current, &outcome);
+        let is_final =
+            self.are_executed_steps_final() || final_replica == Some(self.identity.replica);
         let describe_loss = |failure| {
             let (host, peer) = (&self.identity.host.name, self.get_peer()?);
             let peer_host = &peer.host.name;
@@ -132,6 +151,7 @@ impl Replica {
                 .and_then(describe_loss),
             artifact_lengths: (outcome != MatchOutcome::Lost).then_some(lengths),
             latest_signal: metadata.signals.get_latest_id().filter(|_| is_final),
+            final_replica,
             ..MatchEnd::new(outcome, context.environment.get_wall_time())
         };
         self.arbiter.claim = Some(Box::new(MatchRecord {
@@ -146,8 +166,13 @@ impl Replica {
     /// Completes a member of a match whose end is recorded.
     pub(super) fn finish_match(&mut self, environment: &mut impl Environment, is_own_claim: bool) {
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
-        if let Some(MatchEnd { outcome: MatchOutcome::Ended(recorded_status), .. }) = end {
-            if self.are_executed_steps_final() {
+        if let Some(MatchEnd {
+            outcome: MatchOutcome::Ended(recorded_status), final_replica, ..
+        }) = end
+        {
+            if is_own_claim && *final_replica == Some(self.identity.replica) {
+                self.execution.metadata.artifacts.release_bytes(Step(u64::MAX), environment);
+            } else if self.are_executed_steps_final() {
                 // The step that a backup has run during its claim is not part of the log.
                 let sealed_step =
                     self.stage.get_sealed_step().filter(|_| self.get_role() == Role::Backup);

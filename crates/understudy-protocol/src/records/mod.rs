@@ -231,6 +231,10 @@ pub struct MatchEnd {
     /// The hosts that have received the results from a draining host.
     #[serde(default)]
     pub copy_hosts: Vec<String>,
+    /// The only member whose files are those of the end. It is set if the match was aborted in a freeze,
+    /// when the members can be at different steps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub final_replica: Option<ReplicaId>,
 }
 
 impl MatchEnd {
@@ -243,6 +247,7 @@ impl MatchEnd {
             artifact_lengths: None,
             latest_signal: None,
             copy_hosts: Vec::new(),
+            final_replica: None,
         }
     }
 }

@@ -229,12 +229,16 @@ impl World {
         let record = self.arbiter.get_record(match_index);
         check!(record.is_some(), P1, "slot {slot} wrote console output without a record");
         let members = self.find_members(record.expect("it has been checked"));
-        // After an abort nothing can be rolled back, so the backup also writes what only it has run.
-        // Those bytes do not count as released.
+        // After an abort nothing can be rolled back, so the backup, and a primary that the end names,
+        // also write what only they have run. Those bytes do not count as released.
         let history = &mut self.matches[match_index].history;
         let is_final = history.is_abort_requested
-            && record.is_some_and(|record| record.end.is_some())
-            && members[1] == slot;
+            && record.is_some_and(|record| {
+                record.end.as_ref().is_some_and(|end| {
+                    members[1] == slot
+                        || (members[0] == slot && end.final_replica == Some(record.primary.replica))
+                })
+            });
         let stream = if is_final {
             history.final_console.get_or_insert_with(|| history.console.clone())
         } else {
@@ -253,7 +257,7 @@ impl World {
                 .as_ref()
                 .is_none_or(|it| it[..common_length] == history.console[..common_length]),
             P1,
-            "slot {slot} wrote console output that forks from the final output of the backup"
+            "slot {slot} wrote console output that forks from the final output"
         );
         members.into_iter().try_for_each(|member| self.check_member_console(member))
     }
@@ -334,6 +338,16 @@ impl World {
                     "the match is recorded as ended, but slot {member} has not reached the exit"
                 ),
             }
+        }
+        if let Some(end) = &record.end
+            && end.final_replica == Some(record.primary.replica)
+        {
+            let length = self.slots[members[0]].process.program.console.len() as u64;
+            check!(
+                end.artifact_lengths.is_some_and(|lengths| lengths[0] == length),
+                P1,
+                "{end:?} has the files of the primary without its {length} bytes of console output"
+            );
         }
         let Some(previous) = previous.filter(|_| record.end.is_none()) else { return Ok(()) };
         let previous_members = self.find_members(previous);

@@ -395,7 +395,6 @@ async fn unread_responses_block_no_other_request_on_their_connection() {
 }
 
 #[test]
-#[ignore = "expected to fail: without the backup, only the uncommitted files of the primary exist"]
 fn the_files_of_an_aborted_match_agree_with_its_output() {
     let cluster = TestCluster::start_cluster("--hosts 2");
     let script = "import itertools, os, socket, time
@@ -413,5 +412,13 @@ for tick in itertools.count():
     cluster.run_command("match stop one --timeout 1s");
     cluster.run_command("match files one --output-dir files");
     let tick = fs::read_to_string(cluster.get_path("files/home/match/tick")).unwrap();
+    assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
+
+    // The backup returns with an earlier state, and takes that of the end.
+    cluster.signal_host("host-2", Signal::CONT);
+    wait_until(|| get_match_directory(&cluster, "host-2").join("files.tar").exists(), TIMEOUT);
+    kill_hosts(&cluster, &["host-1"]);
+    cluster.run_command("match files one --output-dir copy");
+    assert_eq!(fs::read_to_string(cluster.get_path("copy/home/match/tick")).unwrap(), tick);
     assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
 }

@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader, SyncIoBridge};
 use understudy_operator::api::{ErrorCode, MatchState};
-use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::ids::MatchId;
 use understudy_supervisor::Progress;
 
 use super::chunks::wait_for_completion;
@@ -49,7 +49,7 @@ pub(super) async fn open_local_archive(state: &ApiState, view: &MatchView) -> Ap
     wait_for_completion(state, view).await;
     let files = store.find_files(record, is_holder(view, &state.host_name)).await;
     let frames = match files.map_err(create_transient_error)? {
-        StoredFiles::Archive { file, .. } => stream_file(file),
+        StoredFiles::Archive(file) => stream_file(file),
         StoredFiles::Directory(path) => stream_directory(path),
         StoredFiles::Missing(reason) => {
             // A paused member may return.
@@ -112,14 +112,13 @@ fn stream_directory(directory: PathBuf) -> Frames {
 pub(super) async fn store_archive(
     store: &MatchStore,
     match_id: MatchId,
-    uncommitted_replica: Option<ReplicaId>,
     archive: Body,
 ) -> anyhow::Result<()> {
     let progress = Arc::<Progress>::default();
     let observer = progress.clone();
     let frames = archive.into_data_stream().inspect(move |_| observer.record_advance());
     let reader = SyncIoBridge::new(StreamReader::new(frames.map_err(io::Error::other)));
-    let store_copy = store.prepare_copy(match_id, uncommitted_replica, reader);
+    let store_copy = store.prepare_copy(match_id, reader);
     let task = start_file_operation(progress.clone(), move |_| store_copy());
     // The sender has the same timeout, and the more useful error.
     wait_with_progress(task, &progress, 2 * FILE_TIMEOUT).await?

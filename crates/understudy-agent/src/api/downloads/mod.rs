@@ -91,10 +91,7 @@ pub(super) async fn download_files(
         DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
     let open_archive = async |view: &MatchView| match is_forwarded {
         true => archives::open_local_archive(&state, view).await,
-        false => Sources::new(state.clone(), view.clone())
-            .open_archive()
-            .await
-            .map(|(archive, _)| archive),
+        false => Sources::new(state.clone(), view.clone()).open_archive().await,
     };
     let mut result = open_archive(&view).await;
     if result.is_err() && view.get_record().end.is_none() {

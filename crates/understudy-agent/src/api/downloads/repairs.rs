@@ -13,7 +13,7 @@ use understudy_protocol::records::MatchRecord;
 
 use super::archives::store_archive;
 use super::chunks::ChunkRequest;
-use super::sources::{Sources, is_aborted, is_holder, list_holders};
+use super::sources::{Sources, is_holder, list_holders};
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
@@ -61,54 +61,19 @@ async fn fill_gaps(
     Ok(())
 }
 
-/// What a host has of the final files.
-#[derive(PartialEq, Eq)]
-enum FileState {
-    Missing,
-    /// Those of the backup would replace them.
-    Uncommitted,
-    Final,
+async fn has_files(state: &ApiState, record: &MatchRecord, is_holder: bool) -> ApiResult<bool> {
+    let files = state.node.get_store().find_files(record, is_holder).await?;
+    Ok(!matches!(files, StoredFiles::Missing(_)))
 }
 
-async fn find_file_state(
-    state: &ApiState,
-    record: &MatchRecord,
-    is_holder: bool,
-) -> ApiResult<FileState> {
-    Ok(match state.node.get_store().find_files(record, is_holder).await? {
-        StoredFiles::Archive { is_from_primary: true, .. } if is_aborted(record) => {
-            FileState::Uncommitted
-        }
-        StoredFiles::Archive { .. } | StoredFiles::Directory(_) => FileState::Final,
-        StoredFiles::Missing(_) => FileState::Missing,
-    })
-}
-
-async fn fetch_files(
-    state: &ApiState,
-    view: &MatchView,
-    list_sources: impl Fn() -> Sources,
-) -> ApiResult<()> {
+async fn fetch_files(state: &ApiState, view: &MatchView, sources: Sources) -> ApiResult<()> {
     let (store, record) = (state.node.get_store(), view.get_record());
-    let backup_host = &record.backup.host.name;
-    loop {
-        let file_state = find_file_state(state, record, is_holder(view, &state.host_name)).await?;
-        let sources = match file_state {
-            FileState::Missing => list_sources(),
-            FileState::Uncommitted => list_sources().retain_hosts(|name| name == backup_host),
-            FileState::Final => return Ok(()),
-        };
-        let sources = sources.retain_hosts(|name| *name != state.host_name);
-        let (archive, host_name) = match sources.open_archive().await {
-            Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
-            result => result?,
-        };
-        let is_uncommitted = is_aborted(record) && host_name != backup_host;
-        let uncommitted_replica = is_uncommitted.then_some(record.primary.replica);
-        store_archive(store, record.descriptor.id, uncommitted_replica, archive).await?;
-        if !is_uncommitted {
-            return Ok(());
-        }
+    if has_files(state, record, is_holder(view, &state.host_name)).await? {
+        return Ok(());
+    }
+    match sources.retain_hosts(|name| *name != state.host_name).open_archive().await {
+        Err(error) if error.has_code(ErrorCode::NotFound) => Ok(()),
+        archive => Ok(store_archive(store, record.descriptor.id, archive?).await?),
     }
 }
 
@@ -129,7 +94,7 @@ pub(super) async fn fetch_results(
     if descriptor.is_recorded {
         result = result.and(fill_gaps(state, view, list_sources(), ArtifactKind::Recording).await);
     }
-    result = result.and(fetch_files(state, view, list_sources).await);
+    result = result.and(fetch_files(state, view, list_sources()).await);
     store.sync_results(descriptor.id).await?;
     result
 }
@@ -147,7 +112,7 @@ async fn has_all_results(state: &ApiState, record: &MatchRecord) -> ApiResult<bo
             return Ok(false);
         }
     }
-    Ok(find_file_state(state, record, true).await? == FileState::Final)
+    has_files(state, record, true).await
 }
 
 /// Repeats [`fetch_results`] until it succeeds, or this host is not expected to have the results. For a

@@ -9,8 +9,7 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::program::ExitStatus;
-use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord, Member};
+use understudy_protocol::records::{HostRecord, MatchRecord, Member};
 
 use super::archives::open_local_archive;
 use super::chunks::{Chunk, ChunkRequest, read_local_chunk, read_remote_chunk};
@@ -38,14 +37,6 @@ pub(super) fn is_holder(view: &MatchView, name: &str) -> bool {
         Ok(()) => is_member(&record.primary) || is_member(&record.backup),
         Err(_) => list_holders(record).any(|holder| holder == name),
     }
-}
-
-/// Returns whether the files of the last primary may be ahead of the committed state. An abort can end a
-/// frozen match, whose primary has run steps that the backup never confirmed. The backup has run every
-/// committed step, so its files are used whenever they exist.
-pub(super) fn is_aborted(record: &MatchRecord) -> bool {
-    let outcome = record.end.as_ref().map(|end| &end.outcome);
-    matches!(outcome, Some(MatchOutcome::Ended(ExitStatus::Aborted(_))))
 }
 
 /// The reasons why the holders that were asked did not deliver.
@@ -232,8 +223,8 @@ impl Sources {
         Err((failures.create_error(&problem), (!failures.is_transient).then_some(gap_end)))
     }
 
-    /// Returns a tar archive of the written files, and the name of the host that sends it.
-    pub async fn open_archive(&self) -> ApiResult<(Body, &String)> {
+    /// Returns a tar archive of the written files.
+    pub async fn open_archive(&self) -> ApiResult<Body> {
         let name = &self.view.get_record().descriptor.name;
         let request = ApiRequest::new(Method::GET, format_match_path(name, "/files")?)
             .set_query(&self.view.create_query());
@@ -244,13 +235,9 @@ impl Sources {
             None => open_local_archive(&self.state, &self.view).await,
         };
         let mut failures = Failures::default();
-        let mut holders: Vec<_> =
-            self.host_names.iter().filter(|name| is_holder(&self.view, name)).collect();
-        let record = self.view.get_record();
-        holders.sort_by_key(|name| is_aborted(record) && **name != record.backup.host.name);
-        for host_name in holders {
+        for host_name in self.host_names.iter().filter(|name| is_holder(&self.view, name)) {
             match open_archive(host_name).await {
-                Ok(archive) => return Ok((archive, host_name)),
+                Ok(archive) => return Ok(archive),
                 Err(error) => self.add_failure(&mut failures, host_name, error),
             }
         }
