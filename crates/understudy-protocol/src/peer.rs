@@ -93,6 +93,8 @@ pub enum PeerBody<'a> {
         #[serde(with = "serde_bytes")]
         fragment: &'a [u8],
     },
+    /// Backup to primary, once: a takeover was withdrawn after it had sent most pages to this host.
+    PartialCopy(Box<HostIdentity>),
 }
 
 /// A part of the log, which is a byte stream of records that each follow a 32-bit little-endian length.

@@ -8,7 +8,7 @@ use understudy_core::replica::{
     TransferProgress, TransferRequest, URGENT_FILE_TIMEOUT,
 };
 use understudy_core::transfer::{
-    IncomingTransfer, TransferPriority, TransferQueue, check_replicas,
+    IncomingTransfer, RepairChunk, RepairSchedule, TransferPriority, TransferQueue, check_replicas,
 };
 use understudy_protocol::ids::{AgentId, ContentHash, MatchId, ReplicaId};
 use understudy_protocol::records::HostIdentity;
@@ -95,6 +95,9 @@ impl Transfer {
 /// A transfer of pages that its replica has not cancelled.
 pub(crate) struct Task {
     request: IncomingTransfer,
+    is_incremental: bool,
+    /// The next periodic report.
+    progress: TransferProgress,
     target: (usize, AgentId),
     /// The transfer, while it waits for `Action::SendSnapshot`.
     waiting: Option<Box<Transfer>>,
@@ -106,6 +109,7 @@ pub(crate) struct Task {
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
     queue: TransferQueue<Box<Transfer>>,
+    pub repairs: RepairSchedule,
     sending_until: Time,
     receiving_until: Time,
 }
@@ -147,7 +151,14 @@ impl World {
         let mut transfer = self.create_transfer(slot, Purpose::Pages(request), &target);
         transfer.prerequisites = Some(prerequisites);
         let reported_at = (!kind.is_queued()).then_some(self.now);
-        let task = Task { request, target: transfer.target, waiting: None, reported_at };
+        let task = Task {
+            request,
+            is_incremental,
+            progress: TransferProgress::Advanced,
+            target: transfer.target,
+            waiting: None,
+            reported_at,
+        };
         assert!(self.slots[slot].transfer.replace(task).is_none(), "a replica runs two transfers");
         if kind.is_queued() {
             let priority =
@@ -172,6 +183,7 @@ impl World {
             let host = self.slots[slot].host;
             let now = self.get_agent(host).clock.get_host_time(self.now);
             self.get_agent_mut(host).transfers.queue.remove_transfer(now, task.request.id);
+            self.get_agent_mut(host).transfers.repairs.remove_repair(task.request.id);
             self.send_work(host, task.target, Work::CloseLink(task.request));
             self.start_queued_transfers(host);
         }
@@ -199,7 +211,8 @@ impl World {
                 && task.reported_at.is_some_and(|time| time + interval <= self.now)
             {
                 task.reported_at = Some(self.now);
-                let event = ReplicaEvent::Transfer(task.request.id, TransferProgress::Advanced);
+                let progress = std::mem::replace(&mut task.progress, TransferProgress::Advanced);
+                let event = ReplicaEvent::Transfer(task.request.id, progress);
                 self.schedule_event(self.now, slot, event);
             }
         }
@@ -384,7 +397,7 @@ impl World {
             Phase::LoadChunk(byte_count) => {
                 process.copied_bytes = plan.memory_bytes.min(process.copied_bytes + byte_count);
                 if request.kind == TransferKind::Foreground {
-                    agent.transfers.queue.record_repair_progress(host_time);
+                    agent.transfers.repairs.record_received_chunk(host_time, request.id);
                 }
                 if !request.kind.is_queued() {
                     let host_time = agent.read_heartbeats(now);
@@ -468,6 +481,7 @@ impl World {
             return self.deliver_progress(slot, request.id, TransferProgress::TargetReady);
         }
         if transfer.remaining_bytes == 0 {
+            self.get_agent_mut(source).transfers.repairs.remove_repair(request.id);
             let has_snapshot = transfer.snapshot.is_some();
             self.send_phase(transfer, Phase::Finish, if has_snapshot { RESTORE_TIME } else { 0 });
             return self.deliver_progress(slot, request.id, TransferProgress::SnapshotRead);
@@ -476,10 +490,8 @@ impl World {
             let Some(agent) = &mut self.hosts[host].agent else { continue };
             let [host_time, ready_at] =
                 [now, transfer.phase_started_at].map(|time| agent.clock.get_host_time(time));
-            if request.kind == TransferKind::Foreground && host == source {
-                agent.transfers.queue.record_repair_progress(host_time);
-            } else if request.kind.is_queued()
-                && let Some(delay) = agent.transfers.queue.get_yield_time(host_time, ready_at)
+            if request.kind.is_queued()
+                && let Some(delay) = agent.transfers.repairs.get_yield_time(host_time, ready_at)
             {
                 let delay = delay.as_nanos() as Time + MILLISECOND;
                 return self.schedule_phase(transfer, Phase::SendChunk, delay);
@@ -489,6 +501,17 @@ impl World {
         // A chunk occupies the links of both hosts. Transfers take turns, which shares them equally.
         let rate = self.scenario.cluster.link_bytes_per_second;
         let byte_count = transfer.remaining_bytes.min((MEBIBYTE / 2).max(rate / 1_000));
+        let match_bytes = self.matches[transfer.match_index].plan.memory_bytes;
+        if request.kind == TransferKind::Foreground
+            && let Some(delay) = self.get_repair_delay(slot, match_bytes, byte_count)
+        {
+            return self.schedule_phase(transfer, Phase::SendChunk, delay);
+        }
+        if (transfer.sent_bytes..transfer.sent_bytes + byte_count).contains(&(match_bytes / 2))
+            && let Some(task) = &mut self.slots[slot].transfer
+        {
+            task.progress = TransferProgress::HalfSent;
+        }
         let duration = (u128::from(byte_count) * u128::from(SECOND) / u128::from(rate)) as Time;
         transfer.remaining_bytes -= byte_count;
         transfer.sent_bytes += byte_count;
@@ -510,6 +533,26 @@ impl World {
             arrival = arrival.max(agent.transfers.receiving_until);
         }
         self.send_phase(transfer, Phase::LoadChunk(byte_count), arrival - now);
+    }
+
+    /// Returns the time for which the repair in `slot` waits for earlier ones. It does not stall meanwhile.
+    fn get_repair_delay(
+        &mut self,
+        slot: usize,
+        match_bytes: u64,
+        chunk_bytes: u64,
+    ) -> Option<Time> {
+        let (now, task) = (self.now, self.slots[slot].transfer.as_ref()?);
+        let (id, is_incremental) = (task.request.id, task.is_incremental);
+        let agent = self.get_agent_mut(self.slots[slot].host);
+        let chunk = RepairChunk { id, is_incremental, match_bytes, chunk_bytes };
+        let delay = agent.transfers.repairs.request_send(agent.clock.get_host_time(now), chunk)?;
+        let reported_at = self.slots[slot].transfer.as_mut()?.reported_at.as_mut()?;
+        if *reported_at + TRANSFER_PROGRESS_INTERVAL.as_nanos() as Time <= now {
+            *reported_at = now;
+            self.schedule_event(now, slot, ReplicaEvent::Transfer(id, TransferProgress::Advanced));
+        }
+        Some(delay.as_nanos() as Time)
     }
 
     fn take_snapshot(&mut self, mut transfer: Box<Transfer>, request: IncomingTransfer) {

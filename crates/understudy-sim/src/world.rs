@@ -253,6 +253,7 @@ impl World {
             Work::CloseLink(transfer) => {
                 let now = agent.clock.get_host_time(self.now);
                 self.get_agent_mut(host).pool.release_process(now, &transfer, false);
+                self.get_agent_mut(host).transfers.repairs.remove_repair(transfer.id);
             }
             Work::DropPages(match_id, epoch) => {
                 self.get_agent_mut(host).pool.drop_pages(match_id, epoch);

@@ -218,6 +218,11 @@ impl Slot {
             },
         );
 
+        // The process of a retired replica is reused, and its next slot would not end a deferral.
+        if self.replica.get_completion().is_some() {
+            self.batch_role = BatchRole::None;
+            return None;
+        }
         if let Some((deferral, hosted)) =
             self.replica.take_output_deferral().zip(self.hosted.as_mut())
         {

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
 use understudy_core::replica::TRANSFER_PROGRESS_INTERVAL;
 use understudy_network::link::{Link, LinkMonitor, Priority};
+use understudy_protocol::codec::decode_value;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::HostIdentity;
@@ -63,8 +64,13 @@ pub(super) async fn wait_for_contents(
     reply_timeout: Duration,
 ) -> anyhow::Result<()> {
     loop {
-        let reply = timeout(reply_timeout, link.receive_message::<Reply<OfferStatus>>()).await;
-        let reply = reply.map_err(|_| anyhow!("the target was silent for {reply_timeout:?}"))??;
+        let frame = timeout(reply_timeout, link.receive_frame()).await;
+        let frame = frame.map_err(|_| anyhow!("the target was silent for {reply_timeout:?}"))??;
+        // The target of a transfer sends empty frames while it yields.
+        if frame.is_empty() {
+            continue;
+        }
+        let reply: Reply<OfferStatus> = decode_value(&frame)?;
         if reply.map_err(|reason| anyhow!("the target refused: {reason}"))? == OfferStatus::Complete
         {
             return Ok(());

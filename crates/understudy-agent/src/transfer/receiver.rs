@@ -171,6 +171,7 @@ impl Receiver {
     async fn receive_items(&mut self, mut spare: SpareWriter) -> anyhow::Result<()> {
         let (host, kind, match_id) = (&self.host.clone(), self.transfer.kind, self.descriptor.id);
         self.link.send_message(&Reply::Ok(Ok::<(), Refusal>(()))).await?;
+        let _repair = host.scheduler.create_repair_guard(self.transfer.id);
         loop {
             spare.record_progress();
             match self.link.receive_message().await? {
@@ -204,7 +205,14 @@ impl Receiver {
                 }
                 Item::Chunk => {
                     load_chunk(&spare, self.receive_frame().await?).await?;
-                    host.scheduler.yield_after_chunk(kind).await;
+                    if kind == TransferKind::Foreground {
+                        host.scheduler.record_received_chunk(self.transfer.id);
+                    }
+                    let pause = async {
+                        host.scheduler.yield_after_chunk(kind).await;
+                        Ok(())
+                    };
+                    run_with_keepalives(&mut self.link, pause).await?;
                 }
                 Item::EndPass => {
                     spare.start_call(PROCESS_TIMEOUT, SnapshotPort::finish_staging).await?;

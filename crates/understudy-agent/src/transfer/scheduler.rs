@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
-use understudy_core::transfer::{TransferPriority, TransferQueue};
+use understudy_core::transfer::{RepairChunk, RepairSchedule, TransferPriority, TransferQueue};
 use understudy_network::link::LinkMonitor;
 use understudy_protocol::ids::{AgentId, ReplicaId};
 
@@ -31,6 +31,7 @@ thread_local! {
 pub(crate) struct TransferScheduler {
     /// Dropping the sender of a transfer starts it.
     queue: Mutex<TransferQueue<oneshot::Sender<()>>>,
+    repairs: Mutex<RepairSchedule>,
     /// When a link to each agent last moved data. Entries last one `TRANSFER_PROGRESS_INTERVAL`.
     path_progress: Mutex<HashMap<AgentId, Instant>>,
     /// Held while a runtime executable is fetched from that agent.
@@ -39,6 +40,9 @@ pub(crate) struct TransferScheduler {
 
 /// The position of a transfer in the queue, whether it waits or runs.
 struct Permit<'a>(&'a TransferScheduler, ReplicaId);
+
+/// Dropping it removes a foreground transfer from the schedule.
+pub(super) struct RepairGuard<'a>(&'a TransferScheduler, ReplicaId);
 
 impl TransferScheduler {
     fn update_queue(&self, update: impl FnOnce(&mut TransferQueue<oneshot::Sender<()>>)) {
@@ -67,14 +71,29 @@ impl TransferScheduler {
         }
     }
 
+    pub(super) fn create_repair_guard(&self, id: ReplicaId) -> RepairGuard<'_> {
+        RepairGuard(self, id)
+    }
+
+    /// Returns once `chunk` may be sent. The caller holds a [`RepairGuard`].
+    pub(super) async fn wait_for_earlier_repairs(&self, chunk: RepairChunk) {
+        let request_send = || self.repairs.lock().request_send(read_host_time(), chunk);
+        while let Some(duration) = request_send() {
+            tokio::time::sleep(duration).await;
+        }
+    }
+
+    /// Makes queued transfers yield to the incoming transfer `id`. The caller holds a [`RepairGuard`].
+    pub(super) fn record_received_chunk(&self, id: ReplicaId) {
+        self.repairs.lock().record_received_chunk(read_host_time(), id);
+    }
+
     /// Lets more urgent work go first, between two chunks of a transfer.
     pub(super) async fn yield_after_chunk(&self, kind: TransferKind) {
         let ready_at = read_host_time();
-        if kind == TransferKind::Foreground {
-            self.queue.lock().record_repair_progress(ready_at);
-        } else if kind.is_queued() {
+        if kind.is_queued() {
             yield_core();
-            let get_yield_time = || self.queue.lock().get_yield_time(read_host_time(), ready_at);
+            let get_yield_time = || self.repairs.lock().get_yield_time(read_host_time(), ready_at);
             while let Some(duration) = get_yield_time() {
                 tokio::time::sleep(duration).await;
             }
@@ -129,6 +148,12 @@ pub(super) fn yield_core() {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         self.0.update_queue(|queue| queue.remove_transfer(read_host_time(), self.1));
+    }
+}
+
+impl Drop for RepairGuard<'_> {
+    fn drop(&mut self) {
+        self.0.repairs.lock().remove_repair(self.1);
     }
 }
 

@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -12,12 +13,12 @@ use understudy_core::replica::{
     ArtifactKind, Prerequisites, TRANSFER_PROGRESS_INTERVAL, TransferKind, TransferProgress,
     TransferRequest,
 };
-use understudy_core::transfer::{IncomingTransfer, Refusal, TransferPriority};
+use understudy_core::transfer::{IncomingTransfer, Refusal, RepairChunk, TransferPriority};
 use understudy_network::link::{Link, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::ids::{Epoch, MatchId, Step};
 use understudy_protocol::records::HostIdentity;
-use understudy_supervisor::{ChunkBuffer, PageBuffer};
+use understudy_supervisor::{ChunkBuffer, MAX_CHUNK_PAGES, PageBuffer};
 
 use super::artifacts::{MAX_URGENT_BYTES, read_artifact_frame};
 use super::buffering::{fill_buffer, needs_staging_pass, take_snapshot};
@@ -50,6 +51,10 @@ struct Transfer {
     content_count: usize,
     artifact_lengths: [u64; 2],
     byte_count: u64,
+    /// Describes each chunk to the scheduler. All count as full.
+    repair_chunk: RepairChunk,
+    /// The memory in the chunks so far, before compression.
+    page_bytes: Arc<AtomicU64>,
 }
 
 /// Carries out `request`, and returns the bytes of its snapshot or pass. The error may be a [`Refusal`].
@@ -59,6 +64,7 @@ pub(crate) async fn send_transfer(
     order: oneshot::Receiver<SnapshotOrder>,
     report_progress: impl AsyncFn(TransferProgress),
 ) -> anyhow::Result<u64> {
+    let match_bytes = source.snapshots.read_private_bytes();
     let transfer = async {
         report_progress(TransferProgress::Advanced).await;
         // Queues serve the marks in strict order, and no player waits for a start.
@@ -73,14 +79,30 @@ pub(crate) async fn send_transfer(
             content_count: 0,
             artifact_lengths: [0; 2],
             byte_count: 0,
+            repair_chunk: RepairChunk {
+                id: request.replica,
+                is_incremental: request.is_incremental,
+                match_bytes,
+                chunk_bytes: MAX_CHUNK_PAGES * 4096,
+            },
+            page_bytes: Arc::default(),
         };
         // The replica ends a transfer that stalls.
         let report_progress = &report_progress;
-        let report_path = |is_advancing| async move {
-            if is_advancing {
-                report_progress(TransferProgress::Advanced).await;
+        let (page_bytes, mut was_half_sent) = (transfer.page_bytes.clone(), false);
+        let report_path = move |is_advancing| {
+            let is_half_sent = page_bytes.load(Ordering::Relaxed) > match_bytes / 2;
+            let progress = match std::mem::replace(&mut was_half_sent, is_half_sent) {
+                false if is_half_sent => Some(TransferProgress::HalfSent),
+                _ if is_advancing => Some(TransferProgress::Advanced),
+                _ => None,
+            };
+            async move {
+                if let Some(progress) = progress {
+                    report_progress(progress).await;
+                }
+                Ok(())
             }
-            Ok(())
         };
         let transfer = transfer.run_transfer(request, order, report_progress);
         let (scheduler, agent) = (&source.host.scheduler, request.target.agent);
@@ -89,8 +111,7 @@ pub(crate) async fn send_transfer(
     if !request.kind.is_queued() {
         return transfer.await;
     }
-    let priority =
-        TransferPriority::new(request.is_incremental, source.snapshots.read_private_bytes());
+    let priority = TransferPriority::new(request.is_incremental, match_bytes);
     source.host.scheduler.run_queued(request.replica, priority, transfer).await
 }
 
@@ -293,7 +314,13 @@ impl Transfer {
         let mut snapshot = run_blocking(move || snapshots.take_snapshot(&manifest)).await?;
         report_progress(TransferProgress::SnapshotListed).await;
         self.begin_snapshot(snapshot.get_step(), order).await?;
+        let host = self.source.host.clone();
+        let _repair = host.scheduler.create_repair_guard(self.repair_chunk.id);
         while !snapshot.is_finished() {
+            if self.kind == TransferKind::Foreground {
+                let wait = host.scheduler.wait_for_earlier_repairs(self.repair_chunk);
+                report_while(wait, report_progress).await;
+            }
             let mut chunk = snapshot.try_read_chunk();
             if chunk.is_none() {
                 (chunk, snapshot) =
@@ -346,7 +373,9 @@ impl Transfer {
 
     /// Takes `chunk` by value, so that its memory serves the next chunk of any transfer.
     async fn send_chunk(&mut self, chunk: ChunkBuffer) -> anyhow::Result<()> {
-        self.send_item(Item::Chunk, &chunk).await
+        self.send_item(Item::Chunk, &chunk).await?;
+        self.page_bytes.fetch_add(self.repair_chunk.chunk_bytes, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn send_item(&mut self, item: Item, frame: &[u8]) -> anyhow::Result<()> {

@@ -171,6 +171,8 @@ pub enum TransferProgress {
     /// The transfer has left its queue, or data has moved on its path since the previous report. It is
     /// repeated every `TRANSFER_PROGRESS_INTERVAL`.
     Advanced,
+    /// Half of the memory of the match has been sent, so the copy is worth keeping if it is cancelled.
+    HalfSent,
     /// The target waits for the snapshot.
     TargetReady,
     /// The local process has listed the pages of the snapshot.

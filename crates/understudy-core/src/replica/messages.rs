@@ -174,6 +174,7 @@ impl Replica {
                     self.granted_lease_expiry = self.granted_lease_expiry.min(now);
                 }
             }
+            PeerBody::PartialCopy(host) => self.provisioning.partial_copy_host = Some(host),
             PeerBody::Gone => peer.is_gone = true,
             PeerBody::Report(report) => self.inherited_report = Some(*report),
             // These were sent while the backup was a spare.

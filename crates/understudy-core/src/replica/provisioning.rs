@@ -48,6 +48,8 @@ pub(super) struct Provisioning {
     pub is_unplaceable: bool,
     /// The latest unanswered offer of a spare that this replica did not know. A further one replaces it.
     pub offer: Option<(ReplicaId, Box<Offer>)>,
+    /// The host to which a withdrawn repair of either member has sent most pages.
+    pub partial_copy_host: Option<Box<HostIdentity>>,
     /// What the backup, the players and the status say about the spare.
     pub published_spare: Option<SpareLocation>,
 }
@@ -99,6 +101,17 @@ impl Replica {
         if is_stable && (!matches!(self.role, RoleState::Primary(_)) || self.is_fenced()) {
             return;
         }
+        let committed_step = self.execution.metadata.committed_step;
+        // A refused transfer may have named the replica since its offer arrived.
+        if self.spares.find_by_replica(replica).is_some() {
+            return self.spares.accept_offer(
+                context.now,
+                replica,
+                &offer,
+                &self.log,
+                committed_step,
+            );
+        }
         let has_other_replica = (self.spares.find_by_host(agent))
             .is_some_and(|spare| spare.is_replaying() && spare.is_responsive());
         let is_useful = agent != self.identity.host.agent
@@ -116,7 +129,6 @@ impl Replica {
         if self.provisioning.transfer.as_ref().is_some_and(|it| it.target.host.agent == agent) {
             self.cancel_transfer(context.environment);
         }
-        let committed_step = self.execution.metadata.committed_step;
         self.spares.accept_offer(context.now, replica, &offer, &self.log, committed_step);
         if is_stable && !self.should_spare_replay() {
             self.spares.find_by_replica(replica).into_iter().for_each(Spare::keep_only_pages);
@@ -146,12 +158,31 @@ impl Replica {
                     .is_none_or(|other| !self.is_in_third_rack(&other)))
     }
 
+    /// Lets the next spare continue the copy of a repair that was withdrawn.
+    fn adopt_partial_copy<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
+        let mut host = self.provisioning.partial_copy_host.take().map(|host| *host);
+        match &self.provisioning.transfer {
+            Some(transfer) if !transfer.has_most_pages => {}
+            Some(transfer) if transfer.kind.is_queued() => return,
+            _ => host = self.cancel_transfer(context.environment).map(|it| it.target.host).or(host),
+        }
+        if let Some(host) = host
+            && host.name != self.identity.host.name
+            && !self.spares.is_excluded(context.now, host.agent)
+            && self.is_useful_spare_host(context, &host)
+        {
+            self.spares.add_pages(&host, true);
+            self.provisioning.next_attempt_at = context.now;
+        }
+    }
+
     /// Keeps one ready spare for a primary whose members are not changing.
     pub(super) fn maintain_spare<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if self.is_fenced() || self.execution.metadata.status.exit_status.is_some() {
             self.cancel_transfer(context.environment);
             return;
         }
+        self.adopt_partial_copy(context);
         let should_replay = self.should_spare_replay();
         let kind = if should_replay { TransferKind::Background } else { TransferKind::Staging };
         let target = self.migration_plan.as_ref().and_then(|plan| plan.target.clone());
@@ -182,7 +213,7 @@ impl Replica {
         let is_catching_up = should_replay && replaying.is_some();
         if let Some(transfer) = &self.provisioning.transfer {
             let is_better_available =
-                !transfer.is_incremental && reusable.is_some_and(Spare::has_most_pages);
+                !transfer.has_most_pages && reusable.is_some_and(Spare::has_most_pages);
             if transfer.kind == kind
                 && is_allowed(transfer.target.host.agent)
                 && !is_catching_up
@@ -271,7 +302,7 @@ impl Replica {
         let snapshot_time = self.estimate_snapshot_time();
         let has_replica = backlog.is_some_and(|it| it <= snapshot_time.min(MAX_FAILOVER_BACKLOG));
         if let Some(transfer) = &self.provisioning.transfer {
-            let is_better_available = !transfer.is_incremental
+            let is_better_available = !transfer.has_most_pages
                 && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
                 && self.spares.find_pages(Spare::has_most_pages).is_some();
             // A snapshot continues beside a replica that has returned, and the faster one is named.

@@ -184,7 +184,12 @@ impl Replica {
             }
         } else if !was_stable {
             // A replica that this backup has created offers itself to the primary.
-            self.cancel_transfer(context.environment);
+            if let Some(transfer) = self.cancel_transfer(context.environment)
+                && transfer.has_most_pages
+            {
+                let body = PeerBody::PartialCopy(Box::new(transfer.target.host));
+                self.send_to_peer(context.environment, body);
+            }
             let sender = self.get_sender();
             for spare in self.spares.spares.drain(..) {
                 let Some(replica) = spare.get_replica() else { continue };

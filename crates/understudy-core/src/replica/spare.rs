@@ -218,6 +218,18 @@ impl SpareSet {
         })
     }
 
+    /// Notes that `host` holds pages, and returns its spare. A replica there is kept.
+    pub fn add_pages(&mut self, host: &HostIdentity, has_most_pages: bool) -> &mut Spare {
+        if self.find_by_host(host.agent).is_none() {
+            self.set_holding(host, Holding::create_pages(false));
+        }
+        let spare = self.find_by_host(host.agent).expect("the host has a spare");
+        if let Holding::Pages { has_most_pages: stored, .. } = &mut spare.holding {
+            *stored |= has_most_pages;
+        }
+        spare
+    }
+
     /// Adds the spare at `location`, unless its host has one.
     pub fn add_location(&mut self, now: HostTime, location: &SpareLocation) {
         if self.find_by_host(location.host.agent).is_some() {

@@ -108,8 +108,8 @@ pub(super) struct Transfer {
     /// The new replica, whose identifier also names the attempt.
     pub target: Member,
     pub kind: TransferKind,
-    /// Whether the target held most pages at the start.
-    pub is_incremental: bool,
+    /// Whether the target holds most pages, from the start or by now.
+    pub has_most_pages: bool,
     phase: Phase,
     requested_at: HostTime,
     advanced_at: HostTime,
@@ -184,7 +184,7 @@ impl Replica {
         self.provisioning.transfer = Some(Transfer {
             target: Member { replica: request.replica, host: request.target.clone() },
             kind,
-            is_incremental: request.is_incremental,
+            has_most_pages: request.is_incremental,
             phase: if kind.is_queued() { Phase::Queued } else { Phase::Preparing },
             requested_at: context.now,
             advanced_at: context.now,
@@ -207,12 +207,10 @@ impl Replica {
     /// Returns the spare on the target of `transfer`, which has not completed.
     pub(super) fn keep_partial_copy(&mut self, transfer: &Transfer) -> &mut Spare {
         let host = &transfer.target.host;
-        if self.spares.find_by_host(host.agent).is_none() {
-            let has_most_pages = transfer.kind == TransferKind::Background
-                && transfer.get_snapshot_position().is_some();
-            self.spares.set_holding(host, Holding::create_pages(has_most_pages));
-        }
-        self.spares.find_by_host(host.agent).expect("the host has a spare")
+        let has_most_pages = transfer.has_most_pages
+            || (transfer.kind == TransferKind::Background
+                && transfer.get_snapshot_position().is_some());
+        self.spares.add_pages(host, has_most_pages)
     }
 
     pub(super) fn handle_transfer_progress(
@@ -236,6 +234,10 @@ impl Replica {
             (TransferProgress::Failed, _) => {
                 self.keep_partial_copy(&transfer).record_failure();
                 return self.delay_next_attempt(now, &transfer);
+            }
+            (TransferProgress::HalfSent, phase) => {
+                transfer.has_most_pages = true;
+                phase
             }
             (TransferProgress::Advanced, Phase::Queued) => Phase::Preparing,
             (TransferProgress::TargetReady, Phase::Queued | Phase::Preparing) => {

@@ -2,6 +2,8 @@
 
 mod pool;
 mod queue;
+mod repairs;
 
 pub use self::pool::{IncomingTransfer, ProcessPool, Refusal, check_replicas};
 pub use self::queue::{TransferPriority, TransferQueue};
+pub use self::repairs::{RepairChunk, RepairSchedule};

@@ -1,4 +1,4 @@
-//! The order of the transfers that no player waits for, and how they yield to those that players do.
+//! The order of the transfers that no player waits for.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,12 +14,6 @@ const MAX_RUNNING_COUNT: usize = 3;
 /// Twice as many may run while most whole copies take this long. Such copies also wait for cores and
 /// round trips, and leave the link partly idle.
 const SLOW_COPY_DURATION: Duration = Duration::from_secs(1);
-
-/// Queued transfers pause for this long after each chunk of a repair.
-const YIELD_TIME: Duration = Duration::from_millis(20);
-
-/// The longest pause of one chunk, so that a series of repairs cannot starve it.
-const MAX_YIELD_TIME: Duration = Duration::from_millis(300);
 
 /// The rank of a queued transfer. A larger one starts first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,19 +42,11 @@ pub struct TransferQueue<T> {
     slow_copy_count: usize,
     waiting: BTreeMap<(TransferPriority, Reverse<u64>), (ReplicaId, T)>,
     arrival_count: u64,
-    /// When a repair last sent or received a chunk.
-    repair_advanced_at: Option<HostTime>,
 }
 
 impl<T> Default for TransferQueue<T> {
     fn default() -> Self {
-        Self {
-            running: Vec::new(),
-            waiting: BTreeMap::new(),
-            slow_copy_count: 0,
-            arrival_count: 0,
-            repair_advanced_at: None,
-        }
+        Self { running: Vec::new(), waiting: BTreeMap::new(), slow_copy_count: 0, arrival_count: 0 }
     }
 }
 
@@ -86,26 +72,19 @@ impl<T> TransferQueue<T> {
     /// Returns the value of a transfer that starts now. The driver calls it after each change.
     pub fn poll_start(&mut self, now: HostTime) -> Option<T> {
         let incremental_count = self.running.iter().filter(|it| it.1.is_incremental()).count();
-        let entry = self.waiting.last_entry()?;
-        let priority = entry.key().0;
-        let competing_count =
-            if priority.is_incremental() { incremental_count } else { self.running.len() };
         let are_copies_slow = self.slow_copy_count > 2 * MAX_RUNNING_COUNT;
         let max_count = if are_copies_slow { 2 * MAX_RUNNING_COUNT } else { MAX_RUNNING_COUNT };
-        let (id, value) = (competing_count < max_count).then(|| entry.remove())?;
-        self.running.push((id, priority, now));
+        // One whole copy always runs, or a series of incremental ones would starve them all.
+        let can_start_whole_copy =
+            self.running.len() < max_count || self.running.len() == incremental_count;
+        let first_incremental_key = (TransferPriority::new(true, 0), Reverse(u64::MAX));
+        let incremental = self.waiting.range(first_incremental_key..).next_back();
+        let whole_copy = self.waiting.range(..first_incremental_key).next_back();
+        let (&key, _) = (incremental.filter(|_| incremental_count < max_count))
+            .or(whole_copy.filter(|_| can_start_whole_copy))?;
+        let (id, value) = self.waiting.remove(&key)?;
+        self.running.push((id, key.0, now));
         Some(value)
-    }
-
-    /// Records that a repair has sent or received a chunk.
-    pub fn record_repair_progress(&mut self, now: HostTime) {
-        self.repair_advanced_at = Some(now);
-    }
-
-    /// Returns the time for which a chunk that has been ready since `ready_at` waits before it asks again.
-    pub fn get_yield_time(&self, now: HostTime, ready_at: HostTime) -> Option<Duration> {
-        let resume_at = (self.repair_advanced_at? + YIELD_TIME).min(ready_at + MAX_YIELD_TIME);
-        (now < resume_at).then(|| resume_at - now)
     }
 }
 
@@ -154,13 +133,12 @@ mod tests {
     }
 
     #[test]
-    fn yields_only_to_a_repair_that_advances_and_only_for_a_bounded_time() {
-        let (mut queue, start) = (TransferQueue::<()>::default(), HostTime(0));
-        assert_eq!(queue.get_yield_time(start, start), None);
-        queue.record_repair_progress(start);
-        assert_eq!(queue.get_yield_time(start, start), Some(YIELD_TIME));
-        assert_eq!(queue.get_yield_time(start + YIELD_TIME, start), None);
-        queue.record_repair_progress(start + MAX_YIELD_TIME);
-        assert_eq!(queue.get_yield_time(start + MAX_YIELD_TIME, start), None);
+    fn incremental_transfers_do_not_starve_a_whole_copy() {
+        let mut queue = TransferQueue::default();
+        for index in 0..6 {
+            queue.push_transfer(ReplicaId(index), TransferPriority::new(index < 4, 1), index);
+        }
+        let indexes: Vec<_> = std::iter::from_fn(|| queue.poll_start(HostTime(0))).collect();
+        assert_eq!(indexes, [0, 1, 2, 4]);
     }
 }

@@ -11,11 +11,12 @@ use understudy_core::replica::{
     Action, ArbiterReply, ArtifactKind, Completion, Environment, Replica, ReplicaContext,
     ReplicaEvent, Role, StartRequest, TransferKind, TransferProgress, answer_for_missing_replica,
 };
+use understudy_core::transfer::Refusal;
 use understudy_protocol::codec::{decode_value, encode_value};
 use understudy_protocol::files::FileResult;
 use understudy_protocol::ids::{AgentId, MatchId, ReplicaId, Revision};
 use understudy_protocol::log::Record;
-use understudy_protocol::peer::PeerMessage;
+use understudy_protocol::peer::{LogPosition, Offer, PeerBody, PeerMessage};
 use understudy_protocol::player::MAX_PACKET_BYTES;
 use understudy_protocol::program::{Port, ProgramSpec, Transport};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor, MatchRecord};
@@ -145,6 +146,10 @@ pub struct Cluster {
     pub staging_pass_count: usize,
     /// Whether queued transfers never begin.
     pub is_transfer_queue_blocked: bool,
+    /// A spare that offers itself from the target of the next queued transfer, which that refuses.
+    pub unknown_spare: Option<ReplicaId>,
+    /// The receivers of all dismissals.
+    pub dismissed_replicas: Vec<ReplicaId>,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -186,6 +191,8 @@ impl Cluster {
             completions: Vec::new(),
             staging_pass_count: 0,
             is_transfer_queue_blocked: false,
+            unknown_spare: None,
+            dismissed_replicas: Vec::new(),
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -258,6 +265,8 @@ impl Cluster {
 
     fn deliver_message(&mut self, bytes: &[u8]) {
         let Ok(message) = decode_value::<PeerMessage<'_>>(bytes) else { return };
+        self.dismissed_replicas
+            .extend((message.body == PeerBody::Dismissed).then_some(message.receiver));
         let slot = self.slots.iter_mut().find(|slot| slot.replica.get_id() == message.receiver);
         let reply = match slot {
             Some(slot) => slot.replica.handle_message(self.now, message),
@@ -308,6 +317,24 @@ impl Cluster {
                 if self.is_transfer_queue_blocked && request.kind.is_queued() =>
             {
                 return None;
+            }
+            Action::StartTransfer(request)
+                if request.kind.is_queued() && self.unknown_spare.is_some() =>
+            {
+                let (sender, receiver) = (self.unknown_spare.take()?, slot.replica.get_id());
+                let position = Some(LogPosition::default());
+                let body = PeerBody::Offer(Box::new(Offer {
+                    host: request.target,
+                    position,
+                    is_attached: false,
+                }));
+                let epoch = slot.replica.get_epoch();
+                slot.replica
+                    .handle_message(self.now, PeerMessage { sender, receiver, epoch, body });
+                ReplicaEvent::Transfer(
+                    request.replica,
+                    TransferProgress::Refused(Refusal::HasSpare(sender)),
+                )
             }
             Action::StartTransfer(request) if request.kind == TransferKind::Staging => {
                 self.staging_pass_count += 1;

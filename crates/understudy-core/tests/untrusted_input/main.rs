@@ -6,6 +6,7 @@ mod heartbeats;
 mod memory;
 mod mutator;
 mod spare_backlog;
+mod spare_offer;
 
 use std::time::Duration;
 
