@@ -14,6 +14,7 @@ pub struct StepMeasurement {
     /// The CPU time of the step.
     pub cpu_nanoseconds: u64,
     /// If a clock read has ended the step, the CPU time that the monotonic clock does not show yet.
+    /// In any other late step, the part of it that preceded relative timeouts and has passed the next timer.
     pub uncharged_nanoseconds: u64,
     /// In a long step, the thread that ran longest without a switch.
     pub busiest_thread: Option<ThreadIdentity>,

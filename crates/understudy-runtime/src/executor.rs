@@ -110,7 +110,7 @@ impl<'a> Executor<'a> {
             self.close_guards();
             self.memory.free_retained_pages();
             self.call_kernel(|kernel, guest| kernel.finish_step(guest));
-            status.measurement = self.finish_computation();
+            status.measurement = self.finish_computation(record.header.is_late, status.next_timer);
         }
         status.file_request = self.file_request;
         status.wants_clock_sample = self.task.start_up.is_sample_requested;

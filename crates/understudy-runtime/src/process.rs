@@ -155,7 +155,7 @@ impl Process {
             signals: ProcessSignals::default(),
             has_new_blocked_signal: false,
             clock: Clock::default(),
-            computation: Computation::new(machine_version > MachineVersion::First),
+            computation: Computation::new(machine_version),
             is_waiting_for_real_time: false,
             start_up: StartUp::default(),
             timers: Timers::default(),

@@ -76,12 +76,18 @@ impl Executor<'_> {
         let plan = self.plan_clock_reads();
         let read_cost = read_cost + plan.estimate_nanoseconds;
         let clock_page = vdso::publish_clock(&self.task.clock, read_cost, plan.max_read_count);
+        if self.task.machine_version >= MachineVersion::Third {
+            vdso::publish_sites(self.get_watched_sites());
+        }
         let stop = self.run_until_stop();
         let (read_count, read_nanoseconds) = clock_page.count_reads();
+        if self.task.machine_version >= MachineVersion::Third {
+            clock_page.revert_unanswered_read();
+        }
         let computed_nanoseconds = (read_count * plan.estimate_nanoseconds).min(read_nanoseconds);
         self.record_batched_reads(read_count, computed_nanoseconds);
         let thread = self.task.threads.get_current_mut();
-        thread.busy_wait.record_reads(read_nanoseconds - computed_nanoseconds);
+        thread.busy_wait.record_reads(read_count, read_nanoseconds - computed_nanoseconds);
         self.task.clock.add_cost(read_nanoseconds);
         match self.task.machine_version {
             MachineVersion::First | MachineVersion::Second => {

@@ -13,7 +13,7 @@ use understudy_protocol::time::GuestTime;
 
 use crate::busy_wait::BusyWait;
 use crate::clock::Deadline;
-use crate::computation::ReadHistory;
+use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::signals::ThreadSignals;
 
@@ -63,6 +63,7 @@ pub struct Thread {
     pub signals: ThreadSignals,
     pub busy_wait: BusyWait,
     pub read_history: ReadHistory,
+    pub loop_sites: LoopSites,
     /// The number of instructions in the memory spin at which the thread stopped.
     pub spin_length: Option<usize>,
     /// The preemptions since the last syscall.
@@ -138,6 +139,7 @@ impl Scheduler {
                 signals,
                 busy_wait: BusyWait::default(),
                 read_history: ReadHistory::default(),
+                loop_sites: LoopSites::default(),
                 spin_length: None,
                 preemption_count: 0,
                 clear_child_tid: 0,

@@ -82,3 +82,77 @@ fn the_cpu_clock_of_a_thread_counts_only_that_thread() {
     guest.run_natively(&Exited(0));
     run_measured(&guest);
 }
+
+macro_rules! define_sleeping_worker_tests {
+    ($($name:ident: $arguments:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            let guest = Guest::build_command(concat!("sleeping_worker.c ", $arguments));
+            let elapsed = run_measured(&guest).get_elapsed_time();
+            assert!(elapsed < RUN_TIME + RUN_TIME / 4, "the ticks took {elapsed:?}");
+        }
+    )*};
+}
+
+define_sleeping_worker_tests! {
+    a_worker_that_sleeps_holds_the_tick_rate: "sleep 1000 4000000 1",
+    a_worker_with_a_poll_timeout_holds_the_tick_rate: "poll 1000 4000000 1",
+    a_worker_with_a_select_timeout_holds_the_tick_rate: "select 100 4000000 1",
+    a_worker_with_a_futex_timeout_holds_the_tick_rate: "futex 1000 4000000 1",
+    a_worker_with_a_relative_timer_holds_the_tick_rate: "timerfd 1000 4000000 1",
+    a_worker_with_a_socket_timeout_holds_the_tick_rate: "socket 1000 4000000 1",
+    a_worker_with_short_jobs_holds_the_tick_rate: "sleep 300 700000 1",
+    a_worker_with_long_jobs_holds_the_tick_rate: "sleep 1000 60000000 1",
+    a_worker_with_irregular_jobs_holds_the_tick_rate: "sleep 1000 15000000 4",
+}
+
+/// What `mixed_clock_reads.c` prints for each tick, and the CPU time of the run.
+struct MixedRun {
+    job_counts: Vec<u64>,
+    read_microseconds: Vec<u64>,
+    cpu_time: Duration,
+}
+
+fn run_mixed_reads(arguments: &str) -> MixedRun {
+    let guest = Guest::build_command(&format!("mixed_clock_reads.c {arguments}"));
+    let mut runner = run_measured(&guest);
+    let (job_counts, read_microseconds) = String::from_utf8_lossy(&runner.get_transcript().stdout)
+        .lines()
+        .map(|line| line.split_once(' ').unwrap())
+        .map(|(first, second)| (first.parse::<u64>().unwrap(), second.parse::<u64>().unwrap()))
+        .unzip();
+    let cpu_time = runner.finish_measuring().get_step_times().total;
+    MixedRun { job_counts, read_microseconds, cpu_time }
+}
+
+fn find_median(mut values: Vec<u64>) -> u64 {
+    values.sort_unstable();
+    values[values.len() / 2]
+}
+
+#[test]
+fn a_budget_and_a_loop_of_bare_reads_have_separate_estimates() {
+    for order in ["reads_first", "budget_first"] {
+        let run = run_mixed_reads(&format!("{order} 1000 1 90"));
+        let job_time = run.cpu_time / run.job_counts.iter().sum::<u64>() as u32;
+        let budget_time = job_time * find_median(run.job_counts) as u32;
+        assert!(budget_time < Duration::from_millis(10), "{order}: 5 ms took {budget_time:?}");
+        let microseconds = find_median(run.read_microseconds);
+        assert!(microseconds < 1_000, "{order}: 1,000 reads measured {microseconds} µs");
+    }
+}
+
+#[test]
+fn an_occasional_budget_ends_early_in_a_light_server_with_many_reads() {
+    for order in ["reads_first", "budget_first", "one_site"] {
+        let run = run_mixed_reads(&format!("{order} 300 400 1200"));
+        let job_count = run.job_counts.into_iter().max().unwrap();
+        assert!(job_count <= 100, "{order}: {job_count} jobs of 0.25 ms ran in 5 ms");
+    }
+}
+
+#[test]
+fn a_loop_with_a_fixed_read_count_is_not_charged_as_a_busy_wait() {
+    let microseconds = find_median(run_mixed_reads("reads_first 40000 0 30").read_microseconds);
+    assert!(microseconds < 12_000, "40,000 reads measured {microseconds} µs");
+}

@@ -276,6 +276,14 @@ impl Socket {
 }
 
 impl Kernel {
+    /// Returns whether `descriptor` is a blocking socket with `SO_RCVTIMEO`.
+    pub fn has_receive_timeout(&self, descriptor: i32) -> bool {
+        self.get_socket_file(descriptor).is_ok_and(|id| {
+            !self.files[id].is_nonblocking()
+                && self.get_socket(id).options.receive_timeout.is_some()
+        })
+    }
+
     /// Returns the option `key` if it describes the path to the peer. The first machine version has
     /// constants instead.
     fn encode_path_option(&self, socket: &Socket, key: OptionKey) -> Option<Vec<u8>> {

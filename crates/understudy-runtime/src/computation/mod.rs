@@ -1,12 +1,15 @@
 //! Advances the clocks by the time that the program computes.
 //!
 //! A replica cannot show its own measurements to the program. So a step is divided into segments, each
-//! of which ends at a clock read or a thread switch, and a segment is charged what the primary measured
-//! for its key in earlier steps. If no estimate can be trusted, the read ends the step, and the next
-//! record brings the measured time. journal/computation-clocks.md compares the alternatives.
+//! of which ends at a clock read, the start of a relative timeout or a thread switch, and a segment is
+//! charged what the primary measured for its key in earlier steps. If no estimate can be trusted, the read
+//! ends the step, and the next record brings the measured time.
+//! journal/computation-clocks.md compares the alternatives.
 //!
 //! All state here is a function of the log. Only [`profiler`] holds measurements.
 
+mod call_site;
+mod loops;
 pub mod profiler;
 mod sampling;
 mod segment;
@@ -17,13 +20,16 @@ use serde::{Deserialize, Serialize};
 use understudy_kernel::ThreadId;
 use understudy_kernel::identity::PROCESS_ID;
 use understudy_protocol::computation::{CostUpdate, StepMeasurement, ThreadIdentity};
-use understudy_protocol::log::RecordHeader;
+use understudy_protocol::log::{MachineVersion, RecordHeader};
 use understudy_protocol::time::GuestTime;
 
+use self::call_site::SiteFinder;
+pub use self::call_site::{CallSite, LoopSites, MAX_LOOP_SITE_COUNT, SLOT_COUNT, SiteId};
 use self::profiler::{Segment, StepEnd};
 use self::sampling::{SampleCause, SamplePolicy};
 pub use self::segment::ReadHistory;
 use self::segment::SegmentKey;
+use crate::busy_wait::ReadAllowances;
 use crate::clock::ClockKind;
 use crate::executor::Executor;
 
@@ -64,6 +70,10 @@ struct SampleRequest {
 pub struct Computation {
     /// False for the first machine version, on which computing takes no time.
     is_enabled: bool,
+    /// From the third machine version, keys hold call sites, and relative timeouts end segments.
+    uses_call_sites: bool,
+    site_finder: SiteFinder,
+    read_allowances: ReadAllowances,
     predicts_until: GuestTime,
     /// Whether the segments of this step are charged.
     is_predicting: bool,
@@ -72,6 +82,8 @@ pub struct Computation {
     request: Option<SampleRequest>,
     /// The estimates by which the monotonic clock has advanced in this step.
     charged_nanoseconds: u64,
+    /// The part of them that preceded relative timeouts.
+    timeout_nanoseconds: u64,
     /// The estimates of the thread switches since the last read, which only the CPU clocks show yet.
     deferred_nanoseconds: u64,
     /// The part of the lead of the clock that stands for computation, and so does not end the step.
@@ -82,8 +94,17 @@ pub struct Computation {
 }
 
 impl Computation {
-    pub fn new(is_enabled: bool) -> Self {
-        Self { is_enabled, ..Self::default() }
+    pub fn new(machine_version: MachineVersion) -> Self {
+        Self {
+            is_enabled: machine_version >= MachineVersion::Second,
+            uses_call_sites: machine_version >= MachineVersion::Third,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the start of a relative timeout ends a segment.
+    pub fn charges_timeouts(&self) -> bool {
+        self.is_predicting && self.uses_call_sites
     }
 
     /// Returns whether a clock read has ended the step.
@@ -105,6 +126,11 @@ impl Computation {
         self.estimates.get(&key).map_or(0, |&nanoseconds| nanoseconds.into())
     }
 
+    /// Returns whether a charge of `estimate` would pass [`MAX_PREDICTED_NANOSECONDS`].
+    fn exceeds_max_lead(&self, estimate: u64) -> bool {
+        self.lead_nanoseconds + self.deferred_nanoseconds + estimate > MAX_PREDICTED_NANOSECONDS
+    }
+
     fn extend_prediction(&mut self, now: GuestTime) {
         self.predicts_until = GuestTime(now.0.saturating_add(PREDICTION_NANOSECONDS));
     }
@@ -124,7 +150,11 @@ impl Executor<'_> {
         if let Some(SampleRequest { cause, expected_nanoseconds }) = computation.request.take() {
             let error = header.time.0.saturating_sub(now.0).saturating_sub(expected_nanoseconds);
             let predicted = computation.charged_nanoseconds + expected_nanoseconds;
-            computation.policy.record_sample(cause, predicted, error);
+            if computation.policy.record_sample(cause, predicted, error)
+                && matches!(cause, SampleCause::UnpredictedLoop(_))
+            {
+                computation.extend_prediction(header.time);
+            }
         }
     }
 
@@ -157,6 +187,7 @@ impl Executor<'_> {
         computation.policy.begin_step(now);
         computation.lead_nanoseconds = computation.lead_nanoseconds.min(clock.get_lead(now));
         computation.charged_nanoseconds = 0;
+        computation.timeout_nanoseconds = 0;
         computation.deferred_nanoseconds = 0;
         computation.slice_nanoseconds = 0;
         computation.has_run_thread = false;
@@ -219,15 +250,22 @@ impl Executor<'_> {
                 .filter(|&estimate| estimate <= MAX_BATCHED_ESTIMATE_NANOSECONDS),
             false => Some(0),
         };
+        let mut max_read_count = computation.policy.get_remaining_read_count();
+        if computation.uses_call_sites && !computation.is_predicting {
+            max_read_count = max_read_count.min(thread.read_history.get_unpredicted_read_limit());
+        }
         estimate.map_or(trapping_plan, |estimate_nanoseconds| ReadPlan {
             estimate_nanoseconds,
-            max_read_count: computation.policy.get_remaining_read_count(),
+            max_read_count,
         })
     }
 
     /// Records `read_count` reads of the vDSO, which have advanced the clock by estimates of `nanoseconds`.
     pub fn record_batched_reads(&mut self, read_count: u64, nanoseconds: u64) {
         let computation = &mut self.task.computation;
+        if read_count > 0 && computation.uses_call_sites && !computation.is_predicting {
+            self.task.threads.get_current_mut().read_history.count_unpredicted_reads(read_count);
+        }
         computation.policy.record_reads(read_count);
         computation.record_charge(nanoseconds);
         self.profiler.record_batched_reads(read_count, nanoseconds);
@@ -236,6 +274,7 @@ impl Executor<'_> {
     /// Ends the segment at a clock read of the current thread. Returns false if the read must wait for
     /// the next record.
     pub fn charge_clock_read(&mut self, reads_cpu_time: bool) -> bool {
+        let site = self.find_call_site();
         let (computation, clock) = (&mut self.task.computation, &mut self.task.clock);
         if !computation.is_enabled {
             return true;
@@ -245,8 +284,11 @@ impl Executor<'_> {
         }
         let thread = self.task.threads.get_current_mut();
         let (id, is_loop) = (thread.id, thread.read_history.is_in_loop());
-        let key = (computation.is_predicting)
-            .then(|| thread.read_history.record_read(id, thread.context.registers.rsp));
+        let stack_pointer = thread.context.registers.rsp;
+        let key = computation.is_predicting.then(|| match site {
+            Some(site) => thread.read_history.record_read_at_site(id, stack_pointer, site.id),
+            None => thread.read_history.record_read(id, stack_pointer),
+        });
         let estimate = key.map_or(0, |key| computation.get_estimate(key));
         let is_long = estimate > MAX_BATCHED_ESTIMATE_NANOSECONDS;
         let is_new_loop = !is_loop
@@ -256,26 +298,60 @@ impl Executor<'_> {
         if is_new_loop || (is_long && !is_loop) {
             thread.read_history.postpone_loop();
         }
-        let deferred = std::mem::take(&mut computation.deferred_nanoseconds);
-        let expected_nanoseconds = estimate + deferred;
+        let loop_cause = site.and_then(|site| self.track_loop(site, is_loop));
 
-        let is_too_far_ahead =
-            computation.lead_nanoseconds + expected_nanoseconds > MAX_PREDICTED_NANOSECONDS;
+        let computation = &mut self.task.computation;
+        let is_too_far_ahead = computation.exceeds_max_lead(estimate);
         let cause = (computation.policy.find_cause(reads_cpu_time, is_too_far_ahead))
-            .or(is_new_loop.then_some(SampleCause::NewLoop));
+            .or(is_new_loop.then_some(SampleCause::NewLoop))
+            .or(loop_cause);
         computation.policy.record_reads(1);
-        computation.request = cause.map(|cause| SampleRequest { cause, expected_nanoseconds });
-        if cause.is_none() {
-            clock.add_cost(estimate);
-            clock.advance_to(GuestTime(clock.get_time().0.saturating_add(deferred)));
-            computation.record_charge(expected_nanoseconds);
-        }
+        self.charge_or_request_sample(estimate, cause);
         if let Some(key) = key {
             let run_count = if is_loop { self.profiler.get_batched_read_count() + 1 } else { 1 };
             let charged = if cause.is_none() { estimate } else { 0 };
             self.end_segment(id, Some((key, run_count)), charged);
         }
         cause.is_none()
+    }
+
+    /// Ends the segment at a syscall of the current thread that starts a relative timeout. Returns false if
+    /// the syscall must wait for the next record.
+    pub fn charge_timeout_start(&mut self) -> bool {
+        let Some(site) = self.find_call_site() else { return true };
+        let (computation, thread) =
+            (&mut self.task.computation, self.task.threads.get_current_mut());
+        let (id, key) = (thread.id, thread.read_history.record_timeout(thread.id, site.id));
+        let estimate = computation.get_estimate(key);
+        let cause = computation.exceeds_max_lead(estimate).then_some(SampleCause::Lead);
+        self.charge_or_request_sample(estimate, cause);
+        let charged = if cause.is_none() { estimate } else { 0 };
+        self.profiler.end_segment(Segment {
+            thread: id,
+            runs: Some((key, 1)),
+            predicted_nanoseconds: charged,
+            precedes_timeout: true,
+            guest_cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
+        });
+        // Workers whose waits end within the step must not hold the inputs and updates of other threads.
+        self.task.computation.timeout_nanoseconds += charged;
+        if self.task.computation.timeout_nanoseconds >= SLICE_NANOSECONDS {
+            self.task.computation.clear_allowed_lead();
+        }
+        cause.is_none()
+    }
+
+    /// Advances the clocks by `estimate` and the deferred estimates, or with a `cause` ends the step.
+    fn charge_or_request_sample(&mut self, estimate: u64, cause: Option<SampleCause>) {
+        let (computation, clock) = (&mut self.task.computation, &mut self.task.clock);
+        let deferred = std::mem::take(&mut computation.deferred_nanoseconds);
+        let expected_nanoseconds = estimate + deferred;
+        computation.request = cause.map(|cause| SampleRequest { cause, expected_nanoseconds });
+        if cause.is_none() {
+            clock.add_cost(estimate);
+            clock.advance_to(GuestTime(clock.get_time().0.saturating_add(deferred)));
+            computation.record_charge(expected_nanoseconds);
+        }
     }
 
     /// Measures a segment of `thread`, whose end has been charged `estimate` nanoseconds. `runs` holds its
@@ -285,19 +361,29 @@ impl Executor<'_> {
             thread,
             runs,
             predicted_nanoseconds: estimate,
+            precedes_timeout: false,
             guest_cpu_nanoseconds: self.task.clock.get_value(ClockKind::Cpu),
         });
     }
 
     /// Ends the last segment, and returns what the host has measured in the step.
-    pub fn finish_computation(&mut self) -> StepMeasurement {
+    pub fn finish_computation(
+        &mut self,
+        is_late: bool,
+        next_timer: Option<GuestTime>,
+    ) -> StepMeasurement {
         self.end_segment(self.task.clock.get_running_thread(), None, 0);
         let (now, task) = (self.task.clock.get_time(), &mut *self.task);
+        let is_sampled = task.computation.request.is_some() || task.start_up.is_sample_requested;
+        if task.computation.uses_call_sites {
+            task.computation.policy.tighten_read_limit(is_sampled);
+        }
         let remaining_prediction = task.computation.predicts_until.0.saturating_sub(now.0);
         let mut measurement = self.profiler.finish_step(&StepEnd {
             time: now,
             estimates: &task.computation.estimates,
-            is_sampled: task.computation.request.is_some() || task.start_up.is_sample_requested,
+            is_sampled,
+            late_timer: next_timer.filter(|_| is_late),
             needs_extension: remaining_prediction < PREDICTION_NANOSECONDS / 2,
         });
         measurement.busiest_thread = self.profiler.find_busiest_thread().map(|id| ThreadIdentity {

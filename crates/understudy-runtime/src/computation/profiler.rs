@@ -14,7 +14,10 @@ use super::segment::SegmentKey;
 use crate::cpu::{get_cpu_nanoseconds, get_tick_count};
 
 /// The CPU time beyond the fixed costs from which a step is heavy. Lighter programs are not profiled.
-const HEAVY_STEP_NANOSECONDS: u64 = 1_000_000;
+pub const HEAVY_STEP_NANOSECONDS: u64 = 1_000_000;
+
+/// The same for a late step that has computed beyond its next timer.
+const HEAVY_LATE_STEP_NANOSECONDS: u64 = 250_000;
 
 /// The CPU time from which a step names its busiest thread.
 const LONG_STEP_NANOSECONDS: u64 = 10_000_000;
@@ -36,6 +39,8 @@ pub struct Segment {
     pub runs: Option<(SegmentKey, u64)>,
     /// The estimate that the end of the segment was charged.
     pub predicted_nanoseconds: u64,
+    /// Whether the start of a relative timeout has ended it.
+    pub precedes_timeout: bool,
     /// The CPU clock of the guest process.
     pub guest_cpu_nanoseconds: u64,
 }
@@ -46,6 +51,8 @@ pub struct StepEnd<'a> {
     pub estimates: &'a BTreeMap<SegmentKey, u32>,
     /// Whether a clock read waits for the next record.
     pub is_sampled: bool,
+    /// The next timer, if the record of the step was late.
+    pub late_timer: Option<GuestTime>,
     /// Whether prediction is off or ends soon.
     pub needs_extension: bool,
 }
@@ -93,6 +100,8 @@ pub struct Profiler {
     guest_cpu_nanoseconds: u64,
     /// The CPU time of the step beyond the fixed costs.
     computed_nanoseconds: u64,
+    /// The part of it that preceded relative timeouts, beyond the estimates.
+    timeout_excess_nanoseconds: u64,
     /// The latest and the longest run of one thread in the step, each with its CPU time.
     current_run: (ThreadId, u64),
     longest_run: (ThreadId, u64),
@@ -110,7 +119,7 @@ impl Profiler {
         self.step_start_nanoseconds = if self.is_suspended { 0 } else { get_cpu_nanoseconds() };
         self.segment_start_nanoseconds = self.step_start_nanoseconds;
         self.segment_start_tick_count = get_tick_count();
-        self.computed_nanoseconds = 0;
+        (self.computed_nanoseconds, self.timeout_excess_nanoseconds) = (0, 0);
         (self.current_run, self.longest_run) = Default::default();
     }
 
@@ -148,6 +157,9 @@ impl Profiler {
             segment.predicted_nanoseconds + std::mem::take(&mut self.batched_nanoseconds);
         let computed = (measured + predicted).saturating_sub(charged);
         self.computed_nanoseconds += computed;
+        if segment.precedes_timeout {
+            self.timeout_excess_nanoseconds += computed.saturating_sub(predicted);
+        }
 
         let unreported = self.unreported_times.entry(segment.thread).or_default();
         *unreported = (*unreported + measured as i64).saturating_sub_unsigned(charged);
@@ -188,17 +200,24 @@ impl Profiler {
         if self.is_suspended {
             return StepMeasurement::default();
         }
-        let is_heavy = self.computed_nanoseconds >= HEAVY_STEP_NANOSECONDS;
+        let cpu_nanoseconds = self.get_step_nanoseconds();
+        let uncharged = cpu_nanoseconds.saturating_sub(end.time.0 - self.guest_start_time.0);
+        // The lateness that this step adds, if the match is late already.
+        let overrun = (end.late_timer)
+            .map_or(0, |timer| uncharged.saturating_sub(timer.0.saturating_sub(end.time.0)));
+        let is_heavy = self.computed_nanoseconds
+            >= if overrun > 0 { HEAVY_LATE_STEP_NANOSECONDS } else { HEAVY_STEP_NANOSECONDS };
         let update = CostUpdate {
             extends_prediction: is_heavy && end.needs_extension,
             estimates: self.take_estimates(end),
             thread_times: self.take_thread_times(end.is_sampled),
         };
-        let cpu_nanoseconds = self.get_step_nanoseconds();
-        let uncharged = cpu_nanoseconds.saturating_sub(end.time.0 - self.guest_start_time.0);
         StepMeasurement {
             cpu_nanoseconds,
-            uncharged_nanoseconds: if end.is_sampled { uncharged } else { 0 },
+            uncharged_nanoseconds: match end.is_sampled {
+                true => uncharged,
+                false => overrun.min(self.timeout_excess_nanoseconds),
+            },
             busiest_thread: None,
             cost_update: (update != CostUpdate::default()).then(|| Box::new(update)),
         }

@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::time::GuestTime;
 
+use super::call_site::SiteId;
+use super::profiler::HEAVY_STEP_NANOSECONDS;
 use super::segment::SegmentKey;
 
 /// A step with at most this many reads of the monotonic and wall clocks needs no sample.
@@ -30,6 +32,8 @@ pub enum SampleCause {
     ReadCount,
     /// A loop of reads runs for the first time, so the estimates know nothing of its rounds.
     NewLoop,
+    /// A loop of reads runs while nothing is predicted, at a site that is not known to be cheap.
+    UnpredictedLoop(SiteId),
     /// The estimates of the step have reached their bound.
     Lead,
     /// The program reads a CPU clock, often around work that it does only once.
@@ -44,6 +48,13 @@ pub struct SamplePolicy {
     next_decay_time: GuestTime,
     needless_cpu_sample_count: u32,
     known_loops: BTreeSet<SegmentKey>,
+    /// The sites of the loops whose sample was needless. At most [`MAX_LOOP_COUNT`].
+    cheap_sites: BTreeSet<SiteId>,
+    /// The reads of the consecutive steps that samples have ended, and whether one of those was heavy.
+    burst_read_count: u64,
+    is_burst_heavy: bool,
+    /// The most reads of a light burst in the current and the previous decay period.
+    burst_peaks: [u64; 2],
 }
 
 impl Default for SamplePolicy {
@@ -55,6 +66,10 @@ impl Default for SamplePolicy {
             next_decay_time: GuestTime(0),
             needless_cpu_sample_count: 0,
             known_loops: BTreeSet::new(),
+            cheap_sites: BTreeSet::new(),
+            burst_read_count: 0,
+            is_burst_heavy: false,
+            burst_peaks: [0; 2],
         }
     }
 }
@@ -66,7 +81,31 @@ impl SamplePolicy {
             let peak_read_count = std::mem::take(&mut self.peak_read_count);
             self.read_limit = (2 * peak_read_count).clamp(MIN_READ_LIMIT, self.read_limit);
             self.next_decay_time = GuestTime(now.0.saturating_add(DECAY_NANOSECONDS));
+            self.burst_peaks = [0, self.burst_peaks[0]];
+            if self.cheap_sites.len() >= MAX_LOOP_COUNT {
+                self.cheap_sites.clear();
+            }
         }
+    }
+
+    /// Ends a step. Unless it `is_sampled`, the read limit falls to just above the recent peak, since a
+    /// loop with a time budget and no estimate runs one round for each read that is left.
+    pub fn tighten_read_limit(&mut self, is_sampled: bool) {
+        self.burst_read_count += self.read_count;
+        if is_sampled {
+            return;
+        }
+        let read_count = std::mem::take(&mut self.burst_read_count);
+        if !std::mem::take(&mut self.is_burst_heavy) {
+            self.burst_peaks[0] = self.burst_peaks[0].max(read_count);
+        }
+        let peak_read_count = self.burst_peaks[0].max(self.burst_peaks[1]);
+        self.read_limit = self.read_limit.min(peak_read_count + MIN_READ_LIMIT);
+    }
+
+    /// Returns whether an unpredicted loop at `site` needs no sample.
+    pub fn is_cheap_site(&self, site: SiteId) -> bool {
+        self.cheap_sites.len() >= MAX_LOOP_COUNT || self.cheap_sites.contains(&site)
     }
 
     /// Returns whether this step has read the clocks more often than one that never needs a sample.
@@ -100,8 +139,10 @@ impl SamplePolicy {
     }
 
     /// Records a sample that exceeded the `predicted` nanoseconds of its step by `error` nanoseconds.
-    pub fn record_sample(&mut self, cause: SampleCause, predicted: u64, error: u64) {
+    /// Returns whether it was needed.
+    pub fn record_sample(&mut self, cause: SampleCause, predicted: u64, error: u64) -> bool {
         let was_needed = error > predicted.max(MIN_CORRECTION_NANOSECONDS);
+        self.is_burst_heavy |= was_needed && error >= HEAVY_STEP_NANOSECONDS;
         match (cause, was_needed) {
             (SampleCause::ReadCount, true) => {
                 self.read_limit = (self.read_limit / 2).max(MIN_READ_LIMIT);
@@ -112,8 +153,13 @@ impl SamplePolicy {
                 self.needless_cpu_sample_count = self.needless_cpu_sample_count.saturating_sub(1);
             }
             (SampleCause::CpuClock, false) => self.needless_cpu_sample_count += 1,
+            (SampleCause::UnpredictedLoop(_), true) => self.read_limit = MIN_READ_LIMIT,
+            (SampleCause::UnpredictedLoop(site), false) => {
+                self.cheap_sites.insert(site);
+            }
             (SampleCause::NewLoop | SampleCause::Lead, _) => {}
         }
+        was_needed
     }
 }
 

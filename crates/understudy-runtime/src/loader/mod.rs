@@ -166,7 +166,7 @@ impl Executor<'_> {
     ) -> Result<(), Errno> {
         self.task.code = CodePatches::default();
         self.unmap_range(GUEST_START..USER_END)?;
-        vdso::map_vdso(self.memory, self.content)?;
+        vdso::map_vdso(self.memory, self.content, self.task.machine_version)?;
         let bias = program.map_program(self)?;
         let program_entry_point = bias.wrapping_add(program.entry_point);
         let (interpreter_bias, entry_point) = match interpreter {

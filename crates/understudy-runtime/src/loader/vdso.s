@@ -3,8 +3,10 @@
 
 .pushsection .rodata.understudy_vdso, "a"
 .p2align 4
-.globl understudy_vdso_start, understudy_vdso_end
-.hidden understudy_vdso_start, understudy_vdso_end
+.irp name, start, symbol_table_entry, checked_symbols, end
+.globl understudy_vdso_\name
+.hidden understudy_vdso_\name
+.endr
 understudy_vdso_start:
 .Lvdso:
 .set .Lclock_time, .Lvdso + {page_bytes}
@@ -12,6 +14,8 @@ understudy_vdso_start:
 .set .Lclock_read_cost, .Lclock_time + 16
 .set .Lclock_wall_offset, .Lclock_time + 24
 .set .Lclock_countdown, .Lclock_time + 32
+.set .Lsite_count, .Lclock_time + 40
+.set .Lsites, .Lclock_time + 48
 
     .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0 // ELF, 64-bit, little-endian, version 1
     .quad 0
@@ -31,7 +35,9 @@ understudy_vdso_start:
 .Ldynamic:
     .quad 4, .Lhash - .Lvdso // DT_HASH
     .quad 5, .Lstrings - .Lvdso // DT_STRTAB
-    .quad 6, .Lsymbols - .Lvdso // DT_SYMTAB
+    .quad 6 // DT_SYMTAB
+understudy_vdso_symbol_table_entry:
+    .quad .Lsymbols - .Lvdso
     .quad 10, .Lstrings_end - .Lstrings // DT_STRSZ
     .quad 11, 24 // DT_SYMENT
     .quad 14, .Lsoname - .Lstrings // DT_SONAME
@@ -171,5 +177,44 @@ understudy_vdso_start:
     jmp r11
 .Lreturn:
     ret
+
+// The image of the first two machine versions ends here. Later ones use the following symbol table.
+.p2align 3, 0
+understudy_vdso_checked_symbols:
+    .zero 24
+.irp name, clock_gettime, gettimeofday, time, clock_getres, getcpu
+    .long .Lname_\name - .Lstrings
+    .byte 0x12, 0
+    .short 1
+    .quad .Lchecked_\name - .Lvdso, 0
+.endr
+.set .Lchecked_clock_getres, .Lcode_clock_getres
+.set .Lchecked_getcpu, .Lcode_getcpu
+
+// A read enters the runtime if call sites are published, and none has its stack pointer and checksum.
+.irp name, clock_gettime, gettimeofday, time
+.p2align 4
+.Lchecked_\name:
+    mov r8, [rip + .Lsite_count]
+    test r8, r8
+    jz .Lcode_\name
+    lea rdx, [rip + .Lsites]
+3:
+    cmp rsp, [rdx]
+    jne 4f
+    mov rax, [rdx + 8]
+.set .Lslot_offset, 16
+.rept {slot_count}
+    mov rcx, [rdx + .Lslot_offset]
+    sub rax, [rcx]
+.set .Lslot_offset, .Lslot_offset + 8
+.endr
+    jz .Lcode_\name
+4:
+    add rdx, {site_bytes}
+    dec r8
+    jnz 3b
+    jmp .Lslow_\name
+.endr
 understudy_vdso_end:
 .popsection

@@ -7,6 +7,7 @@ mod memory;
 mod process;
 mod signals;
 mod time;
+mod timeouts;
 mod wait;
 
 use ::syscalls::Sysno;

@@ -8,6 +8,7 @@ use super::signals::check_signal;
 use super::{Action, Arguments, EINVAL, SUCCESS, SyscallResult};
 use crate::clock::{ClockKind, Deadline, MIN_SLEEP_NANOSECONDS, NANOSECONDS_PER_SECOND};
 use crate::executor::Executor;
+use crate::loader::vdso;
 use crate::signals::SignalRecord;
 use crate::threads::{Wait, WaitKind};
 use crate::timers::{Timer, TimerId};
@@ -65,8 +66,11 @@ impl Executor<'_> {
     /// Charges a clock read to the current thread, and returns the value in nanoseconds.
     fn read_clock(&mut self, clock: ClockKind) -> u64 {
         let busy_wait = &mut self.task.threads.get_current_mut().busy_wait;
-        let cost = busy_wait.get_read_cost();
-        busy_wait.record_reads(cost);
+        let mut cost = busy_wait.get_read_cost();
+        if self.task.machine_version >= MachineVersion::Third {
+            cost += vdso::take_read_surcharge();
+        }
+        busy_wait.record_reads(1, cost);
         self.task.clock.add_cost(cost);
         self.task.clock.get_value(clock)
     }

@@ -31,7 +31,14 @@ impl Executor<'_> {
             number => matches!(number, libc::SYS_getrusage | libc::SYS_times),
         };
         if !is_clock_read(number) && !reads_cpu_time {
-            thread.read_history.record_syscall(number);
+            let arguments = thread.context.registers.get_syscall_arguments();
+            let needs_sample = self.task.computation.charges_timeouts()
+                && self.has_relative_timeout(number, arguments)
+                && !self.charge_timeout_start();
+            self.task.threads.get_current_mut().read_history.record_syscall(number);
+            if needs_sample {
+                return self.task.threads.defer_current(WaitKind::NextRecord);
+            }
         } else if (is_clock_read(number) && self.request_clock_sample())
             || !self.charge_clock_read(reads_cpu_time)
         {
