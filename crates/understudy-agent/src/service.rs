@@ -45,8 +45,9 @@ pub fn run_agent(config: &AgentConfig) -> Result<()> {
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve_until_drained(config));
-    // A blocking task may wait for a match process indefinitely.
-    runtime.shutdown_background();
+    // Until the process exits, the threads of the API poll handlers that use the tasks and timers of this
+    // runtime. Their clients then see a closed connection, and ask another agent.
+    std::mem::forget(runtime);
     result
 }
 

@@ -63,7 +63,7 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
         &credentials.private_key,
     )
     .with_context(|| format!("invalid credentials in {}", directory.display()))?;
-    let arbiter = Arbiter::connect_client(&config.arbiter).await?;
+    let mut arbiter = Arbiter::connect_client(&config.arbiter).await?;
     let listener = TcpListener::bind(config.address)
         .with_context(|| format!("cannot listen on address {}", config.address))?;
     let metrics_listener = tokio::net::TcpListener::bind(config.metrics_address)
@@ -80,7 +80,7 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
     let listener = LinkListener::new(listener, &tls, record.agent)?;
     tokio::spawn(accept_links(listener, resources.clone(), phase_receiver));
     let registration = async {
-        renew_registration(&arbiter, &config.name, &record).await;
+        renew_registration(&mut arbiter, config, &record).await;
         let version = env!("CARGO_PKG_VERSION");
         tracing::info!(gateway = config.name, address = %record.address, version, "gateway is ready");
         if let Err(error) = notify_readiness() {
@@ -92,7 +92,7 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
         )));
         loop {
             sleep(RENEWAL_INTERVAL).await;
-            renew_registration(&arbiter, &config.name, &record).await;
+            renew_registration(&mut arbiter, config, &record).await;
         }
     };
     tokio::select! {
@@ -118,13 +118,20 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
 }
 
 /// Returns once the arbiter holds `record`. Sessions do not depend on it.
-async fn renew_registration(arbiter: &Arbiter, name: &str, record: &GatewayRecord) {
+async fn renew_registration(arbiter: &mut Arbiter, config: &GatewayConfig, record: &GatewayRecord) {
     let mut delay = REGISTRATION_RETRY_DELAY;
     while let Err(error) =
-        arbiter.put_expiring_record(name, record, REGISTRATION_TIME_TO_LIVE).await
+        arbiter.put_expiring_record(&config.name, record, REGISTRATION_TIME_TO_LIVE).await
     {
         tracing::warn!(%error, "registering the gateway failed; retrying");
         sleep(delay).await;
+        // A client keeps to one etcd cluster, and a restore can give that a new identity. A gateway holds
+        // no epoch, so it can follow.
+        if delay == RENEWAL_INTERVAL
+            && let Ok(client) = Arbiter::connect_client(&config.arbiter).await
+        {
+            *arbiter = client;
+        }
         delay = RENEWAL_INTERVAL.min(2 * delay);
     }
 }

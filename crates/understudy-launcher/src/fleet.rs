@@ -131,6 +131,13 @@ pub fn generate_fleet(output_directory: &Path, options: &FleetOptions) -> Result
     let authority_directory = output_directory.join("authority");
     if !existing.hosts.is_empty() || output_directory.join("admin.toml").exists() {
         require_secrets(&authority_directory, &existing)?;
+        if existing.hosts.is_empty() {
+            return Err(SetupError::InvalidOption(format!(
+                "{} has no NAME/agent.toml with the settings of the existing fleet; restore those \
+                 files, or remove admin.toml and name every host and option again",
+                hosts_directory.display()
+            )));
+        }
     }
     let credentials = ClusterCredentials::open_files(&authority_directory)?;
     let etcd_authority = is_etcd_secure(options)

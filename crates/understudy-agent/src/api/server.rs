@@ -158,6 +158,9 @@ impl Server {
             .http2()
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            // A client cancels the health probe of each request that has been answered. Beyond this
+            // limit, 20 by default, the connection would be closed with all its other requests.
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|request: hyper::Request<_>| {

@@ -30,7 +30,7 @@ impl ApiState {
         let local_class = self.node.get_membership().get_local_record().compatibility_class;
         let mut hosts = self.describe_hosts(self.read_all_hosts().await?);
         let mut pairs = MemberPairs::new();
-        if hosts.iter().any(|host| runs_other_release(host, &local_class)) {
+        if hosts.iter().any(|host| !has_same_protocols(&host.compatibility_class, &local_class)) {
             pairs = self.read_member_pairs().await?;
             hosts = self.describe_hosts(self.read_all_hosts().await?);
         }
@@ -84,6 +84,10 @@ impl UpgradeGate {
         }
         let agents: BTreeMap<_, _> =
             classes.values().flatten().map(|host| (&host.agent_id, *host)).collect();
+        let registered_agents: BTreeSet<_> = (hosts.iter())
+            .filter(|host| !has_same_protocols(&host.compatibility_class, local_class))
+            .map(|host| &host.agent_id)
+            .collect();
         let mut members = Vec::new();
         for (agent_ids, &memory_bytes) in pairs {
             match agent_ids.each_ref().map(|agent_id| agents.get(agent_id)) {
@@ -94,6 +98,12 @@ impl UpgradeGate {
                         memory_bytes,
                     }),
                 ),
+                [None, None] if agent_ids.iter().any(|it| registered_agents.contains(it)) => {
+                    return Err(
+                        "the hosts of a match of another release are down, and may only be \
+                                paused; restore them, or run `understudy match stop`",
+                    );
+                }
                 [None, None] => {}
                 _ => {
                     return Err("a match of another release has only one member; restart no \
@@ -263,6 +273,15 @@ mod tests {
     async fn waits_for_a_match_of_another_release_that_has_one_member() {
         assert!(find_refusal(&[1, 2, 3], ["1", "restarted"], 1).contains("only one member"));
         assert!(find_refusal(&[1, 2, 3], ["0", "restarted"], 1).contains("published their load"));
+    }
+
+    #[test]
+    fn waits_for_a_match_whose_hosts_of_another_release_are_down() {
+        let mut hosts = create_fleet(&[1, 2]);
+        hosts[1..].iter_mut().for_each(|host| host.state = HostState::Down);
+        let (gate, pairs) = (UpgradeGate::new(), [(["1", "2"].map(str::to_owned), 1)].into());
+        assert!(gate.try_open(LOCAL_CLASS, &hosts, &pairs).unwrap_err().contains("are down"));
+        assert_eq!(gate.try_open(LOCAL_CLASS, &hosts, &MemberPairs::new()), Ok(()));
     }
 
     #[test]

@@ -252,6 +252,11 @@ fn init_gives_added_hosts_the_settings_of_the_fleet_and_refuses_another_arbiter(
     }
 
     let admin_config = fs::read(directory.path().join("fleet/admin.toml")).unwrap();
+    let [hosts, moved_hosts] = ["fleet/hosts", "hosts"].map(|path| directory.path().join(path));
+    fs::rename(&hosts, &moved_hosts).unwrap();
+    let mut command = create_init_command(&format!("{etcd} --host e,r1,10.0.1.5"));
+    expect_failure(&mut command, "has no NAME/agent.toml");
+    fs::rename(moved_hosts, hosts).unwrap();
     fs::remove_file(directory.path().join("fleet/authority/operator.token")).unwrap();
     let mut command = create_init_command(&format!("{etcd} --host e,r1,10.0.1.5"));
     expect_failure(&mut command, "operator.token is missing");

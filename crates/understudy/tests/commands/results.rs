@@ -422,3 +422,21 @@ for tick in itertools.count():
     assert_eq!(fs::read_to_string(cluster.get_path("copy/home/match/tick")).unwrap(), tick);
     assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
 }
+
+#[tokio::test]
+async fn a_drained_host_refuses_the_results_of_another_drain() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    cluster.run_command("host drain host-3");
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    let hosts = cluster.list_items("host list");
+    let host = hosts.iter().find(|host| host["name"] == "host-3").unwrap();
+    let address = get_text(&host["api_address"]).parse().unwrap();
+    let request = ApiRequest::new("POST".parse().unwrap(), "/v1/matches/one/copy");
+    let error = transport.send_request(address, &request).await.unwrap_err();
+    assert!(error.to_string().contains("is being drained"), "{error}");
+    cluster.run_command("host uncordon host-3");
+    transport.send_request(address, &request).await.unwrap();
+}

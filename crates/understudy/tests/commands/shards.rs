@@ -4,7 +4,11 @@ use std::fs;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::records::MatchRecord;
 use understudy_testing::{expect_failure, expect_success};
 
@@ -86,4 +90,34 @@ fn init_writes_a_separate_etcd_cluster_for_each_shard() {
         "192.0.2.1 is given twice",
     );
     expect_failure(&mut create_init("--etcd-shard 192.0.2.4:2379"), "must use https");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_registers_in_the_etcd_cluster_that_replaces_its_own() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let start_etcd = || LocalEtcd::start_cluster(options.clone());
+    let (mut original, restored) = tokio::try_join!(start_etcd(), start_etcd()).unwrap();
+    let get_address = |etcd: &LocalEtcd| etcd.get_endpoints()[0].replace("http://", "");
+    let (address_sender, address_receiver) = watch::channel(get_address(&original));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = format!("--hosts 1 --etcd http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let address = address_receiver.borrow().clone();
+            tokio::spawn(async move {
+                copy_bidirectional(&mut client, &mut TcpStream::connect(address).await?).await
+            });
+        }
+    });
+    let cluster = TestCluster::start_cluster(&options);
+    original.kill_member(0).unwrap();
+    address_sender.send_replace(get_address(&restored));
+
+    let arbiter = cluster.connect_arbiter().await;
+    let wait_for_registration = async {
+        while !matches!(arbiter.get_record::<GatewayRecord>("gateway-1").await, Ok(Some(_))) {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_registration).await.unwrap();
 }

@@ -1,5 +1,6 @@
 //! Keeps two whole copies of the results of an ended match when a host drains.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ pub(in crate::api) struct CopyQuery {
 
 /// Copy the results of an ended match to the host of this agent.
 ///
-/// A draining host sends this request to the hosts that replace it.
+/// A draining host sends this request to the hosts that replace it. A host that drains too refuses it.
 #[utoipa::path(
     post, path = "/v1/matches/{name}/copy", params(("name" = String, Path), CopyQuery),
     responses((status = NO_CONTENT, description = "The host has all that any host has")),
@@ -61,6 +62,7 @@ pub(in crate::api) async fn copy_results(
     if view.get_record().end.is_none() {
         return Err(RequestError::new(ErrorCode::Conflict, format!("match {name} is not over")));
     }
+    refuse_during_drain(&state)?;
     wait_for_completion(&state, &view).await;
     fetch_results(&state, &view, query.from_host.as_ref()).await?;
     let was_holder = list_holders(view.get_record()).any(|holder| *holder == state.host_name);
@@ -74,11 +76,21 @@ pub(in crate::api) async fn copy_results(
         state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;
         view = state.reread_match(&view).await?;
     }
+    // A drain that has begun meanwhile may have listed the match before this host became a holder.
+    let result = refuse_during_drain(&state);
     // Another host may have been unavailable.
     if !was_holder {
         tokio::spawn(async move { repair_ended_match(&state, descriptor.id, &name).await });
     }
-    Ok(StatusCode::NO_CONTENT)
+    result.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Fails if this host drains, since it may be retired together with its copy.
+fn refuse_during_drain(state: &ApiState) -> ApiResult<()> {
+    match state.node.get_membership().get_local_record().is_draining {
+        true => Err(RequestError::new(ErrorCode::Conflict, "the host is being drained")),
+        false => Ok(()),
+    }
 }
 
 /// Returns the hosts to ask, in order: holders, then open hosts in racks without one.
@@ -210,16 +222,35 @@ impl ApiState {
             from_host: Some(self.host_name.clone()),
         };
         let request = ApiRequest::new(Method::POST, path).set_query(&query);
-        let (mut copy_count, mut reason) = (0, "no other host is up".to_owned());
-        for target in choose_targets(record, hosts, &self.host_name) {
-            match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
-                Ok(_) => copy_count += 1,
-                Err(error) => reason = format!("host {}: {}", target.identity.name, error.0),
+        let mut hosts = Cow::Borrowed(hosts);
+        let (copy_count, reason) = loop {
+            let (mut copy_count, mut reason) = (0, "no other host is up".to_owned());
+            let mut refusing_hosts = Vec::new();
+            for target in choose_targets(record, &hosts, &self.host_name) {
+                match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
+                    Ok(_) => copy_count += 1,
+                    Err(error) => {
+                        reason = format!("host {}: {}", target.identity.name, error.0);
+                        if error.has_code(ErrorCode::Conflict) {
+                            refusing_hosts.push(target.identity.name.clone());
+                        }
+                    }
+                }
+                if copy_count == COPY_COUNT {
+                    return Ok(());
+                }
             }
-            if copy_count == COPY_COUNT {
-                break;
+            if !refusing_hosts.is_empty() {
+                let current_hosts = self.read_all_hosts().await;
+                hosts = Cow::Owned(current_hosts.map_err(|error| create_error(&error.0, true))?);
             }
-        }
+            // Each further pass omits a host whose drain has begun since the previous one.
+            let is_draining =
+                |name| hosts.0.get(name).is_some_and(|it| it.record.value.is_draining);
+            if !refusing_hosts.iter().any(is_draining) {
+                break (copy_count, reason);
+            }
+        };
         let is_removed = async || {
             let result = self.read_match(name, query.id.as_deref()).await;
             result.is_err_and(|error| error.has_code(ErrorCode::NotFound))
@@ -227,7 +258,7 @@ impl ApiState {
         if copy_count > 0 || is_removed().await {
             Ok(())
         } else {
-            Err(create_error(&reason, has_target(hosts, &self.host_name)))
+            Err(create_error(&reason, has_target(&hosts, &self.host_name)))
         }
     }
 }

@@ -68,6 +68,7 @@ async fn memory_digests_report_drift_that_no_output_shows() {
         start_tick_server("memory-drift", ServerKind::StaticC, &[("RDRAND", "memory")]).await;
     wait_for_play(&mut players).await;
     server.assert_no_drift().await;
+    let signaled_at = std::time::Instant::now();
     server.send_user_signal();
     // Each new backup differs too, and stays for the backoff.
     let is_reported =
@@ -75,6 +76,9 @@ async fn memory_digests_report_drift_that_no_output_shows() {
     let details = server.wait_for_details(is_reported).await;
     assert!(list_failovers(&details, Drift).iter().all(|failover| failover.drift_step.is_none()));
     wait_for_play(&mut players).await;
+    // The backoff doubles from 2 s.
+    let drift_count = server.wait_for_details(is_reported).await.summary.drift_count;
+    assert!(drift_count <= 1 + (2 + signaled_at.elapsed().as_secs()).ilog2(), "{drift_count}");
     server.run_command(&format!("match migrate {MATCH_NAME}"));
     wait_for_play(&mut players).await;
 }
