@@ -60,14 +60,14 @@ impl Timer {
 }
 
 impl Kernel {
-    /// Expires the timer descriptors and the connection attempts that are due at `now`.
+    /// Expires the timer descriptors and the timers of sockets that are due at `now`.
     pub fn advance_time(&mut self, now: GuestTime) {
         while let Some(&(expiry, id)) = self.timers.first()
             && expiry <= now
         {
             self.timers.pop_first();
             match self.files[id].object {
-                Object::Socket(_) => self.expire_connection_attempt(id),
+                Object::Socket(_) => self.expire_socket_timer(id),
                 _ => self.notify_watchers(id, READABLE),
             }
         }

@@ -6,6 +6,7 @@ use serde_bytes::ByteBuf;
 use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::Transport;
+use understudy_protocol::time::GuestTime;
 
 use super::address::{Address, RawAddress};
 use super::inbox::Route;
@@ -40,6 +41,7 @@ impl Kernel {
     /// Hands on the unread inputs of socket `id`, which is unbound and is being destroyed, and
     /// disconnects the Unix sockets that send to it.
     pub(super) fn close_datagram_socket(&mut self, id: FileId) {
+        self.flush_input_backlog(id);
         let datagrams = self.get_socket_mut(id).inbox.take_messages();
         self.redeliver_inputs(datagrams);
         if self.get_socket(id).domain != Domain::Unix {
@@ -56,13 +58,19 @@ impl Kernel {
         }
     }
 
-    fn remove_datagram(&mut self, id: FileId) {
+    fn remove_datagram(&mut self, id: FileId, now: GuestTime) {
         let socket = self.get_socket_mut(id);
         let (was_full, peer) = (!socket.has_datagram_capacity(), socket.peer);
-        if let Some(envelope) = socket.inbox.remove_message()
+        let initial_length = socket.inbox.get_charged_length();
+        let envelope = socket.inbox.remove_message();
+        let charged_length = initial_length - socket.inbox.get_charged_length();
+        self.schedule_refill(id, now, charged_length);
+        if let Some(envelope) = envelope
             && let Some(player) = envelope.player
+            && self.network.consume_datagram(player, envelope)
+            && self.machine_version >= MachineVersion::Third
         {
-            self.network.consume_datagram(player, envelope.input_index);
+            self.reroute_unread_inputs(player);
         }
         if was_full {
             // A blocked sender waits on the receiver, since it need not be connected.
@@ -169,7 +177,7 @@ impl Context<'_> {
             None => socket.inbox.local_routes[0].clone(),
         };
         if flags & libc::MSG_PEEK == 0 {
-            self.kernel.remove_datagram(id);
+            self.kernel.remove_datagram(id, self.guest.get_time());
         }
         let count = if flags & libc::MSG_TRUNC == 0 { copied_count } else { envelope.length };
         Ok(Received { count, is_truncated: copied_count < envelope.length, route })

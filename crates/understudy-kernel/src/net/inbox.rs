@@ -112,13 +112,17 @@ impl Inbox {
         self.local_routes = local_routes;
     }
 
-    pub fn remove_player_messages(&mut self, player: PlayerIndex) {
+    pub fn remove_player_messages(&mut self, player: PlayerIndex) -> Vec<(Envelope, Vec<u8>)> {
+        let mut removed_messages = Vec::new();
         let local_routes = std::mem::take(&mut self.local_routes);
         for (envelope, payload) in self.take_messages() {
             if envelope.player != Some(player) {
                 self.push_message(envelope.player, envelope.input_index, &payload);
+            } else {
+                removed_messages.push((envelope, payload));
             }
         }
         self.local_routes = local_routes;
+        removed_messages
     }
 }

@@ -5,6 +5,7 @@ mod binding;
 mod connection;
 mod datagram;
 mod inbox;
+mod input_backlog;
 pub(crate) mod interfaces;
 mod message;
 mod netlink;

@@ -23,6 +23,11 @@ use crate::kernel::Kernel;
 use crate::open_file::FileId;
 use crate::readiness::{READABLE, WRITABLE};
 
+/// A datagram that the program has passed over moves to another socket at either limit. They are a quarter of
+/// the bytes and half of the inputs that a session may have beyond its acknowledged prefix.
+const MAX_EARLY_BYTES: usize = 64 << 10;
+const MAX_PENDING_INPUT_COUNT: u32 = 2048;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
     port: Port,
@@ -37,6 +42,8 @@ pub(super) struct Player {
     /// The datagrams that were read while an earlier one waits in another socket. The agent bounds
     /// the inputs beyond the prefix.
     early_input_indexes: BTreeSet<u32>,
+    /// The bytes that were read early since `early_input_indexes` was last empty.
+    early_byte_count: usize,
     /// Whether the player is in `Network::unreported_players`.
     is_unreported: bool,
     sent_byte_count: u64,
@@ -70,18 +77,27 @@ impl Network {
         }
     }
 
-    /// Records that the program has read the datagram of `player` with `input_index`.
-    pub(super) fn consume_datagram(&mut self, player: PlayerIndex, input_index: u32) {
-        let Some(state) = self.players.get_mut(player) else { return };
-        if input_index != state.consumed_input_count as u32 {
+    /// Records that the program has read the datagram of `player` in `envelope`. Returns whether an earlier
+    /// one, which is unread, is about to stall the player.
+    pub(super) fn consume_datagram(&mut self, player: PlayerIndex, envelope: Envelope) -> bool {
+        let Some(state) = self.players.get_mut(player) else { return false };
+        let (input_index, expected_index) =
+            (envelope.input_index, state.consumed_input_count as u32);
+        if input_index != expected_index {
+            if state.early_input_indexes.is_empty() {
+                state.early_byte_count = 0;
+            }
             state.early_input_indexes.insert(input_index);
-            return;
+            state.early_byte_count += envelope.length;
+            return state.early_byte_count >= MAX_EARLY_BYTES
+                || state.next_input_index.wrapping_sub(expected_index) >= MAX_PENDING_INPUT_COUNT;
         }
         let mut input_count = 1;
         while state.early_input_indexes.remove(&input_index.wrapping_add(input_count)) {
             input_count += 1;
         }
         self.count_consumed_inputs(player, input_count.into());
+        false
     }
 
     pub(super) fn count_sent_bytes(&mut self, player: PlayerIndex, byte_count: usize) {
@@ -113,6 +129,7 @@ impl Player {
             next_input_index: 0,
             consumed_input_count: 0,
             early_input_indexes: BTreeSet::new(),
+            early_byte_count: 0,
             is_unreported: false,
             sent_byte_count: 0,
             acknowledged_byte_count: 0,
@@ -169,17 +186,35 @@ impl Kernel {
         let Some(state) = self.network.players.get_mut(player) else { return };
         let input_index = state.next_input_index;
         state.next_input_index = input_index.wrapping_add(1);
-        self.deliver_input(player, input_index, payload);
+        self.deliver_input(player, input_index, payload, true);
     }
 
-    fn deliver_input(&mut self, player: PlayerIndex, input_index: u32, payload: &[u8]) {
-        let Some(&Player { port, flow, connection, .. }) = self.network.players.get(player) else {
+    /// Only an input that `is_new` may enter a backlog, which must follow all other inputs of its player.
+    fn deliver_input(
+        &mut self,
+        player: PlayerIndex,
+        input_index: u32,
+        payload: &[u8],
+        is_new: bool,
+    ) {
+        let Some(&Player { port, flow, connection, consumed_input_count, .. }) =
+            self.network.players.get(player)
+        else {
             return;
         };
         let Some(id) = connection.or_else(|| self.find_player_socket(player, port, flow)) else {
             return self.network.undelivered_datagrams.push_input(player, input_index, payload);
         };
-        self.get_socket_mut(id).inbox.push_input(player, input_index, payload);
+        let queue = if is_new && connection.is_none() {
+            self.select_input_queue(
+                id,
+                player,
+                input_index.wrapping_sub(consumed_input_count as u32),
+            )
+        } else {
+            &mut self.get_socket_mut(id).inbox
+        };
+        queue.push_input(player, input_index, payload);
         self.notify_watchers(id, READABLE);
         if connection.is_some() && payload.is_empty() {
             // An empty segment has nothing to read, so it is consumed with its predecessors.
@@ -195,7 +230,7 @@ impl Kernel {
         let mut has_inputs = false;
         for (envelope, payload) in datagrams {
             if let Some(player) = envelope.player {
-                self.deliver_input(player, envelope.input_index, &payload);
+                self.deliver_input(player, envelope.input_index, &payload, false);
                 has_inputs = true;
             }
         }
@@ -205,7 +240,21 @@ impl Kernel {
                 self.network.declared_ports.keys().filter(|it| it.transport == Transport::Udp);
             let receivers = ports.flat_map(|&port| self.get_bound_sockets(port)).copied();
             for id in Vec::from_iter(receivers) {
+                self.flush_input_backlog(id);
                 self.get_socket_mut(id).inbox.sort_inputs();
+            }
+        }
+    }
+
+    /// Moves the unread datagrams of `player` from other sockets to the one that it reaches now.
+    pub(super) fn reroute_unread_inputs(&mut self, player: PlayerIndex) {
+        let Some(&Player { port, flow, .. }) = self.network.players.get(player) else { return };
+        let Some(receiver) = self.find_player_socket(player, port, flow) else { return };
+        for id in self.get_bound_sockets(port).to_vec() {
+            if id != receiver {
+                self.flush_input_backlog(id);
+                let datagrams = self.get_socket_mut(id).inbox.remove_player_messages(player);
+                self.redeliver_inputs(datagrams.into_iter());
             }
         }
     }
@@ -290,6 +339,8 @@ impl Context<'_> {
                 if !socket.has_datagram_capacity() {
                     socket.inbox.remove_player_messages(player);
                 }
+                socket.input_backlog.remove_player(player);
+                self.kernel.schedule_refill(receiver, self.guest.get_time(), 0);
             }
             return;
         };

@@ -12,6 +12,7 @@ use understudy_protocol::program::Transport;
 
 use super::address::{Address, RawAddress};
 use super::inbox::Inbox;
+use super::input_backlog::InputBacklog;
 use super::options::Options;
 use crate::context::Context;
 use crate::failure::*;
@@ -67,6 +68,7 @@ pub(crate) struct Socket {
     /// The connections that wait for `accept`, if the socket listens.
     pub(super) accept_queue: Option<VecDeque<FileId>>,
     pub(super) inbox: Inbox,
+    pub(super) input_backlog: InputBacklog,
     /// The value of `SO_ERROR`.
     pub(super) error: Option<i32>,
     pub(super) is_read_shut: bool,
@@ -95,6 +97,7 @@ impl Socket {
             bound_node: None,
             accept_queue: None,
             inbox: Inbox::default(),
+            input_backlog: InputBacklog::default(),
             error: None,
             is_read_shut: false,
             is_write_shut: false,
@@ -201,6 +204,13 @@ impl Kernel {
         match &mut self.files[id].object {
             Object::Socket(socket) => socket,
             _ => unreachable!("the caller has checked that the file is a socket"),
+        }
+    }
+
+    pub(crate) fn expire_socket_timer(&mut self, id: FileId) {
+        match self.get_socket(id).kind {
+            Kind::Datagram => self.refill_inbox(id),
+            _ => self.expire_connection_attempt(id),
         }
     }
 

@@ -9,6 +9,7 @@ mod batches;
 mod blocking;
 mod closed_descriptors;
 mod files;
+mod input_backlog;
 mod outbound;
 mod players;
 mod resources;
