@@ -19,12 +19,21 @@ pub(crate) struct Context<'a> {
     pub progress: Progress,
     /// Whether a poll with a zero timeout found no ready descriptor.
     pub is_empty_poll: bool,
+    /// The descriptor to close once the syscall, which blocks, holds its file.
+    pub closing_descriptor: Option<i32>,
 }
 
 impl<'a> Context<'a> {
     /// Creates a context for an operation that cannot block.
     pub fn new(kernel: &'a mut Kernel, guest: &'a mut dyn Guest) -> Self {
-        Self { kernel, guest, thread: 0, progress: Progress::default(), is_empty_poll: false }
+        Self {
+            kernel,
+            guest,
+            thread: 0,
+            progress: Progress::default(),
+            is_empty_poll: false,
+            closing_descriptor: None,
+        }
     }
 
     pub fn read_value<T: FromBytes + IntoBytes>(&mut self, address: u64) -> SyscallResult<T> {

@@ -73,7 +73,7 @@ impl Context<'_> {
             libc::SYS_splice | libc::SYS_tee => Err(EINVAL),
             libc::SYS_lseek => self.handle_lseek(descriptor, arguments[1] as i64, integers[2]),
 
-            libc::SYS_close => self.handle_close(descriptor),
+            libc::SYS_close => self.close_with_linger(descriptor),
             libc::SYS_close_range => {
                 self.handle_close_range(descriptor as u32, integers[1] as u32, integers[2] as u32)
             }

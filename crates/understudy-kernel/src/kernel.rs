@@ -111,6 +111,9 @@ impl Kernel {
         let result = context.dispatch_syscall(number, arguments);
         if result == Err(Failure::Blocked) {
             context.hold_files(number, arguments);
+            if let Some(descriptor) = context.closing_descriptor {
+                context.handle_close(descriptor).expect("the descriptor is open");
+            }
         }
         context.kernel.waits.bound_files = BoundFiles::default();
         context.release_held_files(held_count);
@@ -140,6 +143,7 @@ impl Kernel {
         context.write_remaining_time();
         context.release_held_files(held_count);
         match progress.transferred_count {
+            0 if progress.succeeds_when_interrupted => Interruption::Done(0),
             0 if progress.is_restartable => Interruption::Restartable,
             0 => Interruption::Done(-i64::from(libc::EINTR)),
             count => Interruption::Done(count as i64),

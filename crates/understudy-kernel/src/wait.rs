@@ -31,6 +31,8 @@ pub(crate) struct Progress {
     pub remaining_time_output: Option<(u64, TimeFormat)>,
     /// Whether `SA_RESTART` applies.
     pub is_restartable: bool,
+    /// Whether the syscall has had its effect, so that a signal makes it return 0.
+    pub succeeds_when_interrupted: bool,
     pub bound_files: BoundFiles,
 }
 

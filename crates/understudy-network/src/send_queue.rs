@@ -12,6 +12,11 @@ pub fn count_unacknowledged_bytes(socket: &impl AsFd) -> io::Result<usize> {
     if let Err(error) = socket2::SockRef::from(socket).peer_addr() {
         return if error.kind() == io::ErrorKind::NotConnected { Ok(0) } else { Err(error) };
     }
+    read_send_queue_length(socket)
+}
+
+/// Returns the `SIOCOUTQ` of `socket`. After a reset, it counts the bytes that were discarded.
+pub fn read_send_queue_length(socket: &impl AsFd) -> io::Result<usize> {
     // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, writes one `int`.
     let byte_count =
         unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;

@@ -131,6 +131,9 @@ pub enum GatewayFrame<'a> {
     Resolved(RequestId, Vec<IpAddr>),
     /// Has no effect. Its acknowledgement proves that the match had not replaced the gateway.
     Probe,
+    /// The number of bytes of a stream that the backend has acknowledged, or `None` once that covers all
+    /// credited bytes. It precedes a credit for bytes that are still in the send queue of the socket.
+    Acknowledged(RequestId, Option<u64>),
 }
 
 /// The request of a primary's agent that a gateway join its match.

@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use understudy_network::send_queue::read_send_queue_length;
 use understudy_protocol::destination::FailureCause;
 use understudy_protocol::gateway::{
     CONNECTION_WINDOW_BYTES, CREDIT_BYTES, GatewayFrame, RequestId, Target, get_charged_length,
@@ -161,6 +164,8 @@ pub(super) struct Endpoint {
     pub channel: Arc<Channel>,
     /// The bytes that the socket has accepted, and for which the match has no credit.
     uncredited_bytes: watch::Sender<usize>,
+    /// All bytes that the socket has accepted, with those of a partly written message.
+    written_bytes: AtomicU64,
 }
 
 impl Endpoint {
@@ -190,7 +195,11 @@ impl Endpoint {
         self.shared.wait_for_session(SessionState::allows_writes).await;
         match write() {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-            result => result.map(Some),
+            Err(error) => Err(error),
+            Ok(length) => {
+                self.written_bytes.fetch_add(length as u64, Ordering::Relaxed);
+                Ok(Some(length))
+            }
         }
     }
 
@@ -203,20 +212,37 @@ impl Endpoint {
         self.shared.resources.metrics.sent_bytes.inc_by(payload.len() as u64);
     }
 
-    /// Credits the finished writes. It runs beside the writer, which a frozen match then does not delay.
-    pub async fn send_credits(&self) -> Infallible {
+    /// Credits the finished writes, and reports those that are in the send queue of `stream`. It runs beside
+    /// the writer, which a frozen match then does not delay.
+    pub async fn send_credits(&self, stream: Option<&TcpStream>) -> Infallible {
         let mut receiver = self.uncredited_bytes.subscribe();
         let send_frames = async {
+            let (mut credited_offset, mut reported_offset) = (0, None);
             loop {
-                let _ = receiver.wait_for(|&count| count > 0).await;
+                if reported_offset.is_none() {
+                    let _ = receiver.wait_for(|&count| count > 0).await;
+                }
                 let _ =
                     timeout(CREDIT_DELAY, receiver.wait_for(|&count| count >= CREDIT_BYTES)).await;
                 let byte_count = self.uncredited_bytes.send_replace(0) as u32;
-                self.shared.send_frame(&GatewayFrame::Credit(self.request, byte_count)).await;
+                credited_offset += u64::from(byte_count);
+                let offset = (stream.map(|stream| self.read_acknowledged_offset(stream)))
+                    .filter(|&offset| offset < credited_offset);
+                if std::mem::replace(&mut reported_offset, offset) != offset {
+                    self.shared.send_frame(&GatewayFrame::Acknowledged(self.request, offset)).await;
+                }
+                if byte_count > 0 {
+                    self.shared.send_frame(&GatewayFrame::Credit(self.request, byte_count)).await;
+                }
             }
         };
         self.channel.closed.run_until_cancelled(send_frames).await;
         std::future::pending().await
+    }
+
+    fn read_acknowledged_offset(&self, stream: &TcpStream) -> u64 {
+        let queued_bytes = read_send_queue_length(stream).unwrap_or(0) as u64;
+        self.written_bytes.load(Ordering::Relaxed).saturating_sub(queued_bytes)
     }
 
     /// Waits until the data that the backend has not taken must be discarded.
@@ -276,6 +302,13 @@ pub(super) fn create_connection(
         write_window: Arc::new(Semaphore::new(CONNECTION_WINDOW_BYTES)),
         has_sent_end: false,
     };
-    let uncredited_bytes = watch::Sender::new(0);
-    (handle, Endpoint { request, target, shared: shared.clone(), channel, uncredited_bytes })
+    let endpoint = Endpoint {
+        request,
+        target,
+        shared: shared.clone(),
+        channel,
+        uncredited_bytes: watch::Sender::new(0),
+        written_bytes: AtomicU64::new(0),
+    };
+    (handle, endpoint)
 }

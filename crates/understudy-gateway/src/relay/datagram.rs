@@ -21,7 +21,7 @@ pub(super) async fn relay_datagrams(endpoint: &Endpoint) -> Result<(), FailureCa
         tokio::select! {
             result = send_datagrams(endpoint, &socket) => result,
             Err(error) = receive_datagrams(endpoint, &socket) => Err(error),
-            never = endpoint.send_credits() => match never {},
+            never = endpoint.send_credits(None) => match never {},
             () = endpoint.wait_for_discard() => Ok(()),
         }
     };

@@ -251,7 +251,7 @@ impl Relay {
 
     fn open_connection(&mut self, request: RequestId, target: Target) -> Result<(), FailureCause> {
         let task_permit = Arc::new(reserve_task(&self.task_permits)?);
-        let connection_permit = self.shared.resources.reserve_connection()?;
+        let connection_permit = self.shared.resources.reserve_connection(target.transport)?;
         self.connections.retain(|_, connection| !connection.has_ended());
         let (handle, endpoint) =
             connection::create_connection(request, target, &self.shared, &task_permit);

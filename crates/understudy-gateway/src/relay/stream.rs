@@ -80,7 +80,7 @@ async fn exchange_data(
     let result = tokio::select! {
         result = write_segments(endpoint, writer, stream) => result,
         Err(error) = read_segments(endpoint, stream) => return Err(error),
-        never = endpoint.send_credits() => match never {},
+        never = endpoint.send_credits(Some(stream)) => match never {},
     };
     match result {
         Ok(ending) => {

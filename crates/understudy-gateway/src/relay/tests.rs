@@ -45,11 +45,17 @@ impl Fixture {
         timeout(TIMEOUT, self.relay.receive_frame()).await.unwrap()
     }
 
-    /// Asserts the next frame that is not a credit.
+    async fn expect_partial_acknowledgement(&mut self) {
+        let bytes = self.receive_frame().await;
+        let frame = decode_value(&bytes).unwrap();
+        assert!(matches!(frame, GatewayFrame::Acknowledged(FIRST, Some(_))), "{frame:?}");
+    }
+
+    /// Asserts the next frame that is not a credit or an acknowledgement.
     async fn expect_frame(&mut self, expected: GatewayFrame<'_>) {
         loop {
             match decode_value(&self.receive_frame().await).unwrap() {
-                GatewayFrame::Credit(..) => {}
+                GatewayFrame::Credit(..) | GatewayFrame::Acknowledged(..) => {}
                 frame => return assert_eq!(frame, expected),
             }
         }
@@ -277,6 +283,7 @@ async fn the_reset_of_an_aborted_connection_waits_for_its_send_queue() {
     let mut backend = fixture.open_stream(FIRST).await;
     fixture.send_frame(MatchFrame::Data(FIRST, &[0; CREDIT_BYTES]));
     let credit = encode_value(&GatewayFrame::Credit(FIRST, CREDIT_BYTES as u32));
+    fixture.expect_partial_acknowledgement().await;
     assert_eq!(fixture.receive_frame().await, credit);
     fixture.send_frame(MatchFrame::Abort(FIRST));
     skip_time(Duration::from_secs(60)).await;
@@ -417,4 +424,30 @@ async fn exchanges_datagrams_until_the_port_is_closed() {
     fixture
         .expect_frame(GatewayFrame::Failed(FIRST, FailureCause::Errno(libc::ECONNREFUSED)))
         .await;
+}
+
+#[tokio::test]
+async fn reports_its_send_queue_until_the_backend_has_acknowledged_it() {
+    let mut fixture = Fixture::new().await;
+    socket2::SockRef::from(&fixture.listener).set_recv_buffer_size(4096).unwrap();
+    let mut backend = fixture.open_stream(FIRST).await;
+    fixture.send_frame(MatchFrame::Data(FIRST, &[0; CREDIT_BYTES]));
+    fixture.expect_partial_acknowledgement().await;
+    backend.read_exact(&mut [0; CREDIT_BYTES]).await.unwrap();
+    let expected = encode_value(&GatewayFrame::Acknowledged(FIRST, None));
+    while fixture.receive_frame().await != expected {}
+}
+
+#[tokio::test]
+async fn flows_leave_ephemeral_ports_for_the_sessions_of_matches() {
+    let mut fixture = Fixture::new().await;
+    let resources = Resources::with_port_count(&GatewayLimits::default(), 2);
+    fixture.relay = Relay::new(vec![fixture.address.to_string().parse().unwrap()], resources);
+    let target =
+        Target { transport: Transport::Udp, destination_index: 0, address: fixture.address };
+    fixture.send_frame(MatchFrame::Connect(FIRST, target));
+    fixture.send_frame(MatchFrame::Connect(SECOND, target));
+    let refusal = GatewayFrame::Failed(SECOND, FailureCause::ConnectionLimit);
+    assert_eq!(fixture.relay.take_frame(), Some(encode_value(&refusal)));
+    fixture.open_stream(RequestId(3)).await;
 }

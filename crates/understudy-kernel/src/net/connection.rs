@@ -89,6 +89,7 @@ impl Kernel {
             (socket.is_read_shut, socket.is_write_shut) = (true, true);
             self.notify_watchers(id, STATE_CHANGE);
         }
+        self.wake_lingering_close(id);
     }
 }
 

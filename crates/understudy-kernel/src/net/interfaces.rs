@@ -155,7 +155,8 @@ impl Context<'_> {
         const SIOCATMARK: libc::Ioctl = 0x8905;
         match request {
             libc::TIOCOUTQ => {
-                let byte_count = self.kernel.count_unsent_bytes(self.kernel.get_socket(id)) as i32;
+                let byte_count =
+                    self.kernel.get_send_queue_length(self.kernel.get_socket(id)) as i32;
                 self.write_value(address, &byte_count)
             }
             SIOCATMARK => self.write_value(address, &0i32),

@@ -7,6 +7,7 @@ mod datagram;
 mod inbox;
 mod input_backlog;
 pub(crate) mod interfaces;
+mod linger;
 mod message;
 mod netlink;
 mod options;

@@ -182,6 +182,13 @@ impl Options {
         self.linger == [1, 0]
     }
 
+    /// Returns how long `close` waits for acknowledgements, if it does. Linux reads the seconds as unsigned.
+    pub fn get_linger_timeout(&self) -> Option<Duration> {
+        let [is_enabled, seconds] = self.linger;
+        (is_enabled != 0 && seconds != 0)
+            .then(|| Duration::from_secs(seconds.cast_unsigned().into()))
+    }
+
     pub fn set_abortive_close(&mut self) {
         self.linger = [1, 0];
     }

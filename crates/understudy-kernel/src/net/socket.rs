@@ -77,6 +77,8 @@ pub(crate) struct Socket {
     pub(super) has_received_end: bool,
     /// Whether `connect` returned `EINPROGRESS` and has not been called since.
     pub(super) is_connecting: bool,
+    /// Whether `close` has removed the last descriptor, and waits for acknowledgements.
+    pub(super) is_lingering: bool,
     pub(super) options: Options,
 }
 
@@ -103,6 +105,7 @@ impl Socket {
             is_write_shut: false,
             has_received_end: false,
             is_connecting: false,
+            is_lingering: false,
             options: Options::default(),
         }
     }

@@ -85,6 +85,7 @@ impl Kernel {
     pub(super) fn release_send_space(&mut self, id: FileId, release: impl FnOnce(&mut Self)) {
         let was_writable = self.is_socket_writable(self.get_socket(id));
         release(self);
+        self.wake_lingering_close(id);
         if !was_writable && self.is_socket_writable(self.get_socket(id)) {
             self.notify_watchers(id, WRITABLE);
         }

@@ -71,7 +71,7 @@ impl Kernel {
         let window = socket.options.get_receive_capacity() as u32;
         let (round_trip, unacknowledged_bytes) = match socket.peer {
             Peer::Local(_) => (LOCAL_ROUND_TRIP_MICROSECONDS, 0),
-            _ => (REMOTE_ROUND_TRIP_MICROSECONDS, self.count_unsent_bytes(socket) as u32),
+            _ => (REMOTE_ROUND_TRIP_MICROSECONDS, self.get_send_queue_length(socket) as u32),
         };
         let common_fields = [
             (80, CONGESTION_WINDOW_SEGMENT_COUNT), // tcpi_snd_cwnd

@@ -1,5 +1,7 @@
 //! Outbound connections, with the test in the role of the gateway.
 
+mod lifetimes;
+
 use libc::*;
 use understudy_kernel::Outcome;
 use understudy_protocol::codec::{decode_value, encode_value};

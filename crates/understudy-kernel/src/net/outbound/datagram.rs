@@ -1,5 +1,7 @@
 //! Outbound UDP flows. As on a real network, a datagram that finds a full queue is dropped.
 
+use std::time::Duration;
+
 use serde_bytes::ByteBuf;
 use understudy_protocol::gateway::{
     CONNECTION_WINDOW_BYTES, MAX_PAYLOAD_BYTES, MatchFrame, RequestId, Target, get_charged_length,
@@ -10,7 +12,6 @@ use super::session::RESERVE_WINDOW_BYTES;
 use super::{Connection, Phase};
 use crate::context::Context;
 use crate::failure::*;
-use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
 /// The datagrams that a flow keeps while the match has no gateway.
@@ -19,14 +20,34 @@ const MAX_QUEUED_DATAGRAM_BYTES: usize = 64 << 10;
 /// The closed flows whose datagrams wait for a gateway. Those of further ones are dropped.
 const MAX_CLOSED_FLOW_COUNT: usize = 64;
 
-impl Kernel {
-    pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
-        let connection = &self.network.outbound.connections[&request];
-        self.deliver_remote_datagram(connection.socket, connection.target.address, payload);
-    }
-}
+/// A flow may be closed after this time without a datagram, like a mapping of Linux's NAT.
+const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Context<'_> {
+    pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
+        let Some(flow) = self.kernel.network.outbound.connections.get_mut(&request) else { return };
+        flow.last_datagram_at = Some(self.guest.get_time());
+        let (id, source) = (flow.socket, flow.target.address);
+        self.kernel.deliver_remote_datagram(id, source, payload);
+    }
+
+    /// Closes the flow that has been idle longest, if any has for `FLOW_IDLE_TIMEOUT`. A socket would otherwise
+    /// keep one for every address that a name has ever had. That to the peer of a connected socket stays.
+    pub(super) fn close_idle_flow(&mut self) {
+        let (now, kernel) = (self.guest.get_time(), &*self.kernel);
+        let idle_flows = kernel.network.outbound.connections.iter().filter(|(_, flow)| {
+            flow.last_datagram_at.is_some_and(|time| time + FLOW_IDLE_TIMEOUT <= now)
+                && flow.queued_datagrams.is_empty()
+                && kernel.get_socket(flow.socket).get_remote_ip_address()
+                    != Some(flow.target.address)
+        });
+        if let Some((&request, _)) = idle_flows.min_by_key(|(_, flow)| flow.last_datagram_at)
+            && self.kernel.remove_connection(request).is_some_and(|it| it.phase != Phase::Queued)
+        {
+            self.send_frame(&MatchFrame::Close(request));
+        }
+    }
+
     pub(in crate::net) fn send_outbound_datagram(
         &mut self,
         id: FileId,
@@ -48,6 +69,7 @@ impl Context<'_> {
         let waits_for_window = is_third_version && self.kernel.network.outbound.gateway.is_some();
         let connection = (self.kernel.network.outbound.connections.get_mut(&request))
             .expect("the connection was found or added above");
+        connection.last_datagram_at = Some(self.guest.get_time());
         let charged_bytes =
             connection.uncredited_send_bytes + get_charged_length(Transport::Udp, payload);
         if connection.phase == Phase::Queued || waits_for_window && !has_gateway_capacity {

@@ -52,6 +52,12 @@ struct Connection {
     deadline: Option<GuestTime>,
     /// The sent bytes that the gateway has not credited.
     uncredited_send_bytes: usize,
+    /// All bytes that the program has written to a stream.
+    written_bytes: u64,
+    /// The prefix of them that the backend has acknowledged, while it is shorter than the credited one.
+    acknowledged_offset: Option<u64>,
+    /// The time of the latest datagram of a flow, in either direction.
+    last_datagram_at: Option<GuestTime>,
     /// The value of `Outbound::sent_stream_bytes` after the latest write of a stream.
     last_write_offset: u64,
     /// The bytes that the program has read, and for which the gateway has no credit.
@@ -171,7 +177,12 @@ impl Context<'_> {
         target: Target,
         deadline: Option<GuestTime>,
     ) -> SyscallResult<RequestId> {
-        if self.kernel.network.outbound.connections.len() >= MAX_CONNECTION_COUNT {
+        let is_full =
+            |kernel: &Kernel| kernel.network.outbound.connections.len() >= MAX_CONNECTION_COUNT;
+        if is_full(self.kernel) && self.kernel.has_third_outbound_version() {
+            self.close_idle_flow();
+        }
+        if is_full(self.kernel) {
             self.report_target_failure(target, FailureCause::ConnectionLimit);
             return Err(Failure::Errno(get_errno(FailureCause::ConnectionLimit)));
         }
@@ -182,6 +193,9 @@ impl Context<'_> {
             phase: Phase::Queued,
             deadline,
             uncredited_send_bytes: 0,
+            written_bytes: 0,
+            acknowledged_offset: None,
+            last_datagram_at: None,
             last_write_offset: 0,
             uncredited_read_bytes: 0,
             queued_datagrams: Vec::new(),

@@ -173,7 +173,7 @@ impl Context<'_> {
                 let connection = self.kernel.network.outbound.connections.get(&request);
                 match connection.map(|connection| connection.target.transport) {
                     Some(Transport::Tcp) => self.receive_segment(request, payload),
-                    Some(Transport::Udp) => self.kernel.receive_flow_datagram(request, payload),
+                    Some(Transport::Udp) => self.receive_flow_datagram(request, payload),
                     None => {}
                 }
             }
@@ -187,6 +187,14 @@ impl Context<'_> {
             }
             Ok(GatewayFrame::Resolved(request, addresses)) => {
                 self.answer_lookup(request, Ok(&addresses));
+            }
+            Ok(GatewayFrame::Acknowledged(request, offset)) => {
+                if let Some(connection) = self.kernel.network.outbound.connections.get_mut(&request)
+                {
+                    connection.acknowledged_offset = offset;
+                    let id = connection.socket;
+                    self.kernel.wake_lingering_close(id);
+                }
             }
             Ok(GatewayFrame::Probe) | Err(_) => {}
         }

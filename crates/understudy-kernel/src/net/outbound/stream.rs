@@ -28,6 +28,16 @@ impl Outbound {
         self.connections.get(&request).map_or(0, |connection| connection.uncredited_send_bytes)
     }
 
+    /// Returns the bytes of connection `request` that its backend has not acknowledged.
+    pub fn count_unacknowledged_bytes(&self, request: RequestId) -> usize {
+        self.connections.get(&request).map_or(0, |connection| {
+            match connection.acknowledged_offset {
+                Some(offset) => connection.written_bytes.saturating_sub(offset) as usize,
+                None => connection.uncredited_send_bytes,
+            }
+        })
+    }
+
     /// Records that the program has read `byte_count` bytes of connection `request`.
     pub fn count_read_bytes(&mut self, request: RequestId, byte_count: usize) {
         let Some(connection) = self.connections.get_mut(&request) else { return };
@@ -112,6 +122,7 @@ impl Context<'_> {
         let outbound = &mut self.kernel.network.outbound;
         if let Some(connection) = outbound.connections.get_mut(&request) {
             connection.uncredited_send_bytes += payload.len();
+            connection.written_bytes += payload.len() as u64;
             outbound.sent_stream_bytes += payload.len() as u64;
             connection.last_write_offset = outbound.sent_stream_bytes;
             for segment in payload.chunks(MAX_SEGMENT_BYTES) {
@@ -122,6 +133,10 @@ impl Context<'_> {
 
     pub(super) fn receive_segment(&mut self, request: RequestId, payload: &[u8]) {
         let Some(id) = self.kernel.find_stream_socket(request) else { return };
+        if self.kernel.get_socket(id).is_lingering {
+            // A backend that waits to write may not read the rest of the data.
+            return self.kernel.network.outbound.count_read_bytes(request, payload.len());
+        }
         let final_bytes =
             if self.kernel.has_third_outbound_version() { MAX_FINAL_BYTES } else { 0 };
         let bytes = &mut self.kernel.get_socket_mut(id).inbox.bytes;

@@ -1,0 +1,115 @@
+//! Lingering closes, and the expiry of UDP flows.
+
+use std::time::Duration;
+
+use understudy_kernel::Interruption;
+
+use super::*;
+
+const THREAD: u32 = 101;
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Writes 6 bytes to `socket`, and starts a lingering close in `THREAD`.
+fn start_lingering_close(machine: &mut Machine, socket: i64) {
+    let linger = [1, LINGER_TIMEOUT.as_secs() as i32];
+    run_syscall!(machine, SYS_setsockopt, socket, SOL_SOCKET, SO_LINGER, linger.as_ptr(), 8);
+    machine.write_bytes(socket, b"result");
+    let deadline = Some(machine.guest.time + LINGER_TIMEOUT);
+    assert_eq!(attempt_close(machine, socket), Outcome::Blocked { deadline });
+}
+
+fn attempt_close(machine: &mut Machine, socket: i64) -> Outcome {
+    machine.attempt_syscall(THREAD, SYS_close, pack_arguments!(socket))
+}
+
+#[test]
+fn a_lingering_close_waits_for_the_player_a_timeout_or_a_signal() {
+    for ending in ["acknowledgement", "leave", "timeout", "signal"] {
+        let mut machine = create_machine();
+        let connection = machine.accept_player(SOCK_NONBLOCK);
+        start_lingering_close(&mut machine, connection);
+        assert_eq!(run_syscall!(machine, SYS_dup, 0), connection);
+        machine.restore_kernel();
+        let player = PLAYER;
+        machine.assert_outputs(&[Output::Update { player, payload: b"result" }]);
+        let event = match ending {
+            "acknowledgement" => {
+                Some(Event::UpdatesAcknowledged { player, update_count: 1, byte_count: 6 })
+            }
+            "leave" => Some(Event::Leave { player }),
+            _ => None,
+        };
+        if let Some(event) = event {
+            machine.apply_event(event);
+            assert_eq!(machine.kernel.pop_woken_thread(), Some(THREAD));
+        } else if ending == "timeout" {
+            machine.guest.time = machine.guest.time + LINGER_TIMEOUT;
+        }
+        if ending == "signal" {
+            let result = machine.kernel.interrupt_syscall(&mut machine.guest, THREAD);
+            assert_eq!(result, Interruption::Done(0));
+        } else {
+            assert_eq!(attempt_close(&mut machine, connection), Outcome::Done(0));
+        }
+        machine.assert_outputs((ending != "leave").then_some(Output::Closed { player }).as_slice());
+        assert_eq!(run_syscall!(machine, SYS_close, connection), 0);
+    }
+}
+
+#[test]
+fn bytes_in_the_send_queue_of_the_gateway_count_as_unacknowledged() {
+    let reset = FailureCause::Errno(ECONNRESET);
+    for last_frame in [GatewayFrame::Acknowledged(FIRST, None), GatewayFrame::Failed(FIRST, reset)]
+    {
+        let mut fixture = Fixture::new();
+        let socket = fixture.establish_connection(FIRST);
+        fixture.machine.write_bytes(socket, b"header");
+        fixture.send_frame(GatewayFrame::Acknowledged(FIRST, Some(2)));
+        fixture.send_frame(GatewayFrame::Credit(FIRST, 6));
+        let mut byte_count = 0i32;
+        run_syscall!(fixture.machine, SYS_ioctl, socket, TIOCOUTQ, &raw mut byte_count);
+        assert_eq!(byte_count, 4);
+
+        fixture.send_frame(GatewayFrame::End(FIRST));
+        start_lingering_close(&mut fixture.machine, socket);
+        fixture.take_frames();
+        fixture.send_frame(GatewayFrame::Credit(FIRST, 6));
+        assert!(matches!(attempt_close(&mut fixture.machine, socket), Outcome::Blocked { .. }));
+        fixture.send_frame(last_frame);
+        assert_eq!(fixture.machine.kernel.pop_woken_thread(), Some(THREAD));
+        assert_eq!(attempt_close(&mut fixture.machine, socket), Outcome::Done(0));
+    }
+}
+
+#[test]
+fn a_reply_during_a_lingering_close_causes_no_reset() {
+    let mut fixture = Fixture::new();
+    let socket = fixture.establish_connection(FIRST);
+    start_lingering_close(&mut fixture.machine, socket);
+    fixture.take_frames();
+    fixture.send_frame(GatewayFrame::Data(FIRST, &[0; CREDIT_BYTES]));
+    fixture.assert_frames(&[MatchFrame::Credit(FIRST, CREDIT_BYTES as u32)]);
+    fixture.send_frame(GatewayFrame::Credit(FIRST, 6));
+    assert_eq!(attempt_close(&mut fixture.machine, socket), Outcome::Done(0));
+    fixture.assert_frames(&[MatchFrame::Close(FIRST)]);
+}
+
+#[test]
+fn an_idle_flow_gives_way_to_a_connection_at_the_limit() {
+    let mut fixture = Fixture::new();
+    for index in 0..MAX_CONNECTION_COUNT {
+        let socket = fixture.open_socket(SOCK_DGRAM);
+        if index == 0 {
+            fixture.repeat_connect(socket);
+        }
+        fixture.machine.send_to(socket, b"metric", parse_address(BACKEND));
+    }
+    assert_eq!(fixture.start_connection(BACKEND).1, negate_errno(EADDRNOTAVAIL));
+    fixture.take_frames();
+    fixture.machine.guest.time = fixture.machine.guest.time + Duration::from_secs(30);
+    fixture.send_frame(GatewayFrame::Data(RequestId(2), b"reply"));
+    assert_eq!(fixture.start_connection(BACKEND).1, negate_errno(EINPROGRESS));
+    let request = RequestId(MAX_CONNECTION_COUNT as u64 + 1);
+    let target = create_target(Transport::Tcp, 0, BACKEND);
+    fixture.assert_frames(&[MatchFrame::Close(RequestId(3)), MatchFrame::Connect(request, target)]);
+}
