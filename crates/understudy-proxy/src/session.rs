@@ -1,6 +1,8 @@
 //! One local client and its session with a match.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
@@ -9,6 +11,7 @@ use understudy_protocol::time::HostTime;
 
 use crate::catch_up::CatchUpPacer;
 use crate::listener::UdpListener;
+use crate::table::EVICTION_SILENCE;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
 use crate::tokens::SessionPermit;
 
@@ -22,6 +25,8 @@ pub(crate) struct UdpPeer {
     /// The address of this host to which the client sent its latest datagram.
     pub(crate) local_ip: Option<IpAddr>,
     pacer: CatchUpPacer,
+    /// Present while the client is silent.
+    eviction_flag: Option<Arc<AtomicBool>>,
     /// When the entry of an ended session is removed.
     removal_deadline: Option<HostTime>,
 }
@@ -32,6 +37,7 @@ impl UdpPeer {
             last_input_at: now,
             local_ip: None,
             pacer: CatchUpPacer::new(now),
+            eviction_flag: None,
             removal_deadline: None,
         }
     }
@@ -58,6 +64,20 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// Offers the permit of a silent UDP client to the other listeners, and leaves if one has asked for it.
+    pub(crate) fn check_eviction(&mut self, now: HostTime) {
+        let Peer::Udp(peer) = &mut self.peer else { return };
+        match self.permit.as_ref().filter(|_| now - peer.last_input_at >= EVICTION_SILENCE) {
+            Some(permit) => {
+                let flag = peer.eviction_flag.get_or_insert_with(|| permit.offer_eviction());
+                if flag.load(Ordering::Relaxed) {
+                    self.connection.close(now);
+                }
+            }
+            None => peer.eviction_flag = None,
+        }
+    }
+
     /// Moves data between the local client and the connection. Returns whether nothing that the
     /// connection has received is left, or in the send queue of an ended session.
     pub(crate) fn forward_data(

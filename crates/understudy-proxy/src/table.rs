@@ -11,13 +11,13 @@ use understudy_protocol::player::SessionId;
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::HostTime;
 
-use crate::listener::Listener;
+use crate::listener::{Listener, ListenerSocket};
 use crate::session::{Peer, Session, UdpPeer};
 
 /// At the session limit, a UDP client that has sent nothing for this long makes room for a new one,
 /// since a restarted game has a new source port. So does a TCP client that has ended its stream and has had
 /// no data for this long, since the proxy cannot tell whether it has exited.
-const EVICTION_SILENCE: Duration = Duration::from_secs(2);
+pub(crate) const EVICTION_SILENCE: Duration = Duration::from_secs(2);
 
 /// The shortest time between two searches for a client to evict.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
@@ -96,13 +96,21 @@ impl SessionTable {
             return self.queue_session(key);
         }
         let has_capacity = listener.has_session_capacity();
-        let udp_listener = listener.get_udp_listener()?;
+        let Listener { forwarding, socket: ListenerSocket::Udp(udp_listener), .. } = listener
+        else {
+            return None;
+        };
         // Without a client to evict, the match refuses the join, and the log gives the reason.
         if !has_capacity && !udp_listener.sessions.is_empty() {
             if udp_listener.next_eviction_at <= now {
                 udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
-                self.evict_silent_client(now, udp_listener.sessions.values().copied());
+                if !self.evict_silent_client(now, udp_listener.sessions.values().copied()) {
+                    forwarding.token.request_eviction(forwarding.port);
+                }
             }
+            return None;
+        }
+        if !has_capacity && forwarding.token.request_eviction(forwarding.port) {
             return None;
         }
         let key = self.add_session(
@@ -141,7 +149,8 @@ impl SessionTable {
         true
     }
 
-    fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) {
+    /// Returns whether one of the sessions `keys` is evicted.
+    fn evict_silent_client(&mut self, now: HostTime, keys: impl Iterator<Item = usize>) -> bool {
         let input_times = keys.filter_map(|key| match &self.sessions[key].peer {
             Peer::Udp(peer) => Some((peer.last_input_at, key)),
             _ => None,
@@ -151,7 +160,9 @@ impl SessionTable {
             && let Some(session) = self.queue_session(key)
         {
             session.connection.close(now);
+            return true;
         }
+        false
     }
 }
 
@@ -159,8 +170,34 @@ impl SessionTable {
 mod tests {
     use super::*;
     use crate::tcp::{SEGMENT_BYTES, TcpPeer};
-    use crate::tokens::tests::{TCP_PORT, create_token};
+    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
+
+    #[test]
+    fn evicts_a_silent_udp_client_of_another_worker() {
+        for port in [TCP_PORT, UDP_PORT] {
+            let token = SharedToken::new(create_token(1, 1, 1));
+            let listen_address = ([127, 0, 0, 1], 0).into();
+            let [mut old_listener, mut listener] = [UDP_PORT, port].map(|port| {
+                let forwarding = Forwarding { listen_address, port, token: token.clone() };
+                Listener::bind_socket(forwarding).unwrap().0
+            });
+            let (mut old_table, mut table) = (SessionTable::default(), SessionTable::default());
+            let session = old_table
+                .find_udp_session(HostTime(0), (0, &mut old_listener), listen_address)
+                .unwrap();
+            let now = HostTime(0) + EVICTION_SILENCE;
+            session.check_eviction(now);
+            assert!(session.connection.accepts_inputs());
+            if port == TCP_PORT {
+                assert!(token.request_eviction(port));
+            } else {
+                assert!(table.find_udp_session(now, (0, &mut listener), listen_address).is_none());
+            }
+            session.check_eviction(now);
+            assert!(!session.connection.accepts_inputs());
+        }
+    }
 
     #[test]
     fn evicts_a_tcp_client_only_once_it_is_half_closed_and_idle() {

@@ -1,6 +1,7 @@
 //! The tokens of one match, and the sessions that this proxy has with each.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::SystemTime;
 
 use understudy_client::{ConnectToken, Port};
@@ -9,7 +10,24 @@ use understudy_protocol::time::WallTime;
 
 /// Counts one session against the limit of its player id until it is dropped.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct SessionPermit(Arc<()>);
+pub(crate) struct SessionPermit(Arc<Mutex<EvictionFlags>>);
+
+/// The flags of the silent sessions of a player id, oldest first. Dropped ones are removed when another is added.
+type EvictionFlags = Vec<Weak<AtomicBool>>;
+
+impl SessionPermit {
+    fn lock_flags(&self) -> MutexGuard<'_, EvictionFlags> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns a flag that any worker sets if it needs this permit. Dropping it withdraws the offer.
+    pub(crate) fn offer_eviction(&self) -> Arc<AtomicBool> {
+        let (flag, mut flags) = (Arc::default(), self.lock_flags());
+        flags.retain(|flag| flag.strong_count() > 0);
+        flags.push(Arc::downgrade(&flag));
+        flag
+    }
+}
 
 #[derive(Debug)]
 struct Entry {
@@ -65,6 +83,16 @@ impl SharedToken {
     /// Returns whether a token admits another session on `port`.
     pub(crate) fn has_capacity(&self, port: Port) -> bool {
         select_entry(&self.lock_entries(), port).has_capacity()
+    }
+
+    /// Asks a silent session, of any listener, to make room for one on `port`. Returns whether there is one.
+    /// Until that has left, a repeated call selects it again.
+    pub(crate) fn request_eviction(&self, port: Port) -> bool {
+        let wall_time = WallTime::from(SystemTime::now());
+        let flag = (self.lock_entries().iter())
+            .filter(|it| it.token.ports.contains(&port) && !it.token.claims.has_expired(wall_time))
+            .find_map(|entry| entry.permit.lock_flags().iter().find_map(Weak::upgrade));
+        flag.inspect(|flag| flag.store(true, Ordering::Relaxed)).is_some()
     }
 
     /// Returns the token for a new session on `port`. If none has capacity, the match refuses the join.

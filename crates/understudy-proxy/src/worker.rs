@@ -344,7 +344,8 @@ impl Worker {
         // A client that closes and connects again is faster than the commit of its leave.
         if !listener.has_session_capacity()
             && now - accepted_at < MAX_ACCEPT_DELAY
-            && self.table.make_room_for_tcp_client(now, index)
+            && (self.table.make_room_for_tcp_client(now, index)
+                || listener.forwarding.token.request_eviction(listener.forwarding.port))
         {
             listener.waiting_client = Some((stream, source, accepted_at));
             self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
@@ -371,6 +372,7 @@ impl Worker {
         if self.active_listeners.last() != Some(&session.listener_index) {
             self.active_listeners.push(session.listener_index);
         }
+        session.check_eviction(now);
         let is_drained = session.forward_data(
             now,
             listener.get_udp_listener(),

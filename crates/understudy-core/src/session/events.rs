@@ -24,8 +24,8 @@ const ACKNOWLEDGEMENT_LOGGING_DELAY: Duration = Duration::from_millis(100);
 const ACKNOWLEDGEMENT_TIMER_SLACK: Duration = Duration::from_millis(50);
 
 /// The acknowledgement of this many bytes of a TCP stream is logged at once, because the program
-/// may be blocked on its send buffer.
-const URGENT_ACKNOWLEDGEMENT_BYTES: u64 = 16 << 10;
+/// may be blocked on its send buffer. The smallest one, of 16 KiB, is not writable at two thirds of that.
+const URGENT_ACKNOWLEDGEMENT_BYTES: u64 = 8 << 10;
 
 /// No further input is added to a record that has this many bytes of them. With one more input and
 /// the other events of `MAX_SESSION_COUNT` sessions, the record stays below 1 MiB.

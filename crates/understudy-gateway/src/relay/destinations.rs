@@ -16,7 +16,7 @@ use crate::lookups::Lookups;
 /// the program gets, since a freeze delays its requests.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The time of the latest answer with each name and address. Expired entries are removed at each answer.
+/// The time of the latest answer with each name and address. An answer removes the expired entries of its name.
 type AnswerTimes = HashMap<(String, IpAddr), Instant>;
 
 #[derive(Debug)]
@@ -56,7 +56,34 @@ impl Destinations {
         lookups: &Lookups,
         target: &Target,
     ) -> Result<IpAddr, FailureCause> {
-        let Destination { host, port } = self.get_destination(target.destination_index)?;
+        self.check_with_resolver(|name| async move { lookups.resolve_name(&name).await }, target)
+            .await
+    }
+
+    async fn check_with_resolver<F: Future<Output = Result<Vec<IpAddr>, FailureCause>>>(
+        &self,
+        resolve_name: impl Fn(String) -> F,
+        target: &Target,
+    ) -> Result<IpAddr, FailureCause> {
+        let named_destination = self.get_destination(target.destination_index)?;
+        let result = self.check_destination(&resolve_name, named_destination, target).await;
+        // The program may have the address from another name.
+        if result.is_err() && named_destination.get_name().is_some() {
+            for other in self.destinations.iter().filter(|&other| other != named_destination) {
+                if let Ok(ip) = self.check_destination(&resolve_name, other, target).await {
+                    return Ok(ip);
+                }
+            }
+        }
+        result
+    }
+
+    async fn check_destination<F: Future<Output = Result<Vec<IpAddr>, FailureCause>>>(
+        &self,
+        resolve_name: &impl Fn(String) -> F,
+        Destination { host, port }: &Destination,
+        target: &Target,
+    ) -> Result<IpAddr, FailureCause> {
         let ip = target.address.ip();
         let name = match host {
             _ if *port != target.address.port() => return Err(FailureCause::NotAllowed),
@@ -68,11 +95,20 @@ impl Destinations {
         if answered_at.is_some_and(|time| time.elapsed() < ANSWER_LIFETIME) {
             return Ok(ip);
         }
-        let addresses = lookups.resolve_name(name).await?;
-        if addresses.contains(&ip) {
-            self.remember_answer(name, &[ip]);
-            return Ok(ip);
-        }
+        let addresses = match resolve_name(name.clone()).await {
+            Ok(addresses) if addresses.contains(&ip) => {
+                self.remember_answer(name, &[ip]);
+                return Ok(ip);
+            }
+            // No later answer has contradicted the expired one.
+            Err(cause @ FailureCause::ResolverFailed) => {
+                return answered_at.map(|_| ip).ok_or(cause);
+            }
+            answer => {
+                self.remember_answer(name, &[]);
+                answer?
+            }
+        };
         // The `/etc/hosts` of a match gives `localhost` both families, whichever this host has.
         let is_localhost = name == "localhost" && ip.is_loopback();
         let lacks_family = addresses.iter().all(|other| other.is_ipv6() != ip.is_ipv6());
@@ -81,7 +117,9 @@ impl Destinations {
 
     fn remember_answer(&self, name: &str, addresses: &[IpAddr]) {
         let (mut answer_times, now) = (self.lock_answer_times(), Instant::now());
-        answer_times.retain(|_, answered_at| now - *answered_at < ANSWER_LIFETIME);
+        answer_times.retain(|(other, _), answered_at| {
+            other != name || now - *answered_at < ANSWER_LIFETIME
+        });
         answer_times.extend(addresses.iter().map(|&ip| ((name.to_owned(), ip), now)));
     }
 
@@ -95,6 +133,43 @@ mod tests {
     use understudy_protocol::program::Transport;
 
     use super::*;
+
+    fn create_target() -> Target {
+        let address = ([192, 0, 2, 1], 80).into();
+        Target { transport: Transport::Tcp, destination_index: 0, address }
+    }
+
+    #[tokio::test]
+    async fn allows_an_address_that_another_destination_with_its_port_still_has() {
+        let (target, ip) = (create_target(), create_target().address.ip());
+        for (other, expected) in [("kept:80", Ok(ip)), ("kept:81", Err(FailureCause::NotAllowed))] {
+            let destinations =
+                Destinations::new(["moved:80", other].map(|text| text.parse().unwrap()).into());
+            let resolve_name = |name| async move {
+                Ok(vec![if name == "kept" { ip } else { [192, 0, 2, 2].into() }])
+            };
+            assert_eq!(destinations.check_with_resolver(resolve_name, &target).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uses_an_expired_answer_while_the_resolver_fails() {
+        let (target, ip) = (create_target(), create_target().address.ip());
+        let destinations = Destinations::new(vec!["results:80".parse().unwrap()]);
+        destinations.remember_answer("results", &[ip]);
+        tokio::time::advance(ANSWER_LIFETIME).await;
+        destinations.remember_answer("other", &[ip]);
+        let failure = FailureCause::ResolverFailed;
+        let cases = [
+            (Err(failure), Ok(ip)),
+            (Ok(vec![[192, 0, 2, 2].into()]), Err(FailureCause::NotAllowed)),
+            (Err(failure), Err(failure)),
+        ];
+        for (answer, expected) in cases {
+            let resolve_name = |_| std::future::ready(answer.clone());
+            assert_eq!(destinations.check_with_resolver(resolve_name, &target).await, expected);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn allows_the_addresses_of_every_answer_until_it_expires() {

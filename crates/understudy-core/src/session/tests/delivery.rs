@@ -177,3 +177,14 @@ fn gaps_stay_short_with_loss_delay_and_changing_addresses() {
     println!("the longest of {} gaps: {longest_gaps:?}", gaps.len());
     assert!(longest_gaps.iter().all(|&gap| gap < Duration::from_secs(1)));
 }
+
+/// A socket with a reduced send buffer of 16 KiB is not writable at two thirds of that.
+#[test]
+fn an_acknowledgement_that_frees_a_reduced_send_buffer_is_logged_at_once() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].send_input(Some(vec![0; 11_000])).unwrap();
+    world.run_until(Duration::from_secs(1), |world| !world.players[0].update_times.is_empty());
+    world.run_for(Duration::from_millis(90));
+    assert_eq!(world.get_primary().sessions.replicated.get_backlog_bytes(), 0);
+}
