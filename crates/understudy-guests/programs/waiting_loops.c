@@ -24,6 +24,12 @@ int main(int, char **arguments) {
     pthread_t thread = start_thread(set_flag, NULL);
     if (strcmp(arguments[1], "pause") == 0)
         while (!is_set) _mm_pause();
+    else if (strcmp(arguments[1], "backoff") == 0)
+        for (int pause_count = 1; !is_set; pause_count *= pause_count < 2048 ? 2 : 1)
+            for (int index = 0; index < pause_count; index++) _mm_pause();
+    else if (strcmp(arguments[1], "delay") == 0)
+        while (!is_set)
+            for (int index = 0; index < 4096; index++) asm volatile("nop");
     else if (strcmp(arguments[1], "yield") == 0)
         while (!is_set) sched_yield();
     else if (strcmp(arguments[1], "rdtsc") == 0)

@@ -147,7 +147,7 @@ impl Context<'_> {
         self.kernel.remove_epoll_links(id);
         self.kernel.release_file_locks(id);
         match self.kernel.files[id].object {
-            Object::Node(_) => self.kernel.close_node_file(id),
+            Object::Node(_) => self.kernel.close_node_file(self.guest, id),
             Object::Socket(_) => self.close_socket(id),
             Object::Timer(_) => self.kernel.set_timer_expiry(id, None),
             Object::Signals(_) => self.kernel.signal_files.retain(|&other| other != id),

@@ -8,6 +8,7 @@ use crate::byte_queue::ByteQueue;
 use crate::context::Context;
 use crate::failure::*;
 use crate::fs::node::{Node, NodeKind};
+use crate::guest::Guest;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, NodeFile, Object, OpenFile};
 use crate::readiness::{ERROR, HANGUP, READABLE, STATE_CHANGE, WRITABLE, select_events};
@@ -130,7 +131,7 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn detach_pipe_end(&mut self, id: FileId) {
+    pub(crate) fn detach_pipe_end(&mut self, guest: &mut dyn Guest, id: FileId) {
         let (is_reader, is_writer) = (self.files[id].is_readable(), self.files[id].is_writable());
         let pipe = self.get_pipe(id);
         pipe.ends.retain(|&end| end != id);
@@ -138,6 +139,7 @@ impl Kernel {
         pipe.reader_count -= u32::from(is_reader);
         pipe.writer_count -= u32::from(is_writer);
         if pipe.ends.is_empty() && pipe.has_had_reader {
+            pipe.bytes.free_overflow(guest);
             *pipe = Pipe { is_anonymous: pipe.is_anonymous, ..Pipe::default() };
         } else if pipe.reader_count == 0 || pipe.writer_count == 0 {
             self.notify_pipe_ends(id, STATE_CHANGE);
@@ -215,6 +217,7 @@ impl Context<'_> {
         let was_writable = pipe.is_writable();
         pipe.bytes.copy_prefix(self.guest, &mut buffers, count)?;
         pipe.bytes.remove_prefix(count);
+        pipe.bytes.free_removed_chunks(self.guest);
         if !was_writable && pipe.is_writable() {
             self.kernel.notify_pipe_ends(id, WRITABLE);
         }
@@ -237,7 +240,13 @@ impl Context<'_> {
         let must_be_atomic = total_length <= libc::PIPE_BUF;
         if count > 0 && (count == total_length || !must_be_atomic) {
             let copied_count = self.drain_source(&mut source, count, |context, chunk| {
-                context.kernel.get_pipe(id).bytes.push_bytes(chunk);
+                // Before machine version 3, the program can observe the use of the store.
+                let uses_store = context.kernel.machine_version >= MachineVersion::Third;
+                let queue = &mut context.kernel.get_pipe(id).bytes;
+                match uses_store {
+                    true => queue.push_with_overflow(context.guest, chunk)?,
+                    false => queue.push_bytes(chunk),
+                }
                 Ok(())
             })?;
             written_count += copied_count;

@@ -2,7 +2,7 @@
 //!
 //! A recording is a magic number and a version, followed by one entry per step. An entry is the
 //! length of the record, a checksum, the digest after the step, and the record. Integers are
-//! 32-bit little-endian.
+//! 32-bit little-endian. If the runtime aborted the program, a marker replaces half of the last digest.
 
 use std::io::{self, Read};
 
@@ -10,12 +10,18 @@ use twox_hash::XxHash3_64;
 
 use crate::ids::OutputDigest;
 use crate::log::MAX_RECORD_BYTES;
+use crate::output::StepStatus;
+use crate::program::ExitStatus;
 
+const ABORT_MARKER: &[u8; 8] = b"ABORTED\0";
 const MAGIC: &[u8; 8] = b"UNDRSTDY";
 /// The format version that this release writes and reads.
 pub const RECORDING_FORMAT_VERSION: u32 = 1;
 const DIGEST_BYTES: usize = size_of::<OutputDigest>();
 const MAX_ENTRY_BYTES: usize = 8 + DIGEST_BYTES + MAX_RECORD_BYTES;
+
+/// The argument of a runtime process that replays a recording.
+pub const REPLAY_ARGUMENT: &str = "--replay";
 
 /// A match appends no entry to a recording of this length. It is a constant, so that every member
 /// ends the recording at the same step.
@@ -53,6 +59,20 @@ pub enum RecordingError {
 pub fn encode_header(buffer: &mut Vec<u8>) {
     buffer.extend_from_slice(MAGIC);
     buffer.extend_from_slice(&RECORDING_FORMAT_VERSION.to_le_bytes());
+}
+
+/// Returns what a recording holds for the running `digest` after a step with `status`. An abort is marked,
+/// since a CPU timer may have caused it, at a point that is not in the log.
+pub fn compute_recorded_digest(mut digest: OutputDigest, status: &StepStatus) -> OutputDigest {
+    if matches!(status.exit_status, Some(ExitStatus::Aborted(_))) {
+        digest.0[..ABORT_MARKER.len()].copy_from_slice(ABORT_MARKER);
+    }
+    digest
+}
+
+/// Returns whether the runtime aborted the program in the step with `recorded_digest`.
+pub fn has_abort_marker(recorded_digest: OutputDigest) -> bool {
+    recorded_digest.0.starts_with(ABORT_MARKER)
 }
 
 /// Appends the encoded `record`, and the running `digest` after its step, to `buffer`.

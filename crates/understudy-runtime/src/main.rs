@@ -31,6 +31,7 @@ use understudy_channel::process::{ProcessChannel, Request, Urgency};
 use understudy_protocol::codec::{SequenceDecoder, encode_into};
 use understudy_protocol::log::Record;
 use understudy_protocol::output::{Output, StepStatus};
+use understudy_protocol::recording::REPLAY_ARGUMENT;
 use understudy_protocol::time::GuestTime;
 
 use crate::content::ContentFiles;
@@ -57,6 +58,9 @@ fn find_urgency(status: &StepStatus, outputs: &[u8]) -> Urgency {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
+    if std::env::args_os().any(|argument| argument == REPLAY_ARGUMENT) {
+        memory::use_replay_allowance();
+    }
     sandbox::drop_privileges()?;
     sandbox::bind_to_agent()?;
     let (mut channel, content_client) = ProcessChannel::connect_agent()?;

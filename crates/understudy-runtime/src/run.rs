@@ -13,13 +13,17 @@ use crate::executor::Executor;
 use crate::loader::vdso;
 use crate::memory::{AddressSpace, Protection};
 use crate::spin::{self, Probe};
-use crate::threads::{Wait, WaitKind};
+use crate::threads::{Thread, Wait, WaitKind};
 
 const TICKS_PER_SECOND: u64 = 1_000_000_000 / TICK_INTERVAL.as_nanos() as u64;
 
 /// The instructions that a probe may single-step for each tick that the thread has run. A thread is
 /// probed whenever its ticks have doubled, which at about 3 µs a step costs it 5% at most.
 const PROBE_LENGTH_PER_TICK: u64 = 32;
+/// The same near a `pause` instruction, since a spin with backoff has a long cycle.
+const PAUSE_PROBE_LENGTH_PER_TICK: u64 = 512;
+/// The least length of the last probe before a preemption, which costs far more.
+const LAST_PROBE_LENGTH: u64 = 16_384;
 /// The virtual cost of a spin, so that threads that only spin for each other let time pass.
 const SPIN_NANOSECONDS: u64 = 50_000;
 /// The virtual cost of `rdtsc` or another emulated instruction, which is about the real cost of its trap.
@@ -131,7 +135,20 @@ impl Executor<'_> {
         cpu::set_instruction_traps(task.code.get_required_traps());
         let thread = task.threads.get_current_mut();
         if let Some(length) = thread.spin_length.take() {
-            match spin::find_register_cycle(&mut thread.context, self.memory, length) {
+            let probe = match &thread.last_cycle {
+                Some(cycle) if task.machine_version >= MachineVersion::Third => {
+                    spin::repeat_cycle(&mut thread.context, self.memory, cycle)
+                }
+                _ => Some(spin::find_register_cycle(&mut thread.context, self.memory, length)),
+            };
+            let may_have_written = probe.is_none();
+            let probe = probe.unwrap_or_else(|| {
+                spin::find_spin(&mut thread.context, self.memory, length, &mut thread.last_cycle)
+            });
+            if may_have_written {
+                task.threads.record_progress();
+            }
+            match probe {
                 Probe::Spinning(new_length) if new_length == length => {
                     return Stop::Spinning(length);
                 }
@@ -200,8 +217,12 @@ impl Executor<'_> {
             return None;
         }
         run_time.next_probe_tick_count = 2 * tick_count;
-        let max_length = (tick_count * PROBE_LENGTH_PER_TICK) as usize;
-        match spin::find_spin(&mut thread.context, self.memory, max_length) {
+        let max_length = match self.task.machine_version >= MachineVersion::Third {
+            true => select_probe_length(thread, self.memory, tick_count),
+            false => tick_count * PROBE_LENGTH_PER_TICK,
+        } as usize;
+        match spin::find_spin(&mut thread.context, self.memory, max_length, &mut thread.last_cycle)
+        {
             Probe::Spinning(length) => {
                 self.task.threads.record_progress();
                 Some(Stop::Spinning(length))
@@ -326,6 +347,19 @@ impl Executor<'_> {
         };
         Fault { signal, code, error_code: fault.error_code & PAGE_FAULT_ERROR_BITS, ..fault }
     }
+}
+
+/// Returns the longest cycle to look for in a `thread` that has run for `tick_count` ticks.
+fn select_probe_length(thread: &Thread, memory: &AddressSpace, tick_count: u64) -> u64 {
+    let length_per_tick = match spin::is_near_pause(&thread.context, memory) {
+        true => PAUSE_PROBE_LENGTH_PER_TICK,
+        false => PROBE_LENGTH_PER_TICK,
+    };
+    let known_length = (thread.last_cycle.as_ref())
+        .filter(|cycle| cycle.instruction_addresses.contains(&thread.context.registers.rip))
+        .map_or(0, |cycle| cycle.length as u64);
+    let min_length = if 2 * tick_count >= TICKS_PER_SECOND { LAST_PROBE_LENGTH } else { 0 };
+    (tick_count * length_per_tick).max(known_length).max(min_length)
 }
 
 /// Bounds the memory of sparse regions, which the address space does not count.

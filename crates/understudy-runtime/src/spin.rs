@@ -4,8 +4,72 @@
 //! memory repeat with some period, the thread loops forever, so every replica finds the same cycle
 //! and can step to the same point of it. The switch to another thread then needs no log record.
 
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
+
 use crate::cpu::{Context, Exit, Fault, Registers, step_guest};
 use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
+
+const PAUSE_ENCODING: [u8; 2] = [0xf3, 0x90];
+
+/// The distance from `rip` within which [`is_near_pause`] searches.
+const PAUSE_DISTANCE_BYTES: u64 = 16;
+
+/// A cycle that changes no state. It does not depend on where a replica has entered the cycle.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cycle {
+    pub length: usize,
+    pub instruction_addresses: RangeInclusive<u64>,
+    /// The wrapping sum of the hashes of the general registers after each instruction.
+    trace_hash: u64,
+    /// The pages that it writes, ascending.
+    written_pages: Vec<u64>,
+}
+
+fn extend_trace_hash(hash: u64, registers: &Registers) -> u64 {
+    hash.wrapping_add(XxHash3_64::oneshot(registers.as_bytes()))
+}
+
+/// Returns whether `context` has stopped close to a `pause` instruction, and so probably waits.
+pub fn is_near_pause(context: &Context, memory: &AddressSpace) -> bool {
+    let start = context.registers.rip.wrapping_sub(PAUSE_DISTANCE_BYTES);
+    (0..2 * PAUSE_DISTANCE_BYTES)
+        .any(|offset| memory.read_value(start.wrapping_add(offset)) == Ok(PAUSE_ENCODING))
+}
+
+/// Runs `context` through `cycle` once. Returns `None` if the general registers repeat by way of other
+/// values, so that the thread may have written any page.
+pub fn repeat_cycle(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    cycle: &Cycle,
+) -> Option<Probe> {
+    let hash_state = |context: &mut Context, memory: &AddressSpace| {
+        context.extended_state.clear_last_instruction();
+        let pages = cycle.written_pages.iter();
+        pages.filter_map(|&page| memory.get_bytes(page, PAGE_BYTES as usize).ok()).fold(
+            XxHash3_64::oneshot(&context.extended_state.to_bytes()),
+            XxHash3_64::oneshot_with_seed,
+        )
+    };
+    let (start, start_hash, mut trace_hash) = (context.registers, hash_state(context, memory), 0);
+    for _ in 0..cycle.length {
+        if let Some(exit) = step_guest(context, memory) {
+            return Some(Probe::Exited(exit));
+        }
+        if !cycle.instruction_addresses.contains(&context.registers.rip) {
+            return Some(Probe::Working);
+        }
+        trace_hash = extend_trace_hash(trace_hash, &context.registers);
+    }
+    if context.registers != start || hash_state(context, memory) != start_hash {
+        return Some(Probe::Working);
+    }
+    (trace_hash == cycle.trace_hash).then_some(Probe::Spinning(cycle.length))
+}
 
 /// What single-stepping has shown about a thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,8 +100,13 @@ pub fn find_register_cycle(
     Probe::Working
 }
 
-/// Looks for a cycle of at most `max_length` instructions that changes no state.
-pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: usize) -> Probe {
+/// Looks for a cycle of at most `max_length` instructions that changes no state, and stores it in `cycle`.
+pub fn find_spin(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    max_length: usize,
+    cycle: &mut Option<Cycle>,
+) -> Probe {
     let length = match find_register_cycle(context, memory, max_length) {
         Probe::Spinning(length) => length,
         probe => return probe,
@@ -55,6 +124,7 @@ pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: u
     let is_unchanged = context.registers == start
         && context.extended_state.to_bytes() == start_vectors
         && watch.is_memory_unchanged();
+    let mut written_pages: Vec<_> = watch.original_pages.iter().map(|(page, _)| *page).collect();
     drop(watch);
     let Some(index) = find_canonical_index(&states).filter(|_| is_unchanged) else {
         return Probe::Working;
@@ -64,6 +134,11 @@ pub fn find_spin(context: &mut Context, memory: &mut AddressSpace, max_length: u
             return Probe::Exited(exit);
         }
     }
+    written_pages.sort_unstable();
+    let (first, last) = (states.iter())
+        .fold((u64::MAX, 0), |(first, last), state| (state.rip.min(first), state.rip.max(last)));
+    let trace_hash = states.iter().fold(0, extend_trace_hash);
+    *cycle = Some(Cycle { length, instruction_addresses: first..=last, trace_hash, written_pages });
     Probe::Spinning(length)
 }
 

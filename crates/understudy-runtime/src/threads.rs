@@ -16,6 +16,7 @@ use crate::clock::Deadline;
 use crate::computation::{LoopSites, ReadHistory};
 use crate::cpu::Context;
 use crate::signals::ThreadSignals;
+use crate::spin::Cycle;
 
 /// The bound on live threads. Beyond it `clone` returns `EAGAIN`.
 pub const MAX_THREAD_COUNT: usize = 4_096;
@@ -41,7 +42,8 @@ pub enum WaitKind {
     /// The ownership of a priority-inheritance futex.
     FutexLock,
     /// The deadline, or a signal handler. The time left goes to `remaining_address`, if not null.
-    Sleep { remaining_address: u64 },
+    /// The sleep also lasts until the wall clock, which may be slewed, has reached `min_wall_time`.
+    Sleep { remaining_address: u64, min_wall_time: u64 },
     /// One of the signals in `mask`, which goes to `information_address`, if not null.
     Signal { mask: u64, information_address: u64 },
     /// The end of the pause after a preemption. The thread is not in a syscall.
@@ -66,6 +68,8 @@ pub struct Thread {
     pub loop_sites: LoopSites,
     /// The number of instructions in the memory spin at which the thread stopped.
     pub spin_length: Option<usize>,
+    /// The latest memory spin, which the thread may have left.
+    pub last_cycle: Option<Cycle>,
     /// The preemptions since the last syscall.
     pub preemption_count: u32,
     pub clear_child_tid: u64,
@@ -141,6 +145,7 @@ impl Scheduler {
                 read_history: ReadHistory::default(),
                 loop_sites: LoopSites::default(),
                 spin_length: None,
+                last_cycle: None,
                 preemption_count: 0,
                 clear_child_tid: 0,
                 robust_list: 0,

@@ -5,8 +5,11 @@ mod support;
 use std::time::Duration;
 
 use support::compile_program;
+use understudy_protocol::log::{Record, RecordWriter};
+use understudy_protocol::output::StepOutput;
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
-use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
+use understudy_protocol::recording::RecordingReader;
+use understudy_supervisor::runner::{LocalHost, LocalRunner, Replayer, RunnerOptions};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -91,4 +94,42 @@ fn an_endless_loop_ends_the_match_with_a_reason() {
         run_program(&program, RunnerOptions::default()).0,
         ExitStatus::Aborted(reason.into())
     );
+}
+
+#[test]
+fn a_relative_sleep_on_the_wall_clock_follows_its_slewing() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile_program(directory.path(), "wall_sleep", &[]);
+    let (_, runner) = run_program(&program, RunnerOptions::default());
+    let mut process = runner.get_launcher().spawn_process().unwrap();
+    let (mut reader, mut output) =
+        (RecordingReader::new(runner.get_recording()).unwrap(), Vec::new());
+    while let Some(entry) = reader.read_entry().unwrap() {
+        let record = Record::decode_bytes(entry.record).unwrap();
+        let (mut header, mut slewed_record) = (record.header, Vec::new());
+        header.wall_time.0 -= header.time.0 / 50;
+        let mut writer = RecordWriter::new(&mut slewed_record, header);
+        record.iterate_events().for_each(|event| writer.write_event(&event.unwrap()));
+        process.steps.run_record(&slewed_record, &mut output).unwrap();
+    }
+    let status = StepOutput::decode_bytes(&output).unwrap().status;
+    assert_eq!(status.exit_status, Some(ExitStatus::Exited(0)));
+}
+
+#[test]
+fn a_recording_that_ends_at_the_memory_limit_replays_to_its_last_step() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut program = compile_program(directory.path(), "growing_heap", &[]);
+    program.memory_limit_bytes = 64 << 20;
+    for _ in 0..5 {
+        let (status, runner) = run_program(&program, RunnerOptions::default());
+        assert!(status.to_string().contains("memory limit"), "{status}");
+        let host = LocalHost::new().unwrap();
+        let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new()).unwrap();
+        let statuses =
+            std::iter::from_fn(|| replayer.replay_step().unwrap().map(|output| output.status));
+        let last_status = statuses.last().unwrap();
+        assert_eq!(last_status.step, runner.get_transcript().status.step);
+        assert!(last_status.exit_status.unwrap().to_string().contains("memory limit"));
+    }
 }

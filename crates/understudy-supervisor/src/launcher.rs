@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit};
 use understudy_channel::agent::create_channel;
+use understudy_protocol::recording::REPLAY_ARGUMENT;
 
 use crate::content_access::{ContentAccess, ContentPolicy};
 use crate::scheduling::lower_priority;
@@ -62,9 +63,23 @@ impl Launcher {
 
     /// Starts a process in the process group of this process. It dies when this process does.
     pub fn spawn_with_runtime(&self, runtime: Arc<RuntimeExecutable>) -> io::Result<MatchProcess> {
+        self.spawn_with_arguments(runtime, &[])
+    }
+
+    /// Starts a process for a recording, which the memory limit does not end before the recorded run ended.
+    pub fn spawn_replay_process(&self) -> io::Result<MatchProcess> {
+        self.spawn_with_arguments(self.runtimes.get_embedded_runtime().clone(), &[REPLAY_ARGUMENT])
+    }
+
+    fn spawn_with_arguments(
+        &self,
+        runtime: Arc<RuntimeExecutable>,
+        arguments: &[&str],
+    ) -> io::Result<MatchProcess> {
         let (agent_end, descriptors) = create_channel()?;
         let mut command = runtime.create_command();
         command
+            .args(arguments)
             .stdin(descriptors.control)
             .stdout(descriptors.notification.try_clone()?)
             .stderr(descriptors.notification);

@@ -452,3 +452,16 @@ for version in b"12":
         first_hashes.iter().zip(&second_hashes).map(|(old, new)| old != new).collect();
     assert_eq!(changes, [true; 4]);
 }
+
+#[test]
+fn a_replay_finds_a_changed_file_in_a_pack_of_a_content_directory() {
+    let fixture = Fixture::new(3);
+    let mut runner =
+        start_capturing(fixture.create_shell("read text < $0/game/maps/1; echo $text"));
+    assert_eq!(read_output(&mut runner), "1 1\n");
+    let (cache, directory) = create_cache();
+    fixture.capture_tree(&cache, &[]);
+    fixture.write_file("game/maps/1", "next release");
+    assert!(matches!(replay_recording(&runner, &[]), Err(ReplayError::MissingContent { .. })));
+    replay_recording(&runner, &[directory.path()]).unwrap();
+}

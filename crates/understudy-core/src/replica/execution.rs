@@ -16,6 +16,7 @@ use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
 use understudy_protocol::queue::trim_queue;
 use understudy_protocol::recording;
+use understudy_protocol::recording::compute_recorded_digest;
 use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
@@ -293,6 +294,7 @@ impl Execution {
         let effects = sessions.apply_step(&record, &output)?;
         let digest = extend_digest(metadata.digest, &output);
         if self.is_recorded {
+            let digest = compute_recorded_digest(digest, &output.status);
             metadata.artifacts.hold_recording_entry(step, encoded_record, digest);
         }
         if let Some(ExitStatus::Aborted(reason)) = &mut output.status.exit_status {

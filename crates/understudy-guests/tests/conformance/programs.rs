@@ -56,6 +56,9 @@ define_tests! {
     spin_on_memory: "waiting_loops.c pause",
     /// The kind of failure in shadow/shadow#3371.
     spin_on_sched_yield: "waiting_loops.c yield",
+    spin_with_backoff: "waiting_loops.c backoff",
+    spin_with_a_delay_loop: "waiting_loops.c delay",
+    spin_that_starts_to_count: "changing_spin.c",
     spin_until_a_signal: "waiting_loops.c signal",
     spin_on_rdtsc: "waiting_loops.c rdtsc",
     spin_with_cpuid: "trapping_loops.c cpuid",
@@ -105,6 +108,11 @@ fn a_calibration_before_listening_measures_real_time() {
     let stderr = String::from_utf8_lossy(&transcript.stderr);
     assert_eq!(transcript.status.exit_status, Some(Exited(0)), "{stderr}");
     check_replay(&runner, 5);
+}
+
+#[test]
+fn free_space_falls_with_written_files() {
+    Guest::build_command("free_space.c").run_repeatably(&Exited(0));
 }
 
 #[test]

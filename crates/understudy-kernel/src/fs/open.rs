@@ -11,6 +11,7 @@ use super::node::{Node, NodeId, NodeKind};
 use super::resolve::{LastComponent, Location, PathArgument};
 use crate::context::Context;
 use crate::failure::*;
+use crate::guest::Guest;
 use crate::kernel::Kernel;
 use crate::open_file::{FileId, NodeFile, Object};
 
@@ -161,10 +162,10 @@ impl Context<'_> {
 }
 
 impl Kernel {
-    pub(crate) fn close_node_file(&mut self, id: FileId) {
+    pub(crate) fn close_node_file(&mut self, guest: &mut dyn Guest, id: FileId) {
         let file = &self.files[id];
         match self.file_system.nodes[file.node].kind {
-            NodeKind::Pipe(_) if file.flags & O_PATH == 0 => self.detach_pipe_end(id),
+            NodeKind::Pipe(_) if file.flags & O_PATH == 0 => self.detach_pipe_end(guest, id),
             NodeKind::Regular(_) if file.is_writable() => {
                 self.report_file_change(id, libc::IN_CLOSE_WRITE)
             }

@@ -158,12 +158,18 @@ impl Context<'_> {
         self.resolve_target(target)?;
         let block_size = BLOCK_BYTES as u64;
         let block_count = self.kernel.memory_bytes / block_size;
+        // Written files share the memory limit with the mappings of the program.
+        let used_bytes = match self.kernel.machine_version >= MachineVersion::Third {
+            true => self.guest.get_process_statistics().resident_bytes,
+            false => 0,
+        };
+        let free_block_count = block_count.saturating_sub(used_bytes.div_ceil(block_size));
         let status = FileSystemStatus {
             magic: libc::TMPFS_MAGIC,
             block_size,
             block_count,
-            free_block_count: block_count,
-            available_block_count: block_count,
+            free_block_count,
+            available_block_count: free_block_count,
             node_count: block_count,
             free_node_count: block_count,
             max_name_length: 255,

@@ -146,3 +146,27 @@ fn keeps_the_backlog_of_a_local_stream_out_of_the_encoded_state() {
     run_syscall!(machine, SYS_close, reader);
     assert!(machine.guest.store.is_empty());
 }
+
+#[test]
+fn keeps_the_backlog_of_a_pipe_out_of_the_encoded_state() {
+    let mut machine = create_machine();
+    let mut pair = [0i32; 2];
+    run_syscall!(machine, SYS_pipe2, pair.as_mut_ptr(), O_NONBLOCK);
+    let [reader, writer] = pair.map(i64::from);
+    let data: Vec<u8> = (0..3_000_000u32).map(|index| (index % 251) as u8).collect();
+    let (initial_length, mut random) = (machine.restore_kernel(), fastrand::Rng::with_seed(1));
+    let (mut sent_count, mut received) = (0, Vec::new());
+    while sent_count < data.len() {
+        let max_length = [3000, 90_000][random.usize(..2)];
+        let part = &data[sent_count..data.len().min(sent_count + random.usize(1..max_length))];
+        sent_count +=
+            run_syscall!(machine, SYS_write, writer, part.as_ptr(), part.len()).max(0) as usize;
+        assert!(machine.restore_kernel() < initial_length + 9000);
+        received.extend(machine.read_bytes(reader, random.usize(1..50_000)).unwrap());
+    }
+    assert!(data.starts_with(&received));
+    run_syscall!(machine, SYS_write, writer, data.as_ptr(), 50_000);
+    run_syscall!(machine, SYS_close, reader);
+    run_syscall!(machine, SYS_close, writer);
+    assert!(machine.guest.store.is_empty());
+}

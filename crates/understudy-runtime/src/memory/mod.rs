@@ -19,6 +19,7 @@ use std::os::fd::BorrowedFd;
 pub use address_space::AddressSpace;
 use memmap2::{Mmap, MmapOptions};
 pub use region::{Backing, Protection, Region, RegionKind};
+pub use resident::use_replay_allowance;
 use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 

@@ -1,5 +1,7 @@
 //! The bound on resident memory, which covers the sparse regions that commit nothing.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use understudy_kernel::Errno;
 
 use super::AddressSpace;
@@ -7,8 +9,18 @@ use crate::cpu;
 
 /// The resident memory that the runtime itself may add to the limit of the match.
 const RUNTIME_MEMORY_ALLOWANCE_BYTES: u64 = 64 << 20;
+/// The allowance of a replay. It includes what the recorded run can have filled between two checks, and is
+/// below the 512 MiB at which the supervisor kills the process.
+const REPLAY_ALLOWANCE_BYTES: u64 = 384 << 20;
 /// The bytes that syscalls copy between two checks.
 const CHECK_INTERVAL_BYTES: usize = 32 << 20;
+
+static ALLOWANCE_BYTES: AtomicU64 = AtomicU64::new(RUNTIME_MEMORY_ALLOWANCE_BYTES);
+
+/// Lets this process run every step that a recorded run has completed.
+pub fn use_replay_allowance() {
+    ALLOWANCE_BYTES.store(REPLAY_ALLOWANCE_BYTES, Relaxed);
+}
 
 #[derive(Debug, Default)]
 pub(super) struct ResidentCheck {
@@ -21,7 +33,7 @@ impl AddressSpace {
     pub fn check_resident_memory(&self) -> Result<(), String> {
         let limit_bytes = self.get_limit_bytes();
         let is_exceeded = || {
-            cpu::get_resident_bytes() > limit_bytes.saturating_add(RUNTIME_MEMORY_ALLOWANCE_BYTES)
+            cpu::get_resident_bytes() > limit_bytes.saturating_add(ALLOWANCE_BYTES.load(Relaxed))
         };
         if is_exceeded() && (!self.free_retained_pages() || is_exceeded()) {
             return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));

@@ -22,7 +22,10 @@ fn check_set_size(size: u64) -> Result<(), Errno> {
 
 /// Blocks until a signal handler has run.
 pub(super) fn wait_for_handler() -> SyscallResult {
-    Ok(Action::Block(Wait { kind: WaitKind::Sleep { remaining_address: 0 }, deadline: None }))
+    Ok(Action::Block(Wait {
+        kind: WaitKind::Sleep { remaining_address: 0, min_wall_time: 0 },
+        deadline: None,
+    }))
 }
 
 impl Executor<'_> {

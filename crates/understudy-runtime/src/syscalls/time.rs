@@ -149,8 +149,16 @@ impl Executor<'_> {
             return Ok(Action::ReturnFromEmptyPoll(0));
         }
         let remaining_address = if is_absolute { 0 } else { remaining_address };
+        let follows_wall_clock =
+            clock == ClockKind::Wall && self.task.machine_version >= MachineVersion::Third;
+        let end_time = self
+            .task
+            .clock
+            .get_value(clock)
+            .saturating_add(self.task.clock.get_remaining(deadline));
+        let min_wall_time = if follows_wall_clock { end_time } else { 0 };
         Ok(Action::Block(Wait {
-            kind: WaitKind::Sleep { remaining_address },
+            kind: WaitKind::Sleep { remaining_address, min_wall_time },
             deadline: Some(deadline),
         }))
     }

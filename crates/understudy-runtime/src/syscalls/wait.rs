@@ -5,7 +5,7 @@ use understudy_kernel::{Errno, Interruption};
 use super::Action;
 use super::time::encode_timespec;
 use crate::busy_wait::{BusyWait, PollKey, SYSCALL_NANOSECONDS};
-use crate::clock::ClockKind;
+use crate::clock::{ClockKind, Deadline};
 use crate::executor::Executor;
 use crate::signals::SignalAction;
 use crate::threads::{Wait, WaitKind};
@@ -138,7 +138,13 @@ impl Executor<'_> {
                 self.task.futexes.remove_waiter(self.task.threads.get_current_id());
                 self.finish_syscall(encode_errno(Errno(libc::ETIMEDOUT)));
             }
-            WaitKind::Sleep { .. } if has_expired => self.finish_syscall(0),
+            WaitKind::Sleep { min_wall_time, .. } if has_expired => {
+                let deadline = Deadline { clock: ClockKind::Wall, nanoseconds: min_wall_time };
+                match self.task.clock.get_remaining(deadline) {
+                    0 => self.finish_syscall(0),
+                    _ => self.begin_wait(Wait { deadline: Some(deadline), ..wait }),
+                }
+            }
             WaitKind::Preemption if has_expired => {}
             _ => self.begin_wait(wait),
         }
@@ -158,7 +164,7 @@ impl Executor<'_> {
             }
             WaitKind::Futex if wait.deadline.is_none() => Interruption::Restartable,
             WaitKind::Futex | WaitKind::Signal { .. } => Interruption::Done(INTERRUPTED),
-            WaitKind::Sleep { remaining_address } => {
+            WaitKind::Sleep { remaining_address, .. } => {
                 let remaining = wait.deadline.map_or(0, |time| self.task.clock.get_remaining(time));
                 match self.memory.write_optional(remaining_address, encode_timespec(remaining)) {
                     Ok(()) => Interruption::Done(INTERRUPTED),

@@ -96,14 +96,13 @@ impl LocalHost {
         let launcher = Launcher::new(cache, ContentPolicy::Shared)?;
         Ok(Arc::new(Self { launcher, _cache_directory: directory }))
     }
+}
 
-    /// Replaces `process` with a fresh one that has loaded a whole snapshot of it.
-    fn restore_process(&self, process: &mut MatchProcess) -> Result<usize, RunnerError> {
-        let target = self.launcher.spawn_process()?;
-        let byte_count = transfer_snapshot(&process.snapshots, &target.snapshots)?;
-        *process = target;
-        Ok(byte_count)
-    }
+/// Replaces `process` with the fresh `target`, once that has loaded a whole snapshot of it.
+fn restore_process(process: &mut MatchProcess, target: MatchProcess) -> Result<usize, RunnerError> {
+    let byte_count = transfer_snapshot(&process.snapshots, &target.snapshots)?;
+    *process = target;
+    Ok(byte_count)
 }
 
 /// How a [`LocalRunner`] runs. The default is a repeatable run that never sleeps.
@@ -309,7 +308,8 @@ impl LocalRunner {
         } else {
             self.status.measurement = Default::default();
         }
-        recording::encode_entry(&self.record, self.transcript.digest, &mut self.recording);
+        let digest = recording::compute_recorded_digest(self.transcript.digest, &self.status);
+        recording::encode_entry(&self.record, digest, &mut self.recording);
         self.queue_responses()?;
         if is_due(self.options.restore_interval) {
             self.restore_in_fresh_process()?;
@@ -356,7 +356,7 @@ impl LocalRunner {
 
     /// Continues in a fresh process that has loaded a whole snapshot, and returns its size in bytes.
     pub fn restore_in_fresh_process(&mut self) -> Result<usize, RunnerError> {
-        self.host.restore_process(&mut self.process)
+        restore_process(&mut self.process, self.host.launcher.spawn_process()?)
     }
 
     /// Continues in `process`, which holds the state after the latest step. Returns the old process.

@@ -47,11 +47,11 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
 
     let (mut status, mut update_count) = (StepStatus::default(), 0_u64);
     loop {
-        let was_preempted = replayer.was_preempted();
         let output = match replayer.replay_step() {
             Ok(Some(output)) => output,
             Ok(None) => break,
-            Err(error @ ReplayError::Diverged(_)) if was_preempted => {
+            Err(error @ ReplayError::Diverged(_)) => {
+                ensure!(replayer.was_preempted(), describe_error(error));
                 bail!("{}; a thread was preempted, which is not repeatable", describe_error(error))
             }
             Err(error) => return Err(describe_error(error)),

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use understudy_protocol::files::index::TreeIndex;
-use understudy_protocol::files::{ContentReference, FileResult};
+use understudy_protocol::files::{ContentReference, FileResult, pack};
 use understudy_protocol::ids::ContentHash;
 
 use super::ReplayError;
@@ -21,6 +22,8 @@ struct State {
     index: Vec<u8>,
     /// The declared files with each hash. They are imported only when the process opens them.
     declared_files: HashMap<ContentHash, Vec<ContentReference>>,
+    /// The hashes of the packs that hold the declared file with each hash.
+    pack_hashes: HashMap<ContentHash, Vec<ContentHash>>,
     missing_file: Option<ContentReference>,
 }
 
@@ -55,7 +58,7 @@ impl ReplayFiles {
             }
             (FileResult::Declaration(_), Some(tree)) if tree.is_tree() => {
                 let index = std::mem::take(&mut state.index);
-                self.insert_index(tree, &index).map_err(RunnerError::HostFile)?
+                self.insert_index(tree, &index, &mut state).map_err(RunnerError::HostFile)?
             }
             (FileResult::Declaration(_), Some(file)) => vec![file.clone()],
             _ => return Ok(()),
@@ -71,6 +74,7 @@ impl ReplayFiles {
         let mut state = self.lock_state();
         if let Some(files) = state.declared_files.get(hash)
             && !files.iter().any(|file| self.import_file(file))
+            && !self.import_from_packs(&files[0], &state)
         {
             state.missing_file = files.first().cloned();
         }
@@ -86,13 +90,43 @@ impl ReplayFiles {
         &self,
         tree: &ContentReference,
         index: &[u8],
+        state: &mut State,
     ) -> io::Result<Vec<ContentReference>> {
         let mut writer = self.cache.begin_insert(tree)?;
         writer.write_all(index)?;
         writer.finish_insert()?;
         let files = TreeIndex(index).list_files(&tree.path);
         let files = files.ok_or_else(|| io::Error::other("a recorded index is malformed"))?;
+        let packs = TreeIndex(index).list_packs().unwrap_or_default();
+        for file in &files {
+            if let Some((hash, _)) = file.pack_index.and_then(|index| packs.get(index as usize)) {
+                state.pack_hashes.entry(file.content.hash).or_default().push(*hash);
+            }
+        }
         Ok(files.into_iter().map(|file| file.content).collect())
+    }
+
+    /// Imports `member` from a pack in one of the directories. A content cache has small files only in packs.
+    fn import_from_packs(&self, member: &ContentReference, state: &State) -> bool {
+        let pack_hashes = state.pack_hashes.get(&member.hash).into_iter().flatten();
+        pack_hashes
+            .flat_map(|hash| {
+                self.directories.iter().map(|directory| directory.join(hash.to_string()))
+            })
+            .any(|pack_path| self.import_member(&pack_path, member).is_ok())
+    }
+
+    fn import_member(&self, pack_path: &Path, member: &ContentReference) -> io::Result<()> {
+        let (mut file, mut header, mut table) =
+            (File::open(pack_path)?, [0; pack::HEADER_BYTES], Vec::new());
+        file.read_exact(&mut header)?;
+        header.chain(&file).take(pack::get_table_length(header) as u64).read_to_end(&mut table)?;
+        let offset =
+            pack::find_member_offset(&table, &member.hash).ok_or(io::ErrorKind::NotFound)?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut writer = self.cache.begin_insert(member)?;
+        io::copy(&mut file.take(member.size), &mut writer)?;
+        writer.finish_insert()
     }
 
     fn import_file(&self, reference: &ContentReference) -> bool {

@@ -11,11 +11,14 @@ use understudy_protocol::codec::DecodeError;
 use understudy_protocol::files::{ContentReference, FileResult};
 use understudy_protocol::ids::{ContentHash, OutputDigest, Step};
 use understudy_protocol::log::{Event, Record};
-use understudy_protocol::output::StepOutput;
-use understudy_protocol::recording::{RecordingError, RecordingReader};
+use understudy_protocol::output::{StepOutput, StepStatus};
+use understudy_protocol::program::ExitStatus;
+use understudy_protocol::recording::{
+    RecordingError, RecordingReader, compute_recorded_digest, has_abort_marker,
+};
 
 use self::files::ReplayFiles;
-use super::{LocalHost, RunnerError};
+use super::{LocalHost, RunnerError, restore_process};
 use crate::MatchProcess;
 
 /// The reason why a replay cannot continue.
@@ -51,6 +54,16 @@ pub enum ReplayError {
     Runner(#[from] RunnerError),
 }
 
+fn create_abort_output(step: Step) -> StepOutput<'static> {
+    let reason = "the point of the abort is not in the log, as at the memory limit or the hang timeout, \
+                  so the output of the last step is omitted";
+    let exit_status = Some(ExitStatus::Aborted(reason.into()));
+    StepOutput {
+        status: StepStatus { step, exit_status, ..StepStatus::default() },
+        encoded_outputs: &[],
+    }
+}
+
 /// Feeds a recording to a match process, and verifies the output digest after every step.
 pub struct Replayer<R> {
     reader: RecordingReader<R>,
@@ -78,7 +91,7 @@ impl<R: Read> Replayer<R> {
         let cache = host.launcher.get_content_cache().clone();
         Ok(Self {
             reader: RecordingReader::new(source)?,
-            process: host.launcher.spawn_process().map_err(RunnerError::from)?,
+            process: host.launcher.spawn_replay_process().map_err(RunnerError::from)?,
             host,
             files: Arc::new(ReplayFiles::new(cache, content_directories)),
             step: Step(0),
@@ -91,6 +104,7 @@ impl<R: Read> Replayer<R> {
     }
 
     /// Runs the next record, and returns its verified output, or `None` at the end of the recording.
+    /// If the runtime aborted the recorded step at another point, the output holds only that fact.
     pub fn replay_step(&mut self) -> Result<Option<StepOutput<'_>>, ReplayError> {
         let Some(expected_digest) = self.read_record()? else { return Ok(None) };
         let files = self.files.clone();
@@ -102,6 +116,10 @@ impl<R: Read> Replayer<R> {
         let output = StepOutput::decode_bytes(&self.output).map_err(RunnerError::from)?;
         self.digest = extend_digest(self.digest, &output);
         self.was_preempted |= output.status.was_preempted;
+        if has_abort_marker(expected_digest) {
+            let is_equal = compute_recorded_digest(self.digest, &output.status) == expected_digest;
+            return Ok(Some(if is_equal { output } else { create_abort_output(self.step) }));
+        }
         if self.digest != expected_digest {
             return Err(ReplayError::Diverged(self.step));
         }
@@ -149,7 +167,7 @@ impl<R: Read> Replayer<R> {
 
     /// Continues in a fresh process that has loaded a whole snapshot, and returns its size in bytes.
     pub fn restore_in_fresh_process(&mut self) -> Result<usize, RunnerError> {
-        self.host.restore_process(&mut self.process)
+        restore_process(&mut self.process, self.host.launcher.spawn_replay_process()?)
     }
 
     /// Returns the current match process.
