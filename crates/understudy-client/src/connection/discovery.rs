@@ -28,6 +28,12 @@ const PING_SILENCE: Duration = Duration::from_millis(500);
 const STREAMING_PACKET_COUNT: u32 = 4;
 const FAST_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A packet of the primary that arrives this long after one of the client should acknowledge that.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The age of such an unacknowledged packet at which both members are pinged.
+const UNACKNOWLEDGED_PING_DELAY: Duration = Duration::from_millis(600);
+
 /// The silence after which the spare is pinged too.
 const SPARE_PING_SILENCE: Duration = Duration::from_millis(300);
 
@@ -69,6 +75,15 @@ pub(super) enum Request {
     Ping,
 }
 
+/// The first packet to the primary since the latest that was tracked and acknowledged.
+#[derive(Debug, Clone, Copy)]
+struct UnacknowledgedPacket {
+    number: u64,
+    sent_at: HostTime,
+    /// Set once a packet of the primary has failed to acknowledge it.
+    next_ping_at: Option<HostTime>,
+}
+
 /// The known hosts of a match, and the timers for requests to them.
 #[derive(Debug)]
 pub(super) struct Discovery {
@@ -81,6 +96,7 @@ pub(super) struct Discovery {
     requests: VecDeque<(Request, SocketAddr)>,
     /// The arrival of the latest packet from a primary, or the start of the connection.
     last_heard_at: HostTime,
+    unacknowledged: Option<UnacknowledgedPacket>,
     next_retry_at: HostTime,
     retry_count: u32,
     /// The number of consecutive short gaps between packets from the primary.
@@ -104,6 +120,7 @@ impl Discovery {
             next_agent_index: 0,
             requests: VecDeque::new(),
             last_heard_at: now,
+            unacknowledged: None,
             next_retry_at: now,
             retry_count: 0,
             short_gap_count: 0,
@@ -127,6 +144,27 @@ impl Discovery {
 
     pub(super) fn get_silence(&self, now: HostTime) -> Duration {
         now - self.last_heard_at
+    }
+
+    /// Returns the time for which either direction of the path to the primary has carried nothing.
+    pub(super) fn get_reported_silence(&self, now: HostTime) -> Duration {
+        let unacknowledged_age = self.unacknowledged.map(|packet| now - packet.sent_at);
+        self.get_silence(now).max(unacknowledged_age.unwrap_or_default())
+    }
+
+    /// Notes that the data packet `number` has left for the primary.
+    pub(super) fn record_transmission(&mut self, now: HostTime, number: u64) {
+        self.unacknowledged.get_or_insert(UnacknowledgedPacket { number, sent_at: now, next_ping_at: None });
+    }
+
+    /// Notes that the primary has received, or has no use for, the packets up to `number`.
+    pub(super) fn record_acknowledgement(&mut self, now: HostTime, number: u64) {
+        self.unacknowledged.take_if(|packet| packet.number <= number);
+        if let Some(packet) = &mut self.unacknowledged
+            && now - packet.sent_at >= ACKNOWLEDGEMENT_TIMEOUT
+        {
+            packet.next_ping_at.get_or_insert(packet.sent_at + UNACKNOWLEDGED_PING_DELAY);
+        }
     }
 
     pub(super) fn set_route(&mut self, now: HostTime, route: Route) {
@@ -190,6 +228,7 @@ impl Discovery {
         let probe_deadline = self.next_backup_probe_at.min(self.next_spare_probe_at);
         self.position_probe_at
             .into_iter()
+            .chain(self.unacknowledged.and_then(|packet| packet.next_ping_at))
             .fold(probe_deadline.min(self.next_retry_at), HostTime::min)
     }
 
@@ -250,6 +289,14 @@ impl Discovery {
     }
 
     fn queue_probes(&mut self, now: HostTime, route: &Route) {
+        if let Some(packet) = &mut self.unacknowledged
+            && packet.next_ping_at.is_some_and(|deadline| deadline <= now)
+        {
+            // The pings of `queue_retry` continue the series if the primary falls silent too.
+            let is_heard = now - self.last_heard_at < PING_SILENCE + RETRY_INTERVAL;
+            packet.next_ping_at = is_heard.then_some(now + RETRY_INTERVAL);
+            self.requests.extend([route.primary, route.backup].map(|address| (Request::Ping, address)));
+        }
         let is_position_due = self.position_probe_at.take_if(|deadline| *deadline <= now).is_some();
         if is_position_due || self.next_backup_probe_at <= now {
             self.next_backup_probe_at = now + self.backup_probe_interval;

@@ -74,6 +74,7 @@ impl Connection {
             self.announcement_version = 0;
             // The new primary may lack inputs that the previous one had received.
             self.inputs.restart_at_consumed_offset();
+            self.discovery.record_acknowledgement(self.now, self.last_packet_number);
             if self.discovery.get_route_epoch() < header.epoch {
                 self.discovery.primary = Some(source);
             }
@@ -103,6 +104,7 @@ impl Connection {
             return;
         }
         self.discovery.reset_silence(self.now);
+        self.discovery.record_acknowledgement(self.now, data.acknowledgement.packet_number);
         let stream_length = self.input_buffer.get_end_offset();
         let round_trip_time =
             self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);

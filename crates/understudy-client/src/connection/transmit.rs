@@ -37,13 +37,17 @@ impl Connection {
         let has_data = is_leaving
             || self.inputs.can_transmit(self.get_sendable_length())
             || self.updates.get_acknowledgement_deadline().is_some_and(|deadline| deadline <= now);
-        let (destination, length) = match self.discovery.primary.filter(|_| has_data) {
-            Some(primary) => (primary, self.build_data_packet(is_leaving, buffer)),
+        let (destination, length, is_data) = match self.discovery.primary.filter(|_| has_data) {
+            Some(primary) => (primary, self.build_data_packet(is_leaving, buffer), true),
             None => {
                 let (request, destination) = self.discovery.poll_request(now, self.is_connected)?;
-                (destination, self.build_request(request, buffer))
+                let is_data = matches!(request, Request::Probe | Request::Ping);
+                (destination, self.build_request(request, buffer), is_data)
             }
         };
+        if is_data && self.discovery.primary == Some(destination) {
+            self.discovery.record_transmission(now, self.last_packet_number);
+        }
         self.statistics.sent_packet_count += 1;
         Some((destination, length))
     }
@@ -112,7 +116,7 @@ impl Connection {
         builder.write_client_status(&ClientStatus {
             address_cookie: self.address_cookie,
             announcement_version: self.announcement_version,
-            silence: self.discovery.get_silence(self.now),
+            silence: self.discovery.get_reported_silence(self.now),
         });
         builder
     }

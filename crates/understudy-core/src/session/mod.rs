@@ -400,6 +400,8 @@ impl PlayerSessions {
         self.admission.add_session(&identity);
         if identity.is_gateway() {
             self.reachability.clear_gateway_joins();
+        } else {
+            self.reachability.clear_player_joins();
         }
         self.links.insert(player, link);
     }

@@ -1,10 +1,11 @@
-//! How a standby learns from players that the primary cannot reach them.
+//! How a standby learns from players that they and the primary cannot reach each other.
 //!
 //! A client pings a silent primary, so the silence that it reports is never that of a quiet game.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use understudy_protocol::player::SessionId;
 use understudy_protocol::time::HostTime;
 
 /// The silences that count as a report. A player that stays deaf stops counting, so that it cannot
@@ -18,6 +19,24 @@ const REPORTING_DURATION: Duration = Duration::from_millis(750);
 /// The same for the only player of a match, whose own link may be the cause. By then it has sent
 /// 40 pings, so that even heavy loss does not explain the silence.
 const SINGLE_PLAYER_REPORTING_DURATION: Duration = Duration::from_secs(7);
+
+/// That player needs only this long if none of its reports is lost, which rules out heavy loss too.
+const LOSSLESS_REPORTING_DURATION: Duration = Duration::from_millis(1_300);
+
+/// A longer gap between reports shows a loss, since a client pings every 200 ms.
+const MAX_LOSSLESS_GAP: Duration = Duration::from_millis(300);
+
+/// A probe counts as a report, whatever its silence, once the primary has logged this many idle checks
+/// of its player. Clients of release 0.2.0 do not report that their own packets are lost.
+const REPORTED_IDLE_CHECK_COUNT: u8 = 4;
+
+/// The lifetime of such a report. It exceeds the longest interval between probes, and is below the 3 s
+/// of those checks, so the reports of one series describe one silence.
+const IDLE_REPORT_LIFETIME: Duration = Duration::from_millis(2_500);
+
+/// How long a player must keep sending unanswered joins to a match without players.
+const UNANSWERED_JOIN_DURATION: RangeInclusive<Duration> =
+    Duration::from_millis(1_500)..=*REPORTED_SILENCE.end();
 
 /// A report expires unless it is repeated within this time.
 const REPORT_LIFETIME: Duration = Duration::from_millis(750);
@@ -35,23 +54,49 @@ const GATEWAY_JOIN_DURATION: Duration = Duration::from_secs(15);
 /// The longest gap in such a series. It outlasts the invitations of a few dead gateways.
 const MAX_GATEWAY_JOIN_GAP: Duration = Duration::from_secs(6);
 
-/// An unbroken series of reports of one player.
+/// An unbroken series of joins that no primary has answered.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct UnreachableReport {
+struct JoinSeries {
     first_at: HostTime,
     last_at: HostTime,
 }
 
+/// An unbroken series of reports of one player.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct UnreachableReport {
+    first_at: HostTime,
+    /// The first report after the latest that was lost.
+    lossless_since: HostTime,
+    last_at: HostTime,
+    expires_at: HostTime,
+}
+
 impl UnreachableReport {
-    /// Returns the series after a packet that reports `silence`.
+    /// Returns the series after a packet that reports `silence`, of a player with `idle_check_count`.
     pub(super) fn extend_series(
         previous: Option<Self>,
         now: HostTime,
         silence: Duration,
+        idle_check_count: u8,
     ) -> Option<Self> {
-        let previous = previous.filter(|report| now - report.last_at < REPORT_LIFETIME);
+        let previous = previous.filter(|report| now < report.expires_at);
         let first_at = previous.map_or(now, |report| report.first_at);
-        REPORTED_SILENCE.contains(&silence).then_some(Self { first_at, last_at: now })
+        let lossless_since = (previous.filter(|report| now - report.last_at < MAX_LOSSLESS_GAP))
+            .map_or(now, |report| report.lossless_since);
+        let is_idle = idle_check_count >= REPORTED_IDLE_CHECK_COUNT && silence <= *REPORTED_SILENCE.end();
+        let expires_at = now + if is_idle { IDLE_REPORT_LIFETIME } else { REPORT_LIFETIME };
+        (is_idle || REPORTED_SILENCE.contains(&silence))
+            .then_some(Self { first_at, lossless_since, last_at: now, expires_at })
+    }
+
+    fn is_conclusive(&self, session_count: usize) -> bool {
+        match session_count {
+            1 => {
+                self.last_at - self.first_at >= SINGLE_PLAYER_REPORTING_DURATION
+                    || self.last_at - self.lossless_since >= LOSSLESS_REPORTING_DURATION
+            }
+            _ => self.last_at - self.first_at >= REPORTING_DURATION,
+        }
     }
 }
 
@@ -62,7 +107,9 @@ pub(super) struct ReachabilityMonitor {
     uncounted_report_count: usize,
     unreachable_until: HostTime,
     /// The unanswered joins of gateways since the match last had one.
-    gateway_joins: Option<UnreachableReport>,
+    gateway_joins: Option<JoinSeries>,
+    /// The unanswered joins of one player since the match last had one, and its latest packet number.
+    player_joins: Option<(SessionId, u64, JoinSeries)>,
 }
 
 impl ReachabilityMonitor {
@@ -71,11 +118,29 @@ impl ReachabilityMonitor {
         let previous =
             self.gateway_joins.filter(|joins| now - joins.last_at < MAX_GATEWAY_JOIN_GAP);
         let first_at = previous.map_or(now, |joins| joins.first_at);
-        self.gateway_joins = Some(UnreachableReport { first_at, last_at: now });
+        self.gateway_joins = Some(JoinSeries { first_at, last_at: now });
     }
 
     pub(super) fn clear_gateway_joins(&mut self) {
         self.gateway_joins = None;
+    }
+
+    /// Records an unanswered join to a match without players.
+    pub(super) fn record_player_join(&mut self, now: HostTime, session_id: SessionId, packet_number: u64) {
+        let first_at = match self.player_joins {
+            Some((previous_id, previous_number, joins)) if now - joins.last_at < REPORT_LIFETIME => {
+                if previous_id != session_id || packet_number <= previous_number {
+                    return;
+                }
+                joins.first_at
+            }
+            _ => now,
+        };
+        self.player_joins = Some((session_id, packet_number, JoinSeries { first_at, last_at: now }));
+    }
+
+    pub(super) fn clear_player_joins(&mut self) {
+        self.player_joins = None;
     }
 
     /// Counts the `reports` of `session_count` players, unless that was just done.
@@ -93,11 +158,8 @@ impl ReachabilityMonitor {
         }
         self.next_evaluation_at = now + EVALUATION_INTERVAL;
         self.uncounted_report_count = 0;
-        let duration =
-            if session_count == 1 { SINGLE_PLAYER_REPORTING_DURATION } else { REPORTING_DURATION };
         let (report_count, last_at) = (reports.flatten())
-            .filter(|report| now - report.last_at < REPORT_LIFETIME)
-            .filter(|report| report.last_at - report.first_at >= duration)
+            .filter(|report| now < report.expires_at && report.is_conclusive(session_count))
             .fold((0, HostTime(0)), |(count, last_at), report| {
                 (count + 1, last_at.max(report.last_at))
             });
@@ -108,7 +170,10 @@ impl ReachabilityMonitor {
 
     pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
         now < self.unreachable_until
-            || self.gateway_joins.is_some_and(|UnreachableReport { first_at, last_at }| {
+            || self.player_joins.is_some_and(|(.., JoinSeries { first_at, last_at })| {
+                UNANSWERED_JOIN_DURATION.contains(&(last_at - first_at)) && now - last_at < REPORT_LIFETIME
+            })
+            || self.gateway_joins.is_some_and(|JoinSeries { first_at, last_at }| {
                 last_at - first_at >= GATEWAY_JOIN_DURATION && now - last_at < REPORT_LIFETIME
             })
     }

@@ -53,7 +53,7 @@ impl PlayerSessions {
             self.handle_session_packet(player, source, &header, header_length, packet);
         } else if let Some(identity) = header.identity
             && packet.len() == JOIN_PACKET_BYTES
-            && (self.primary.is_some() || identity.is_gateway())
+            && (self.primary.is_some() || identity.is_gateway() || self.get_player_count() == 0)
         {
             let key = self.admission.derive_key(&identity);
             let body = key.open_packet(&header, header_length, packet);
@@ -75,11 +75,14 @@ impl PlayerSessions {
         request: JoinRequest,
     ) -> Option<ReplyBody> {
         let Some(primary) = &mut self.primary else {
-            // A gateway that has a cookie has heard the primary.
-            if matches!(request, JoinRequest::Create { cookie: JoinCookie([0, 0]), .. })
-                && !self.admission.has_gateway
+            // A client that has a cookie has heard the primary.
+            if let JoinRequest::Create { port, cookie: JoinCookie([0, 0]) } = request
+                && self.admission.find_refusal(wall_time, &identity.claims, port).is_none()
             {
-                self.reachability.record_gateway_join(self.now);
+                match identity.is_gateway() {
+                    true => self.reachability.record_gateway_join(self.now),
+                    false => self.reachability.record_player_join(self.now, header.session_id, header.packet_number),
+                }
             }
             return None;
         };
@@ -184,9 +187,11 @@ impl PlayerSessions {
             if link.identity.is_gateway() {
                 return None;
             }
+            let state = self.replicated.get_player(player);
+            let idle_check_count = state.map_or(0, |state| state.failed_checks.idle_count);
             let previous_report = link.unreachable_report;
             link.unreachable_report =
-                UnreachableReport::extend_series(previous_report, now, status.silence);
+                UnreachableReport::extend_series(previous_report, now, status.silence, idle_check_count);
             if previous_report.or(link.unreachable_report).is_some() {
                 let reports = self.links.get_values().iter().map(|link| link.unreachable_report);
                 self.reachability.evaluate_reports(

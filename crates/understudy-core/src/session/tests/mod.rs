@@ -8,6 +8,7 @@ mod gateway;
 mod lifecycle;
 mod network;
 mod path_mtu;
+mod reachability;
 mod relay;
 mod security;
 mod world;

@@ -61,6 +61,8 @@ pub struct Player {
     pub reads_updates: bool,
     /// Drops everything that is sent to the player.
     pub is_deaf: bool,
+    /// The host that no packet of the player reaches.
+    pub unreachable_host: Option<usize>,
     /// Whether the process of the player runs.
     pub is_running: bool,
     pub sent_inputs: Vec<Message>,
@@ -203,6 +205,7 @@ impl World {
             nat: Nat::new([10, 0, (index >> 8) as u8, index as u8].into()),
             reads_updates: true,
             is_deaf: false,
+            unreachable_host: None,
             is_running: true,
             sent_inputs: Vec::new(),
             update_times: Vec::new(),
@@ -444,6 +447,9 @@ impl World {
         while let Some((destination, length)) =
             self.players[index].connection.poll_transmit(now, &mut buffer)
         {
+            if self.players[index].unreachable_host.map(get_host_address) == Some(destination) {
+                continue;
+            }
             let source = self.players[index].nat.map_source(now, destination);
             self.send_packet(source, destination, buffer[..length].to_vec());
         }
