@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_core::replica::{ArbiterReply, ReplicaEvent};
 use understudy_protocol::ids::{AgentId, Revision};
@@ -48,11 +49,25 @@ pub(crate) enum Call {
     SwapRecord { slot: usize, expected: Revision, record: Box<MatchRecord> },
     PublishStatus,
     Probe { shard: usize },
+    ProbeWrite { shard: usize },
     Locate { request: Box<LocateRequest>, source: SocketAddr },
     RegisterHost(Arc<HostRecord>),
     RenewLiveness(HostLiveness),
     ListHosts { changed_since: u64 },
     ListLiveness,
+}
+
+impl Call {
+    fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::ReadRecord { .. }
+                | Self::Probe { .. }
+                | Self::Locate { .. }
+                | Self::ListHosts { .. }
+                | Self::ListLiveness
+        )
+    }
 }
 
 pub(crate) enum Answer {
@@ -67,6 +82,7 @@ enum QueueKind {
     Claims,
     Reads,
     Advisory,
+    WriteProbes,
 }
 
 /// One queue of a client.
@@ -99,7 +115,9 @@ struct CallQueue {
 #[derive(Default)]
 struct ShardClient {
     /// Indexed by `QueueKind`.
-    queues: [CallQueue; 3],
+    queues: [CallQueue; 4],
+    /// The slots that wait for a write probe, each with the earliest time at which it may be sent.
+    probing_slots: Vec<(usize, Time)>,
     /// The arrival and the latency of the latest reply.
     latency_sample: (Time, Time),
 }
@@ -143,6 +161,8 @@ pub(crate) struct Arbiter {
     pub shards: Vec<Shard>,
     /// False while a fleet starts, so that no request queues and no status is written.
     pub has_service_time: bool,
+    /// The end of `Fault::ArbiterWriteOutage`.
+    pub read_only_until: Time,
 }
 
 /// One etcd cluster.
@@ -162,6 +182,7 @@ impl Arbiter {
             liveness: vec![None; scenario.cluster.host_count],
             shards: vec![Shard::default(); scenario.cluster.arbiter_shard_count],
             has_service_time: true,
+            read_only_until: 0,
         }
     }
 
@@ -210,6 +231,7 @@ impl World {
                 (get_shard(self.slots[*slot].match_index), QueueKind::Reads)
             }
             Call::Probe { shard } => (*shard, QueueKind::Reads),
+            Call::ProbeWrite { shard } => (*shard, QueueKind::WriteProbes),
             Call::Locate { request, .. } => {
                 (get_shard(request.match_id.0 as usize), QueueKind::Advisory)
             }
@@ -265,6 +287,32 @@ impl World {
         self.schedule_work(next_check_at, host, Work::ProbeShard(shard));
     }
 
+    /// Lets the replica in `slot` wait for a write probe that was sent at most `max_age` ago.
+    pub fn request_write_probe(&mut self, slot: usize, max_age: Duration) {
+        let host = self.slots[slot].host;
+        let shard = self.choose_queue(&Call::ReadRecord { slot }).shard;
+        let not_before = self.now.saturating_sub(max_age.as_nanos() as Time);
+        let slots = &mut self.get_agent_mut(host).arbiter.shards[shard].probing_slots;
+        slots.push((slot, not_before));
+        if slots.len() == 1 {
+            self.call_arbiter(host, [Call::ProbeWrite { shard }]);
+        }
+    }
+
+    /// Answers the replicas that the write probe in `batch` serves, and sends a probe for the others.
+    fn finish_write_probe(&mut self, batch: &Batch, is_stored: bool) {
+        let shard = batch.queue.shard;
+        let slots = &mut self.get_agent_mut(batch.host).arbiter.shards[shard].probing_slots;
+        let served: Vec<_> =
+            slots.extract_if(.., |(_, not_before)| *not_before <= batch.sent_at).collect();
+        if !slots.is_empty() {
+            self.call_arbiter(batch.host, [Call::ProbeWrite { shard }]);
+        }
+        for (slot, _) in served {
+            self.deliver_event(slot, ReplicaEvent::WriteProbed { is_stored });
+        }
+    }
+
     /// Writes the status of the replica in `slot` after the delay that lets the claims of a rack pass.
     pub fn delay_status(&mut self, host: usize, slot: usize) {
         let delay = (STATUS_DELAY_PER_HOST * self.hosts.len() as u64)
@@ -310,11 +358,14 @@ impl World {
 
     /// Executes a request on its arrival, and replies when the queue before it has been served.
     pub fn execute_batch(&mut self, batch: &Batch, sent_at: Time) {
+        if self.now < self.arbiter.read_only_until && !batch.calls.iter().all(Call::is_read) {
+            return;
+        }
         let answers: Vec<_> =
             batch.calls.iter().map(|call| self.execute_call(batch, call)).collect();
         let compute_cost = |call: &Call| match call {
             Call::ListHosts { .. } | Call::ListLiveness => OPERATION_COST * self.hosts.len() as u64,
-            Call::SwapRecord { .. } | Call::PublishStatus => WRITE_COST,
+            Call::SwapRecord { .. } | Call::PublishStatus | Call::ProbeWrite { .. } => WRITE_COST,
             _ => OPERATION_COST,
         };
         let cost = REQUEST_COST + batch.calls.iter().map(compute_cost).sum::<Time>();
@@ -340,7 +391,9 @@ impl World {
                 self.slots[*slot].match_index
             }
             Call::Locate { request, .. } => request.match_id.0 as usize,
-            Call::PublishStatus | Call::Probe { .. } => return Answer::Done,
+            Call::PublishStatus | Call::Probe { .. } | Call::ProbeWrite { .. } => {
+                return Answer::Done;
+            }
             Call::RegisterHost(record) => {
                 // The client fences a delayed write, so it never undoes that of a later agent.
                 let agent = self.hosts[batch.host].agent.as_ref();
@@ -438,6 +491,9 @@ impl World {
                         None => ArbiterReply::Unavailable,
                     };
                     self.deliver_event(*slot, ReplicaEvent::ArbiterReply(reply));
+                }
+                (Call::ProbeWrite { .. }, answer) => {
+                    self.finish_write_probe(&batch, answer.is_some())
                 }
                 (Call::Locate { request, source }, Some(Answer::Record(Some((record, _))))) => {
                     let is_false = self.has_defect(Defect::FalseLocateAnswer);

@@ -122,6 +122,7 @@ impl World {
         let Slot { host, match_index, .. } = self.slots[slot];
         match action {
             Action::ReadRecord => self.call_arbiter(host, [Call::ReadRecord { slot }]),
+            Action::ProbeWrite { max_age } => self.request_write_probe(slot, max_age),
             Action::SwapRecord { expected, record } => {
                 self.slots[slot].history.is_claiming = true;
                 self.reach_stage(slot, Stage::ClaimSent);

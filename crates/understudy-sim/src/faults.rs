@@ -152,6 +152,10 @@ impl World {
                 Impairment::PARTITION,
                 ends_at,
             ),
+            (Fault::ArbiterWriteOutage, _) => {
+                self.arbiter.read_only_until = self.arbiter.read_only_until.max(ends_at);
+                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
+            }
             (Fault::Drift, Some(slot)) => {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
                 is_lasting = false;

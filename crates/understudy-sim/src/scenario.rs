@@ -299,6 +299,8 @@ pub enum Fault {
     GlobalNetwork(Impairment),
     /// The arbiter receives no request.
     ArbiterOutage,
+    /// The arbiter answers reads, and no request that writes.
+    ArbiterWriteOutage,
     /// The state of the match process changes once, outside the log.
     Drift,
     /// The program gets SIGSEGV in its next step, in this process only.

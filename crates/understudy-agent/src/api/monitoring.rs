@@ -62,7 +62,7 @@ pub(super) async fn check_health(
     Ok("ok\n")
 }
 
-/// Check that the agent can run matches, reaches the arbiter and is not shutting down.
+/// Check that the agent can run matches, reaches every arbiter shard and is not shutting down.
 ///
 /// After a restart it also fails until a rolling upgrade may go on to the next hosts.
 #[utoipa::path(
@@ -89,6 +89,7 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
     }
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
+    state.arbiter.check_added_shards().await.map_err(RequestError::from).map_err(hide_cause)?;
     if !must_converge {
         if state.upgrade_gate.is_open() {
             state.read_host(&state.host_name).await.map_err(hide_cause)?;
@@ -116,9 +117,10 @@ pub(super) async fn get_metrics(State(state): SharedState) -> impl IntoResponse 
 }
 
 async fn encode_metrics(state: &ApiState) -> Bytes {
-    let (replicas, liveness) = tokio::join!(
+    let (replicas, liveness, added_shards) = tokio::join!(
         state.node.list_replicas(),
         state.arbiter.get_record::<HostLiveness>(&state.host_name),
+        state.arbiter.check_added_shards(),
     );
     let members = replicas.iter().filter(|replica| {
         matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup) && replica.epoch.0 > 0
@@ -137,7 +139,7 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
             })
             .collect(),
         player_count: primaries.map(|replica| replica.player_count).sum(),
-        is_arbiter_reachable: liveness.is_ok(),
+        is_arbiter_reachable: liveness.is_ok() && added_shards.is_ok(),
         etcd_request_count: state.arbiter.count_etcd_requests(),
         partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,

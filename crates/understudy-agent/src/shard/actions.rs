@@ -56,6 +56,13 @@ impl Slot {
                 return_path
                     .spawn_operation(async move { host.read_match_record(&descriptor).await });
             }
+            Action::ProbeWrite { max_age } => {
+                let shard_index = descriptor.arbiter_shard;
+                return_path.spawn_operation(async move {
+                    let is_stored = host.arbiter.probe_write(shard_index, max_age).await;
+                    ReplicaEvent::WriteProbed { is_stored }
+                });
+            }
             Action::SwapRecord { expected, record } => {
                 let start_reply = self.start_reply.as_ref().filter(|_| epoch == Epoch(0));
                 let name_generation = start_reply.map(|reply| reply.name_generation);

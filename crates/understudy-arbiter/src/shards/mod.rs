@@ -16,7 +16,7 @@ use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::Arbiter;
 use crate::error::ArbiterError;
-use crate::store::{Call, Queue, Store};
+use crate::store::{Call, PROBE_KEY, Queue, Store};
 
 /// The largest number of shards, including the root.
 pub const MAX_SHARD_COUNT: usize = 16;
@@ -139,6 +139,26 @@ impl Arbiter {
     pub fn is_answering(&self, shard_index: u8) -> bool {
         let availability = self.shards.availabilities.get(usize::from(shard_index));
         availability.is_some_and(|availability| !availability.get_remaining_validity().is_zero())
+    }
+
+    /// Returns whether a shard accepts a write. Callers share a probe that is in flight,
+    /// if it was sent at most `max_age` ago.
+    pub async fn probe_write(&self, shard_index: u8, max_age: Duration) -> bool {
+        match self.shards.get_store(Call::new(Queue::Reads), shard_index).await {
+            Ok(store) => store.probe_write(max_age).await,
+            // The reads of the caller report this error.
+            Err(_) => false,
+        }
+    }
+
+    /// Tests that each known shard after the root answers a linearizable read.
+    pub async fn check_added_shards(&self) -> Result<(), ArbiterError> {
+        let stores = self.shards.stores.borrow().clone();
+        let read_store = async |store: Arc<Store>| {
+            store.read_key(Call::new(Queue::Advisory), PROBE_KEY).await.map(drop)
+        };
+        let reads: JoinSet<_> = stores.into_iter().skip(1).map(read_store).collect();
+        reads.join_all().await.into_iter().collect()
     }
 
     /// Reads the shard table if `shard_index` is new to this client, so that later calls to that shard

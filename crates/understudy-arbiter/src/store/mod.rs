@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use twox_hash::XxHash3_64;
 use understudy_protocol::ids::Revision;
@@ -30,6 +30,9 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The number of fence keys. It is part of the stored format.
 const FENCE_COUNT: u64 = 4096;
+
+/// The key that probes read and write. Its value is empty, so its writes need no condition.
+pub(crate) const PROBE_KEY: &str = "probe";
 
 /// Further scans wait for a slot until their timeout.
 const MAX_SCANS_IN_FLIGHT: usize = 2;
@@ -57,6 +60,8 @@ pub(crate) enum Queue {
     Advisory,
     /// Puts and deletes.
     Background,
+    /// Write probes.
+    WriteProbes,
 }
 
 /// The settings that the requests of one call share.
@@ -68,11 +73,20 @@ pub(crate) struct Call {
     pub time_to_live: Option<Duration>,
 }
 
+/// A write probe that has ended.
+struct WriteProbe {
+    sent_at: Instant,
+    ended_at: Instant,
+    is_stored: bool,
+}
+
 /// A client of one store.
 pub(crate) struct Store {
     backend: Arc<Backend>,
     /// Indexed by [`Queue`].
-    batchers: [Batcher; 4],
+    batchers: [Batcher; 5],
+    /// Locked while a write probe is in flight. Each replica adds at most one waiter.
+    latest_write_probe: Mutex<Option<WriteProbe>>,
     scan_slots: Semaphore,
     availability: Arc<Availability>,
     /// The highest revision of the store in any response.
@@ -96,6 +110,7 @@ impl Store {
         Ok(Self {
             batchers: std::array::from_fn(|_| Batcher::start_batcher(backend.clone())),
             backend,
+            latest_write_probe: Mutex::default(),
             scan_slots: Semaphore::new(MAX_SCANS_IN_FLIGHT),
             availability,
             observed_revision: AtomicU64::new(0),
@@ -124,7 +139,7 @@ impl Store {
 
     /// Sends a linearizable read whenever the latest answer is about to expire. It never returns.
     pub(crate) async fn run_probes(self: Arc<Self>) {
-        let batch = Batch { transactions: vec![create_read("probe")], time_to_live: None };
+        let batch = Batch { transactions: vec![create_read(PROBE_KEY)], time_to_live: None };
         loop {
             let jitter = Duration::from_millis(fastrand::u64(1..=MAX_PROBE_JITTER_MILLISECONDS));
             let validity = self.availability.get_remaining_validity();
@@ -140,6 +155,26 @@ impl Store {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Returns whether the store accepts a write. Shares a probe in flight that is at most `max_age` old.
+    pub(crate) async fn probe_write(&self, max_age: Duration) -> bool {
+        let requested_at = Instant::now();
+        let mut latest = self.latest_write_probe.lock().await;
+        if let Some(probe) = &*latest
+            && probe.ended_at > requested_at
+            && requested_at.saturating_duration_since(probe.sent_at) <= max_age
+        {
+            return probe.is_stored;
+        }
+        let sent_at = Instant::now();
+        let call = Call::new(Queue::WriteProbes);
+        let result = self.execute_transaction(call, create_write_probe()).await;
+        let is_stored = result
+            .inspect_err(|error| tracing::warn!(%error, "arbiter write probe failed"))
+            .is_ok();
+        *latest = Some(WriteProbe { sent_at, ended_at: Instant::now(), is_stored });
+        is_stored
     }
 
     /// Returns the entry of `key`. The read is linearizable.
@@ -215,6 +250,11 @@ impl Store {
 
 fn create_read(key: &str) -> Transaction {
     Transaction { key: key.to_owned(), conditions: Vec::new(), writes: Vec::new() }
+}
+
+pub(crate) fn create_write_probe() -> Transaction {
+    let writes = vec![Write::Put { key: PROBE_KEY.to_owned(), value: Vec::new() }];
+    Transaction { writes, ..create_read(PROBE_KEY) }
 }
 
 /// Returns a write that cannot be applied after any later write to `key`. `observed` is a revision

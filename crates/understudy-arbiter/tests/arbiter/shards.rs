@@ -1,5 +1,7 @@
 //! Records that are spread over several etcd clusters.
 
+use std::time::Duration;
+
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions, Versioned};
@@ -232,4 +234,18 @@ async fn refuses_the_endpoints_of_two_clusters_as_one_shard() {
 async fn refuses_creation_in_a_shard_from_before_a_removal() {
     let (_clusters, arbiter) = start_shards().await;
     assert_removal_refuses_creation(&arbiter, &Sharded { shard_index: 1, epoch: 1 }).await;
+}
+
+#[tokio::test]
+async fn probes_and_checks_see_the_outage_of_one_shard() {
+    let (clusters, arbiter) = start_shards().await;
+    wait_until_async(async || arbiter.probe_write(1, Duration::MAX).await, TIMEOUT).await;
+    retry_call(|| arbiter.check_added_shards()).await;
+    clusters[1].stop_member(0).unwrap();
+    wait_until_async(async || arbiter.check_added_shards().await.is_err(), TIMEOUT).await;
+    // The probe that has ended is no evidence. 100 consecutive timeouts would exceed `TIMEOUT`.
+    let probes = join_all((0..100).map(|_| arbiter.probe_write(1, Duration::MAX)));
+    let results = tokio::time::timeout(TIMEOUT, probes).await.unwrap();
+    assert_eq!(results, [false; 100]);
+    wait_until_async(async || arbiter.probe_write(2, Duration::ZERO).await, TIMEOUT).await;
 }

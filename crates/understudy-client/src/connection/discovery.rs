@@ -154,7 +154,11 @@ impl Discovery {
 
     /// Notes that the data packet `number` has left for the primary.
     pub(super) fn record_transmission(&mut self, now: HostTime, number: u64) {
-        self.unacknowledged.get_or_insert(UnacknowledgedPacket { number, sent_at: now, next_ping_at: None });
+        self.unacknowledged.get_or_insert(UnacknowledgedPacket {
+            number,
+            sent_at: now,
+            next_ping_at: None,
+        });
     }
 
     /// Notes that the primary has received, or has no use for, the packets up to `number`.
@@ -295,7 +299,8 @@ impl Discovery {
             // The pings of `queue_retry` continue the series if the primary falls silent too.
             let is_heard = now - self.last_heard_at < PING_SILENCE + RETRY_INTERVAL;
             packet.next_ping_at = is_heard.then_some(now + RETRY_INTERVAL);
-            self.requests.extend([route.primary, route.backup].map(|address| (Request::Ping, address)));
+            self.requests
+                .extend([route.primary, route.backup].map(|address| (Request::Ping, address)));
         }
         let is_position_due = self.position_probe_at.take_if(|deadline| *deadline <= now).is_some();
         if is_position_due || self.next_backup_probe_at <= now {

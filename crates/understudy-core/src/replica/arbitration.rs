@@ -13,8 +13,10 @@ use super::role::RoleState;
 use super::timeouts::{
     MAX_ARBITER_RETRY_DELAY, MIN_ARBITER_RETRY_DELAY, READ_VALIDITY, RETIREMENT_TIMEOUT,
 };
+use super::write_probe::WriteProbe;
 
-/// The requests of one replica. At most one is in flight, so replies cannot overtake each other.
+/// The requests of one replica. At most one read or claim is in flight, so replies cannot overtake
+/// each other.
 #[derive(Debug, Default)]
 pub(super) struct ArbiterAccess {
     /// The record that this replica tries to store. It never changes once it is set.
@@ -31,6 +33,9 @@ pub(super) struct ArbiterAccess {
     superseded_at: Option<HostTime>,
     next_request_at: HostTime,
     retry_delay: Duration,
+    pub write_probe: WriteProbe,
+    /// Whether the write probe was stored, until the replica next advances.
+    pub probe_result: Option<bool>,
 }
 
 impl ArbiterAccess {
@@ -121,6 +126,9 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) {
+        if let Some(is_stored) = self.arbiter.probe_result.take() {
+            self.arbiter.write_probe.handle_result(context.now, is_stored);
+        }
         let Some(reply) = self.arbiter.reply.take() else { return };
         let is_current_request = self.arbiter.request_epoch.take() == Some(self.epoch);
         match reply {

@@ -82,6 +82,12 @@ pub struct Prerequisites {
 pub enum Action {
     /// Reads the record of the match. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     ReadRecord,
+    /// Tests with a write that the arbiter of the match can store a claim. Answer, exactly once:
+    /// `ReplicaEvent::WriteProbed`.
+    ProbeWrite {
+        /// A probe of this host that is in flight serves too, if it was sent at most this long ago.
+        max_age: Duration,
+    },
     /// Sends a compare-and-swap. Answer, exactly once: `ReplicaEvent::ArbiterReply`.
     SwapRecord {
         /// The revision of the record of the current epoch.
@@ -208,6 +214,11 @@ pub enum ArbiterReply {
 pub enum ReplicaEvent {
     /// Answers `Action::ReadRecord` or `Action::SwapRecord`.
     ArbiterReply(ArbiterReply),
+    /// Answers `Action::ProbeWrite`.
+    WriteProbed {
+        /// Whether the arbiter has confirmed the write.
+        is_stored: bool,
+    },
     /// Answers `Action::ResolveFile`, or names the fault of this host that prevents an answer.
     FileResolved(Result<FileResult, String>),
     /// Answers `Action::FetchContent`.

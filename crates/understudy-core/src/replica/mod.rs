@@ -44,6 +44,7 @@ mod tick_phase;
 mod timeouts;
 mod transfer;
 mod trimming;
+mod write_probe;
 
 use std::time::Duration;
 
@@ -371,6 +372,7 @@ impl Replica {
     pub fn handle_event(&mut self, now: HostTime, event: ReplicaEvent) {
         match event {
             ReplicaEvent::ArbiterReply(reply) => self.arbiter.reply = Some(reply),
+            ReplicaEvent::WriteProbed { is_stored } => self.arbiter.probe_result = Some(is_stored),
             ReplicaEvent::FileResolved(result) => self.sequencer.files.handle_result(now, result),
             ReplicaEvent::ContentFetched { hash, is_present } => {
                 self.handle_content_fetched(now, hash, is_present)

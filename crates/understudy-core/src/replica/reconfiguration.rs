@@ -19,8 +19,8 @@ use super::provisioning::Provisioning;
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_READ_VALIDITY,
-    PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY,
+    MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_WRITE_PROBE_VALIDITY,
+    PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY, WRITE_PROBE_VALIDITY,
 };
 use crate::authority::CommittedStep;
 
@@ -35,6 +35,14 @@ pub(super) struct Timeline {
     decided_at: Option<HostTime>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
     min_snapshot_step: Option<Step>,
+}
+
+impl Timeline {
+    /// Returns whether the match plays until the seal.
+    fn is_planned(&self) -> bool {
+        self.cause == ReconfigurationCause::Migration
+            || (self.cause == ReconfigurationCause::Drift && self.min_snapshot_step.is_none())
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -233,7 +241,16 @@ impl Replica {
             // The backup may report a step that the local process still runs.
             timeline.min_snapshot_step.get_or_insert(self.execution.submitted_step);
         }
+        // The round trip overlaps the rest of the failure timeout, and the catch-up.
+        if self.can_epoch_continue() && !timeline.is_planned() {
+            self.arbiter.write_probe.request_first_probe(context, timeline.started_at);
+        }
         self.stage = Stage::CatchingUp(timeline);
+    }
+
+    /// Returns whether the other member may still serve this epoch, so that a seal can do harm.
+    fn can_epoch_continue(&self) -> bool {
+        self.role.get_peer().is_some_and(|peer| !peer.is_gone && peer.sealed_at.is_none())
     }
 
     /// Asks each spare for its state, and sends it the records that it lacks.
@@ -280,12 +297,10 @@ impl Replica {
     }
 
     /// Seals once a spare has caught up. That stops the match until a claim is decided, so it also
-    /// waits for evidence that the arbiter answers.
+    /// waits for evidence that the arbiter can store one.
     fn try_seal_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let Stage::CatchingUp(timeline) = self.stage else { return };
-        let is_planned = timeline.cause == ReconfigurationCause::Migration
-            || (timeline.cause == ReconfigurationCause::Drift
-                && timeline.min_snapshot_step.is_none());
+        let is_planned = timeline.is_planned();
         // A match that plays has run further steps since the catch-up began, and the seal waits for them.
         let is_close = |progress: &FollowerProgress| {
             let running_step = progress.get_executed_step().unwrap_or_default().get_next();
@@ -304,8 +319,14 @@ impl Replica {
         if self.yield_to_primary(context, timeline) {
             return;
         }
-        // A match that still plays loses nothing by a read, and would freeze in an outage that has just begun.
-        if is_planned && !self.arbiter.require_read_within(context, PLANNED_READ_VALIDITY) {
+        let validity = if is_planned { PLANNED_WRITE_PROBE_VALIDITY } else { WRITE_PROBE_VALIDITY };
+        if self.can_epoch_continue()
+            && !self.arbiter.write_probe.require_stored_probe(
+                context,
+                timeline.started_at,
+                validity,
+            )
+        {
             return;
         }
         // A spare must confirm all that is committed, or on a backup all that it may have acknowledged.

@@ -162,8 +162,12 @@ pub(super) const MEMBERSHIP_CHECK_DELAY: Duration = from_milliseconds(100);
 /// A read that was answered this recently shows that the arbiter is reachable.
 pub(super) const READ_VALIDITY: Duration = from_milliseconds(500);
 
+/// A write probe that was confirmed this recently permits a seal. It covers the usual time from
+/// suspicion to decision.
+pub(super) const WRITE_PROBE_VALIDITY: Duration = from_milliseconds(50);
+
 /// The same before the seal of a match that still plays.
-pub(super) const PLANNED_READ_VALIDITY: Duration = from_milliseconds(10);
+pub(super) const PLANNED_WRITE_PROBE_VALIDITY: Duration = from_milliseconds(10);
 
 /// The bounds of the delay after a failed arbiter request. It doubles each time, and a random half is omitted.
 pub(super) const MIN_ARBITER_RETRY_DELAY: Duration = from_milliseconds(20);

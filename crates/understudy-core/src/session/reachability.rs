@@ -83,10 +83,15 @@ impl UnreachableReport {
         let first_at = previous.map_or(now, |report| report.first_at);
         let lossless_since = (previous.filter(|report| now - report.last_at < MAX_LOSSLESS_GAP))
             .map_or(now, |report| report.lossless_since);
-        let is_idle = idle_check_count >= REPORTED_IDLE_CHECK_COUNT && silence <= *REPORTED_SILENCE.end();
+        let is_idle =
+            idle_check_count >= REPORTED_IDLE_CHECK_COUNT && silence <= *REPORTED_SILENCE.end();
         let expires_at = now + if is_idle { IDLE_REPORT_LIFETIME } else { REPORT_LIFETIME };
-        (is_idle || REPORTED_SILENCE.contains(&silence))
-            .then_some(Self { first_at, lossless_since, last_at: now, expires_at })
+        (is_idle || REPORTED_SILENCE.contains(&silence)).then_some(Self {
+            first_at,
+            lossless_since,
+            last_at: now,
+            expires_at,
+        })
     }
 
     fn is_conclusive(&self, session_count: usize) -> bool {
@@ -126,9 +131,16 @@ impl ReachabilityMonitor {
     }
 
     /// Records an unanswered join to a match without players.
-    pub(super) fn record_player_join(&mut self, now: HostTime, session_id: SessionId, packet_number: u64) {
+    pub(super) fn record_player_join(
+        &mut self,
+        now: HostTime,
+        session_id: SessionId,
+        packet_number: u64,
+    ) {
         let first_at = match self.player_joins {
-            Some((previous_id, previous_number, joins)) if now - joins.last_at < REPORT_LIFETIME => {
+            Some((previous_id, previous_number, joins))
+                if now - joins.last_at < REPORT_LIFETIME =>
+            {
                 if previous_id != session_id || packet_number <= previous_number {
                     return;
                 }
@@ -136,7 +148,8 @@ impl ReachabilityMonitor {
             }
             _ => now,
         };
-        self.player_joins = Some((session_id, packet_number, JoinSeries { first_at, last_at: now }));
+        self.player_joins =
+            Some((session_id, packet_number, JoinSeries { first_at, last_at: now }));
     }
 
     pub(super) fn clear_player_joins(&mut self) {
@@ -171,7 +184,8 @@ impl ReachabilityMonitor {
     pub(super) fn is_primary_unreachable(&self, now: HostTime) -> bool {
         now < self.unreachable_until
             || self.player_joins.is_some_and(|(.., JoinSeries { first_at, last_at })| {
-                UNANSWERED_JOIN_DURATION.contains(&(last_at - first_at)) && now - last_at < REPORT_LIFETIME
+                UNANSWERED_JOIN_DURATION.contains(&(last_at - first_at))
+                    && now - last_at < REPORT_LIFETIME
             })
             || self.gateway_joins.is_some_and(|JoinSeries { first_at, last_at }| {
                 last_at - first_at >= GATEWAY_JOIN_DURATION && now - last_at < REPORT_LIFETIME

@@ -81,7 +81,11 @@ impl PlayerSessions {
             {
                 match identity.is_gateway() {
                     true => self.reachability.record_gateway_join(self.now),
-                    false => self.reachability.record_player_join(self.now, header.session_id, header.packet_number),
+                    false => self.reachability.record_player_join(
+                        self.now,
+                        header.session_id,
+                        header.packet_number,
+                    ),
                 }
             }
             return None;
@@ -190,8 +194,12 @@ impl PlayerSessions {
             let state = self.replicated.get_player(player);
             let idle_check_count = state.map_or(0, |state| state.failed_checks.idle_count);
             let previous_report = link.unreachable_report;
-            link.unreachable_report =
-                UnreachableReport::extend_series(previous_report, now, status.silence, idle_check_count);
+            link.unreachable_report = UnreachableReport::extend_series(
+                previous_report,
+                now,
+                status.silence,
+                idle_check_count,
+            );
             if previous_report.or(link.unreachable_report).is_some() {
                 let reports = self.links.get_values().iter().map(|link| link.unreachable_report);
                 self.reachability.evaluate_reports(

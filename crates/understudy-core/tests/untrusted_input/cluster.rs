@@ -303,6 +303,7 @@ impl Cluster {
     fn perform_action(&mut self, slot: &mut Slot, action: Action) -> Option<ReplicaEvent> {
         Some(match action {
             Action::ReadRecord => self.read_record(),
+            Action::ProbeWrite { .. } => ReplicaEvent::WriteProbed { is_stored: true },
             Action::SwapRecord { expected, record } => {
                 if expected.0 == self.record.as_ref().map_or(0, |stored| stored.epoch.0) {
                     self.record = Some(record);

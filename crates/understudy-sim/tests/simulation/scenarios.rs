@@ -37,7 +37,8 @@ fn takeover_takes_the_timeout_the_claim_and_one_step() {
     ];
     // Beside the timeout, the freeze has about 18 ms before the crash, 42 ms for the claim and 20 ms for
     // the step, which both new members run at once. A spare that holds pages first needs 10 ms for them.
-    for (spare_mode, max_milliseconds) in [(SpareMode::Replay, 83), (SpareMode::Pages, 93)] {
+    // The write probe before the seal overlaps the timeout and those pages, and adds 5 ms without them.
+    for (spare_mode, max_milliseconds) in [(SpareMode::Replay, 88), (SpareMode::Pages, 93)] {
         let outcomes = run_variants(4, &faults, |scenario| {
             scenario.matches[0].step_duration = 20 * MILLISECOND;
             scenario.matches[0].spare_mode = spare_mode;

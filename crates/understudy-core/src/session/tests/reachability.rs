@@ -51,17 +51,21 @@ fn reports_a_primary_that_counts_players_as_idle_whose_probes_arrive() {
         world.connect_players(UDP_PORT, 2);
         world.play_for(Duration::from_secs(1));
         block_primary(&mut world, 0..if is_blocked { 2 } else { 0 });
-        let is_reported = [(true, 100), (false, 1_900)].repeat(5).into_iter().any(|(is_running, milliseconds)| {
-            world.players.iter_mut().for_each(|player| player.is_running = is_running);
-            watch_reachability(&mut world, Duration::from_millis(milliseconds))
-        });
+        let is_reported = [(true, 100), (false, 1_900)].repeat(5).into_iter().any(
+            |(is_running, milliseconds)| {
+                world.players.iter_mut().for_each(|player| player.is_running = is_running);
+                watch_reachability(&mut world, Duration::from_millis(milliseconds))
+            },
+        );
         assert_eq!(is_reported, is_blocked);
     }
 }
 
 #[test]
 fn unanswered_joins_count_only_in_an_empty_match_and_with_a_valid_token() {
-    for (player_count, expiry, expected) in [(0, u64::MAX, true), (1, u64::MAX, false), (0, 1, false)] {
+    for (player_count, expiry, expected) in
+        [(0, u64::MAX, true), (1, u64::MAX, false), (0, 1, false)]
+    {
         let mut world = World::new(4, Conditions::PERFECT, Behavior::TICKING);
         world.connect_players(UDP_PORT, player_count);
         world.run_for(Duration::from_secs(1));
