@@ -172,6 +172,8 @@ impl Replica {
         {
             if is_own_claim && *final_replica == Some(self.identity.replica) {
                 self.execution.metadata.artifacts.release_bytes(Step(u64::MAX), environment);
+            } else if final_replica.is_some_and(|replica| replica != self.identity.replica) {
+                // Steps that were never compared can differ from those of `final_replica`.
             } else if self.are_executed_steps_final() {
                 // The step that a backup has run during its claim is not part of the log.
                 let sealed_step =

@@ -42,3 +42,9 @@ fn rare_scenarios_of_a_pinned_spare_pass_all_checks() {
         assert_eq!(run_scenario(generate_scenario(seed)).err(), None, "seed {seed}");
     }
 }
+
+/// The primary aborts the match after a preemption, in which the output of the backup has diverged.
+#[test]
+fn diverged_backup_writes_no_output_after_the_abort_of_its_primary() {
+    assert_eq!(run_scenario(generate_scenario(3_166)).err(), None);
+}
