@@ -145,8 +145,10 @@ impl Context<'_> {
         }
         // A standard stream never blocks, so only this bounds the output of the call.
         let output_node = self.kernel.files[self.kernel.get_file(output.0)?].node;
-        let length = match self.kernel.file_system.nodes[output_node].kind {
-            NodeKind::Device(_) => length.min(MAX_WRITE_BYTES as u64),
+        let output_kind = &self.kernel.file_system.nodes[output_node].kind;
+        let is_pipe = matches!(output_kind, NodeKind::Pipe(_));
+        let length = match output_kind {
+            NodeKind::Device(_) | NodeKind::Pipe(_) => length.min(MAX_WRITE_BYTES as u64),
             _ => length.min(MAX_TRANSFER_BYTES),
         } as usize;
         let mut total_count = std::mem::take(&mut self.progress.transferred_count);
@@ -157,6 +159,11 @@ impl Context<'_> {
                     Err(failure) => return self.stop_transfer(total_count, failure),
                 };
             total_count += count;
+            if is_blocked && is_pipe {
+                // Linux waits for a pipe only before the first byte.
+                self.kernel.end_wait(self.thread);
+                return Ok(total_count);
+            }
             if is_blocked {
                 return self.stop_transfer(total_count, Failure::Blocked);
             }

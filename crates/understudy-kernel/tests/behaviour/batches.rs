@@ -75,6 +75,22 @@ fn a_blocking_sendfile_sends_the_whole_file() {
 }
 
 #[test]
+fn sendfile_to_a_pipe_blocks_only_while_the_pipe_is_full() {
+    for capacity in [65_536, 1 << 20] {
+        let mut machine = create_machine();
+        let file = create_file(&mut machine, &create_content(2_000_000));
+        let mut ends = [0i32; 2];
+        assert_eq!(run_syscall!(machine, SYS_pipe, ends.as_mut_ptr()), 0);
+        assert_eq!(run_syscall!(machine, SYS_fcntl, ends[1], F_SETPIPE_SZ, capacity), capacity);
+        let arguments = pack_arguments!(ends[1], file, 0, 2_000_000);
+        for expected in [Outcome::Done(capacity), Outcome::Blocked { deadline: None }] {
+            assert_eq!(machine.attempt_syscall(THREAD, SYS_sendfile, arguments), expected);
+        }
+        assert_eq!(run_syscall!(machine, SYS_lseek, file, 0, SEEK_CUR), capacity);
+    }
+}
+
+#[test]
 fn an_interrupted_sendfile_returns_the_count_by_which_the_offset_has_advanced() {
     let mut machine = create_machine();
     let socket = machine.accept_player(0);
