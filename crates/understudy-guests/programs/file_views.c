@@ -158,6 +158,19 @@ static void check_random_operations(int file, const char *) {
     PRINT_PORTABLE(state[0]);
 }
 
+// The first lookup of a host file reuses the node of the file that was deleted before it.
+static void check_node_reuse(int, const char *path) {
+    char other_path[256];
+    snprintf(other_path, sizeof other_path, "%s.other", path);
+    int file = memfd_create("deleted", 0);
+    for (int page = 0; page < 64; page++) write_byte(file, page * PAGE_BYTES, 'd');
+    char *pages = map_file(file, 64, PROT_READ, MAP_SHARED, 0);
+    CHECK(close(file) == 0);
+    end_step();
+    CHECK(munmap(pages, 64 * PAGE_BYTES) == 0);
+    CHECK(load_byte(map_file(open(other_path, O_RDONLY), 1, PROT_READ, MAP_SHARED, 0)) == 'o');
+}
+
 int main(int, char **arguments) {
     const struct {
         const char *name;
@@ -167,6 +180,7 @@ int main(int, char **arguments) {
                   {"private_mapping", check_private_mapping},
                   {"remapping", check_remapping},
                   {"end_of_file", check_end_of_file},
+                  {"node_reuse", check_node_reuse},
                   {"random_operations", check_random_operations}};
     install_handler(SIGBUS, handle_fault, 0);
     install_handler(SIGSEGV, handle_fault, 0);

@@ -53,6 +53,19 @@ fn a_file_that_is_mapped_again_shows_its_current_bytes() {
 }
 
 #[test]
+fn a_mapping_never_shows_the_retained_pages_of_a_deleted_file() {
+    let mut guest = Guest::build_command("file_views.c node_reuse");
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().to_str().unwrap();
+    for name in ["level", "level.other"] {
+        std::fs::write(directory.path().join(name), "o").unwrap();
+    }
+    guest.program.arguments.push(format!("{path}/level"));
+    guest.program.read_paths.push(path.to_owned());
+    guest.run_repeatably(&Exited(0));
+}
+
+#[test]
 fn random_operations_on_shared_mappings_agree_with_linux() {
     check_views("random_operations");
 }

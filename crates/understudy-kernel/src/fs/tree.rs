@@ -143,6 +143,8 @@ impl Context<'_> {
         if let NodeKind::Regular(data) = &mut node.kind {
             data.set_size(self.guest, 0);
         }
+        // The next node reuses `id`.
+        self.kernel.file_system.views.retained_view.take_if(|view| view.node == id);
         self.kernel.remove_node_watches(id);
         self.kernel.file_system.nodes.remove(id);
     }

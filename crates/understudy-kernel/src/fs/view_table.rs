@@ -65,7 +65,8 @@ impl View {
 pub(super) struct ViewTable {
     views: BTreeMap<u64, View>,
     addresses_by_node: BTreeSet<(NodeId, u64)>,
-    /// The unmapped view whose pages the runtime may have retained, until any file changes.
+    /// The unmapped view whose pages the runtime may have retained, until any file changes or its
+    /// node is freed.
     pub retained_view: Option<View>,
 }
 
