@@ -3,6 +3,7 @@
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 
 static int sender;
 
@@ -28,6 +29,16 @@ int main(void) {
     pthread_t thread = start_thread(send_rest, NULL);
     CHECK(read(receiver.fd, input, sizeof input) == 10 && memcmp(input, "abcdefghij", 10) == 0);
     CHECK(pthread_join(thread, NULL) == 0);
+
+    // Lowering the threshold to the queued byte count makes the socket ready.
+    int epoll = epoll_create1(0);
+    struct epoll_event event = {.events = EPOLLIN};
+    CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, receiver.fd, &event) == 0);
+    CHECK(write(sender, "move", 4) == 4 && epoll_wait(epoll, &event, 1, 2) == 0);
+    CHECK(setsockopt(receiver.fd, SOL_SOCKET, SO_RCVLOWAT, &(int){4}, sizeof(int)) == 0);
+    CHECK(epoll_wait(epoll, &event, 1, 5000) == 1 && read(receiver.fd, input, sizeof input) == 4);
+    CHECK(setsockopt(receiver.fd, SOL_SOCKET, SO_RCVLOWAT, &(int){6}, sizeof(int)) == 0);
+
     CHECK(write(sender, "k", 1) == 1 && close(sender) == 0 && poll(&receiver, 1, -1) == 1);
     CHECK(read(receiver.fd, input, sizeof input) == 1);
 }

@@ -16,13 +16,14 @@ use crate::duration::TimeFormat;
 use crate::failure::*;
 use crate::identity::{GROUP_ID, PROCESS_ID, USER_ID};
 use crate::kernel::{Kernel, MAX_WRITE_BYTES};
-use crate::readiness::WRITABLE;
+use crate::readiness::{READABLE, WRITABLE};
 
 /// The level and the name of an option.
 pub(super) type OptionKey = (i32, i32);
 
 const SEND_BUFFER: OptionKey = (SOL_SOCKET, libc::SO_SNDBUF);
 const RECEIVE_BUFFER: OptionKey = (SOL_SOCKET, libc::SO_RCVBUF);
+const RECEIVE_THRESHOLD: OptionKey = (SOL_SOCKET, libc::SO_RCVLOWAT);
 const IPV6_ONLY: OptionKey = (IPPROTO_IPV6, libc::IPV6_V6ONLY);
 
 pub(super) const DEFAULT_BUFFER_BYTES: i32 = 212_992;
@@ -167,7 +168,7 @@ impl Options {
 
     /// Returns the bytes for which a read of a stream waits.
     pub fn get_receive_threshold(&self) -> usize {
-        let value = self.values.get(&(libc::SOL_SOCKET, libc::SO_RCVLOWAT)).copied().unwrap_or(1);
+        let value = self.values.get(&RECEIVE_THRESHOLD).copied().unwrap_or(1);
         // Linux takes a negative value for the largest.
         usize::try_from(value).unwrap_or(usize::MAX).max(1)
     }
@@ -393,6 +394,12 @@ impl Context<'_> {
         }
         if key == SEND_BUFFER {
             self.kernel.notify_watchers(id, WRITABLE);
+        }
+        if key == RECEIVE_THRESHOLD && self.kernel.machine_version >= MachineVersion::Third {
+            let socket = self.kernel.get_socket(id);
+            if socket.is_tcp() && self.kernel.has_enough_input(socket) {
+                self.kernel.notify_watchers(id, READABLE);
+            }
         }
         Ok(0)
     }
