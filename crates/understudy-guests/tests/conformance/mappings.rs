@@ -62,7 +62,9 @@ fn a_mapping_never_shows_the_retained_pages_of_a_deleted_file() {
     }
     guest.program.arguments.push(format!("{path}/level"));
     guest.program.read_paths.push(path.to_owned());
-    guest.run_repeatably(&Exited(0));
+    // A file request would end the step, which frees the retained pages.
+    let options = RunnerOptions { captures_declared_paths: true, ..RunnerOptions::default() };
+    assert_eq!(guest.run_to_exit(options).get_transcript().status.exit_status, Some(Exited(0)));
 }
 
 #[test]
