@@ -64,7 +64,7 @@ impl Context<'_> {
             libc::SYS_sendfile => {
                 self.copy_file_data((integers[1], arguments[2]), (descriptor, 0), arguments[3])
             }
-            libc::SYS_copy_file_range => self.copy_file_data(
+            libc::SYS_copy_file_range => self.handle_copy_file_range(
                 (descriptor, arguments[1]),
                 (integers[2], arguments[3]),
                 arguments[4],

@@ -5,7 +5,7 @@ use understudy_protocol::log::MachineVersion;
 use crate::buffers::{Buffers, Source};
 use crate::context::{Context, SCRATCH_BYTES};
 use crate::failure::*;
-use crate::fs::node::NodeKind;
+use crate::fs::node::{NodeId, NodeKind};
 use crate::kernel::MAX_WRITE_BYTES;
 use crate::open_file::{FileId, Object};
 
@@ -123,6 +123,38 @@ impl Context<'_> {
             (_, &NodeKind::Device(device)) => self.write_device(device, source),
             _ => Err(EINVAL),
         }
+    }
+
+    /// Like [`Self::copy_file_data`], but copies only the bytes that the input has before the call.
+    /// Gives `EINVAL` unless both files are regular and the ranges within one file are disjoint.
+    pub fn handle_copy_file_range(
+        &mut self,
+        input: (i32, u64),
+        output: (i32, u64),
+        mut length: u64,
+    ) -> SyscallResult {
+        if self.kernel.machine_version >= MachineVersion::Third {
+            let (input_node, input_offset) = self.resolve_copy_position(input)?;
+            let (output_node, output_offset) = self.resolve_copy_position(output)?;
+            let input_size = self.kernel.file_system.get_data(input_node).size;
+            length = length.min(input_size.saturating_sub(input_offset));
+            let is_disjoint = input_offset.abs_diff(output_offset) >= length;
+            check_condition(input_node != output_node || is_disjoint, EINVAL)?;
+        }
+        self.copy_file_data(input, output, length)
+    }
+
+    /// Returns the regular file and the offset of one side of `copy_file_range`.
+    fn resolve_copy_position(
+        &mut self,
+        (descriptor, offset_address): (i32, u64),
+    ) -> SyscallResult<(NodeId, u64)> {
+        let id = self.kernel.get_file(descriptor)?;
+        let node = self.kernel.files[id].node;
+        let is_regular = matches!(self.kernel.file_system.nodes[node].kind, NodeKind::Regular(_));
+        check_condition(is_regular, EINVAL)?;
+        let offset = self.read_offset(offset_address)?;
+        Ok((node, offset.unwrap_or(self.kernel.files[id].get_node_file().offset)))
     }
 
     /// Handles `sendfile` and `copy_file_range`. Each side is a descriptor and the address of an

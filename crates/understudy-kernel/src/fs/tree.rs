@@ -60,7 +60,7 @@ impl FileSystem {
     }
 
     /// Returns the data of a node that is known to be a regular file.
-    pub(super) fn get_data(&self, id: NodeId) -> &FileData {
+    pub fn get_data(&self, id: NodeId) -> &FileData {
         match &self.nodes[id].kind {
             NodeKind::Regular(data) => data,
             _ => unreachable!("the caller has checked that the node is a regular file"),

@@ -91,6 +91,18 @@ fn sendfile_to_a_pipe_blocks_only_while_the_pipe_is_full() {
 }
 
 #[test]
+fn copy_file_range_within_one_file_never_reads_its_own_output() {
+    let mut machine = create_machine();
+    let file = create_file(&mut machine, &create_content(2 << 20));
+    for (output_offset, expected) in [(2 << 20, 2 << 20), (1u64 << 20, negate_errno(EINVAL))] {
+        let mut offsets = [0, output_offset];
+        let (input, output) = (&raw mut offsets[0], &raw mut offsets[1]);
+        let result = run_syscall!(machine, SYS_copy_file_range, file, input, file, output, 8 << 20);
+        assert_eq!(result, expected);
+    }
+}
+
+#[test]
 fn an_interrupted_sendfile_returns_the_count_by_which_the_offset_has_advanced() {
     let mut machine = create_machine();
     let socket = machine.accept_player(0);
