@@ -101,6 +101,21 @@ impl Kernel {
 }
 
 impl Context<'_> {
+    /// Gives socket `id` a datagram from another socket of the program.
+    fn queue_datagram(&mut self, id: FileId, route: Route, payload: &[u8]) -> SyscallResult<()> {
+        // Before machine version 3, the program can observe the use of the store.
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel
+                .get_socket_mut(id)
+                .inbox
+                .push_stored_datagram(self.guest, route, payload)?;
+            self.kernel.notify_watchers(id, READABLE);
+        } else {
+            self.kernel.deliver_local_datagram(id, route, payload);
+        }
+        Ok(())
+    }
+
     fn send_local_datagram(&mut self, id: FileId, destination: SocketAddr, payload: &[u8]) {
         let source = self.kernel.get_socket(id).select_source(destination.ip());
         let Some(receiver) = self.kernel.find_ip_receiver(Transport::Udp, source, destination)
@@ -116,7 +131,8 @@ impl Context<'_> {
         if self.kernel.get_socket(receiver).has_datagram_capacity() {
             let route =
                 Route { source: Some(Address::Ip(source)), destination: Some(destination.ip()) };
-            self.kernel.deliver_local_datagram(receiver, route, payload);
+            // A full store drops the datagram, as a full receive buffer does.
+            let _ = self.queue_datagram(receiver, route, payload);
         }
     }
 
@@ -166,7 +182,7 @@ impl Context<'_> {
             return Err(self.block_on_socket(id, READABLE, flags));
         };
         let copied_count = envelope.length.min(buffers.get_length());
-        socket.inbox.bytes.copy_prefix(self.guest, &mut buffers, copied_count)?;
+        socket.inbox.get_queue(&envelope).copy_prefix(self.guest, &mut buffers, copied_count)?;
         let socket = self.kernel.get_socket(id);
         let route = match envelope.player {
             Some(player) => {
@@ -178,6 +194,7 @@ impl Context<'_> {
         };
         if flags & libc::MSG_PEEK == 0 {
             self.kernel.remove_datagram(id, self.guest.get_time());
+            self.kernel.get_socket_mut(id).inbox.stored_bytes.free_removed_chunks(self.guest);
         }
         let count = if flags & libc::MSG_TRUNC == 0 { copied_count } else { envelope.length };
         Ok(Received { count, is_truncated: copied_count < envelope.length, route })
@@ -259,6 +276,7 @@ impl Context<'_> {
             (None, Peer::Local(peer)) => peer,
             (None, _) => {
                 // Linux disconnects the socket and discards what it has received.
+                socket.inbox.stored_bytes.free_overflow(self.guest);
                 (socket.peer, socket.remote, socket.inbox) = (Peer::None, None, Default::default());
                 return Err(ECONNREFUSED);
             }
@@ -279,12 +297,7 @@ impl Context<'_> {
         let name = Some(self.kernel.get_socket(id).local.clone())
             .filter(|name| *name != Address::Unix(ByteBuf::new()));
         self.send_whole_source(source, |context, payload| {
-            context.kernel.deliver_local_datagram(
-                receiver,
-                Route { source: name, ..Route::default() },
-                payload,
-            );
-            Ok(())
+            context.queue_datagram(receiver, Route { source: name, ..Route::default() }, payload)
         })
     }
 }

@@ -8,6 +8,8 @@ use understudy_protocol::ids::PlayerIndex;
 
 use super::address::Address;
 use crate::byte_queue::ByteQueue;
+use crate::failure::SyscallResult;
+use crate::guest::Guest;
 
 /// What a datagram counts against a buffer size beyond its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 256;
@@ -24,6 +26,8 @@ pub(super) struct Envelope {
     pub player: Option<PlayerIndex>,
     /// The index of the input among those of `player`, modulo 2^32.
     pub input_index: u32,
+    /// Whether the payload is in `Inbox::stored_bytes`.
+    pub is_stored: bool,
 }
 
 /// The addresses of a datagram.
@@ -39,7 +43,9 @@ pub(super) struct Route {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Inbox {
     pub bytes: ByteQueue,
-    /// Partitions `bytes`, except in a stream from a local socket, which has no envelopes.
+    /// The payloads of the datagrams from local sockets, whose backlog is in the store.
+    pub stored_bytes: ByteQueue,
+    /// Partitions both queues, except in a stream from a local socket, which has no envelopes.
     pub envelopes: VecDeque<Envelope>,
     /// One route for each envelope without a player. That of an input is computed when it is read.
     pub local_routes: VecDeque<Route>,
@@ -50,14 +56,47 @@ impl Inbox {
         self.bytes.get_length() == 0 && self.envelopes.is_empty()
     }
 
+    pub fn count_unread_bytes(&self) -> usize {
+        self.bytes.get_length() + self.stored_bytes.get_length()
+    }
+
+    /// Returns the queue that holds the payload of `envelope`.
+    pub fn get_queue(&mut self, envelope: &Envelope) -> &mut ByteQueue {
+        if envelope.is_stored { &mut self.stored_bytes } else { &mut self.bytes }
+    }
+
     /// Returns the amount that counts against the receive buffer size.
     pub fn get_charged_length(&self) -> usize {
-        self.bytes.get_length() + self.envelopes.len() * DATAGRAM_OVERHEAD_BYTES
+        self.count_unread_bytes() + self.envelopes.len() * DATAGRAM_OVERHEAD_BYTES
     }
 
     fn push_message(&mut self, player: Option<PlayerIndex>, input_index: u32, payload: &[u8]) {
+        let envelope = Envelope { length: payload.len(), player, input_index, is_stored: false };
+        self.push_envelope(envelope, payload);
+    }
+
+    fn push_envelope(&mut self, envelope: Envelope, payload: &[u8]) {
         self.bytes.push_bytes(payload);
-        self.envelopes.push_back(Envelope { length: payload.len(), player, input_index });
+        self.envelopes.push_back(envelope);
+    }
+
+    /// Like [`Self::push_local_datagram`], but moves a backlog to the store.
+    pub fn push_stored_datagram(
+        &mut self,
+        guest: &mut dyn Guest,
+        route: Route,
+        payload: &[u8],
+    ) -> SyscallResult<()> {
+        self.stored_bytes.push_with_overflow(guest, payload)?;
+        self.local_routes.push_back(route);
+        let length = payload.len();
+        self.envelopes.push_back(Envelope {
+            length,
+            player: None,
+            input_index: 0,
+            is_stored: true,
+        });
+        Ok(())
     }
 
     pub fn push_input(&mut self, player: PlayerIndex, input_index: u32, payload: &[u8]) {
@@ -72,7 +111,7 @@ impl Inbox {
     /// Removes the first message.
     pub fn remove_message(&mut self) -> Option<Envelope> {
         let envelope = self.envelopes.pop_front()?;
-        self.bytes.remove_prefix(envelope.length);
+        self.get_queue(&envelope).remove_prefix(envelope.length);
         if envelope.player.is_none() {
             self.local_routes.pop_front();
         }
@@ -83,10 +122,14 @@ impl Inbox {
         Some(envelope)
     }
 
-    /// Removes all messages, and returns the envelope and the payload of each.
+    /// Removes all messages, and returns the envelope and the payload of each. Those in `stored_bytes`
+    /// stay there, and are returned as empty.
     pub fn take_messages(&mut self) -> impl Iterator<Item = (Envelope, Vec<u8>)> + use<> {
-        let Self { mut bytes, envelopes, .. } = std::mem::take(self);
-        envelopes.into_iter().map(move |envelope| (envelope, bytes.take_prefix(envelope.length)))
+        let Self { mut bytes, stored_bytes, envelopes, .. } = std::mem::take(self);
+        self.stored_bytes = stored_bytes;
+        envelopes.into_iter().map(move |envelope| {
+            (envelope, bytes.take_prefix(if envelope.is_stored { 0 } else { envelope.length }))
+        })
     }
 
     /// Puts the inputs of each player in the order of their indexes, at the positions that they hold.
@@ -95,19 +138,19 @@ impl Inbox {
         let players: Vec<_> = self.envelopes.iter().map(|envelope| envelope.player).collect();
         let mut queues = BTreeMap::<_, VecDeque<_>>::new();
         for (envelope, payload) in self.take_messages() {
-            queues.entry(envelope.player).or_default().push_back((envelope.input_index, payload));
+            queues.entry(envelope.player).or_default().push_back((envelope, payload));
         }
         for queue in queues.values_mut() {
             // Indexes wrap, and those of one player are close to each other. The sort is stable.
-            let base = queue[0].0;
+            let base = queue[0].0.input_index;
             queue
                 .make_contiguous()
-                .sort_by_key(|(index, _)| index.wrapping_sub(base).cast_signed());
+                .sort_by_key(|(envelope, _)| envelope.input_index.wrapping_sub(base).cast_signed());
         }
         for player in players {
             let message = queues.get_mut(&player).and_then(VecDeque::pop_front);
-            let (input_index, payload) = message.expect("each position has a message");
-            self.push_message(player, input_index, &payload);
+            let (envelope, payload) = message.expect("each position has a message");
+            self.push_envelope(envelope, &payload);
         }
         self.local_routes = local_routes;
     }
@@ -117,7 +160,7 @@ impl Inbox {
         let local_routes = std::mem::take(&mut self.local_routes);
         for (envelope, payload) in self.take_messages() {
             if envelope.player != Some(player) {
-                self.push_message(envelope.player, envelope.input_index, &payload);
+                self.push_envelope(envelope, &payload);
             } else {
                 removed_messages.push((envelope, payload));
             }

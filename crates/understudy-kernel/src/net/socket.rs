@@ -159,7 +159,7 @@ impl Socket {
         check_condition(self.accept_queue.is_none(), EINVAL)?;
         Ok(match self.kind {
             Kind::Datagram => self.inbox.envelopes.front().map_or(0, |envelope| envelope.length),
-            _ => self.inbox.bytes.get_length(),
+            _ => self.inbox.count_unread_bytes(),
         })
     }
 }
@@ -311,5 +311,6 @@ impl Context<'_> {
             }
             _ => self.close_connection(id),
         }
+        self.kernel.get_socket_mut(id).inbox.stored_bytes.free_overflow(self.guest);
     }
 }

@@ -139,7 +139,7 @@ pub(crate) fn format_sockets(kernel: &Kernel, is_tcp: bool, is_ipv6: bool) -> St
             format_address(socket.get_effective_address(), is_ipv6),
             format_address(remote, is_ipv6),
             socket.get_state(),
-            socket.inbox.bytes.get_length(),
+            socket.inbox.count_unread_bytes(),
             get_socket_inode(id),
         )
         .expect("a String accepts every write");

@@ -170,3 +170,25 @@ fn keeps_the_backlog_of_a_pipe_out_of_the_encoded_state() {
     run_syscall!(machine, SYS_close, writer);
     assert!(machine.guest.store.is_empty());
 }
+
+#[test]
+fn keeps_the_backlog_of_local_datagrams_out_of_the_encoded_state() {
+    for kind in [SOCK_DGRAM, SOCK_SEQPACKET] {
+        let mut machine = create_machine();
+        let mut pair = [0i32; 2];
+        run_syscall!(machine, SYS_socketpair, AF_UNIX, kind, 0, pair.as_mut_ptr());
+        let [writer, reader] = pair.map(i64::from);
+        let initial_length = machine.restore_kernel();
+        let create_payload = |index: usize| vec![index as u8; [30_000, 1, 700][index % 3]];
+        for index in 0..100 {
+            let payload = create_payload(index);
+            run_syscall!(machine, SYS_write, writer, payload.as_ptr(), payload.len());
+            assert!(machine.restore_kernel() < initial_length + 9000);
+            if let Some(read_index) = index.checked_sub(7) {
+                assert_eq!(machine.read_bytes(reader, 50_000).unwrap(), create_payload(read_index));
+            }
+        }
+        run_syscall!(machine, SYS_close, reader);
+        assert!(machine.guest.store.is_empty());
+    }
+}
