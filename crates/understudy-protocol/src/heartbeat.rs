@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::AgentId;
+use crate::ids::{AgentId, Epoch, MatchId};
 use crate::records::{HostLoad, HostRecord};
 use crate::time::HostTime;
 
@@ -20,13 +20,21 @@ pub struct HostStatus {
     pub is_draining: bool,
     /// Whether [`HostRecord::fault`] is set.
     pub is_unusable: bool,
+    /// Whether the players of several matches have recently failed to reach the host.
+    pub is_unreachable_for_players: bool,
 }
 
 impl HostStatus {
     /// Returns the status of the host in `record` at `load`.
     pub fn new(record: &HostRecord, load: HostLoad) -> Self {
         let HostRecord { is_cordoned, is_draining, .. } = *record;
-        Self { load, is_cordoned, is_draining, is_unusable: record.fault.is_some() }
+        Self {
+            load,
+            is_cordoned,
+            is_draining,
+            is_unusable: record.fault.is_some(),
+            is_unreachable_for_players: false,
+        }
     }
 }
 
@@ -48,6 +56,18 @@ pub enum HeartbeatBody {
     Report(HeartbeatReport),
     /// The sender received a heartbeat for this agent, which has therefore released its address.
     Replaced(AgentId),
+    /// The sender has replaced a primary of the receiver that players could not reach.
+    PlayerReport(PlayerReport),
+}
+
+/// A takeover that the players of one match have caused. Equal reports count once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlayerReport {
+    /// The match.
+    pub match_id: MatchId,
+    /// The lost epoch, if a migration has started it. Players cannot cause a migration, so a match
+    /// counts again each time it is moved back.
+    pub migration_epoch: Option<Epoch>,
 }
 
 /// The state of the sender, and of the path from the receiver to the sender.

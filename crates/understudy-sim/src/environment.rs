@@ -175,6 +175,9 @@ impl World {
                 self.reach_stage(slot, Stage::Resumed);
                 self.delay_status(host, slot);
             }
+            Action::SendPlayerReport(agent, report) => {
+                self.get_agent_mut(host).detector.send_player_report(agent, report)
+            }
             Action::PublishStatus => self.delay_status(host, slot),
         }
     }

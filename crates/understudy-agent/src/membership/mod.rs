@@ -20,6 +20,7 @@ use understudy_core::placement::{
     CpuShortage, HostSummary, MovableMember, Placement, PlacementRequest, RebalanceAdvice,
 };
 use understudy_network::link::LinkPool;
+use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
@@ -215,6 +216,11 @@ impl Membership {
     /// Returns whether `source` has a fault on this host.
     pub fn has_fault(&self, source: FaultSource) -> bool {
         self.work.shared.faults.lock().contains_key(&source)
+    }
+
+    /// Tells `agent` that players could not reach its primary.
+    pub(crate) fn send_player_report(&self, agent: AgentId, report: PlayerReport) {
+        self.work.shared.lock_detector().send_player_report(agent, report);
     }
 
     /// Returns whether `agent` is this host or a monitored one, and is draining or drained.

@@ -136,6 +136,9 @@ impl Slot {
                 }
                 self.publish_status(&host, Some(report));
             }
+            Action::SendPlayerReport(agent, report) => {
+                host.membership.send_player_report(agent, report)
+            }
             Action::PublishStatus => self.publish_status(&host, None),
         }
     }

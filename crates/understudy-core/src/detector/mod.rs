@@ -9,12 +9,15 @@ mod intervals;
 mod local_health;
 mod pause_history;
 mod peer;
+mod player_reports;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use understudy_protocol::heartbeat::{Heartbeat, HeartbeatBody, HeartbeatReport, HostStatus};
+use understudy_protocol::heartbeat::{
+    Heartbeat, HeartbeatBody, HeartbeatReport, HostStatus, PlayerReport,
+};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostLoad, HostRecord};
 use understudy_protocol::time::HostTime;
@@ -23,6 +26,7 @@ use self::intervals::Intervals;
 use self::local_health::{ActiveClock, LocalHealth};
 use self::pause_history::{PauseHistory, can_afford_waiting};
 use self::peer::Peer;
+use self::player_reports::PlayerReports;
 
 /// The failure timeout of a quiet pair of hosts, unless configured otherwise.
 pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -67,6 +71,9 @@ pub struct Detector {
     clock: ActiveClock,
     local_health: LocalHealth,
     pause_history: PauseHistory,
+    player_reports: PlayerReports,
+    /// The reports for the next call of `handle_timeout`: one for each takeover since the previous call.
+    unsent_player_reports: Vec<(AgentId, PlayerReport)>,
     peers: BTreeMap<AgentId, Peer>,
     partners: BTreeSet<AgentId>,
     /// The latest call of `handle_timeout`, and the latest one that ended a pause.
@@ -93,6 +100,8 @@ impl Detector {
             clock: ActiveClock::new(now),
             local_health: LocalHealth::default(),
             pause_history: PauseHistory::default(),
+            player_reports: PlayerReports::default(),
+            unsent_player_reports: Vec::new(),
             peers: BTreeMap::new(),
             partners: BTreeSet::new(),
             polled_at: now,
@@ -133,7 +142,15 @@ impl Detector {
 
     /// Returns the status that heartbeats announce.
     pub fn get_local_status(&self) -> HostStatus {
-        HostStatus::new(&self.local_record, self.local_load)
+        HostStatus {
+            is_unreachable_for_players: self.player_reports.is_penalized(self.polled_at),
+            ..HostStatus::new(&self.local_record, self.local_load)
+        }
+    }
+
+    /// Tells `agent` that players could not reach its primary. If the datagram is lost, the next takeover counts.
+    pub fn send_player_report(&mut self, agent: AgentId, report: PlayerReport) {
+        self.unsent_player_reports.push((agent, report));
     }
 
     /// Monitors `host` until as many calls of [`Self::unwatch_host`] have followed.
@@ -207,6 +224,10 @@ impl Detector {
                     .map(Peer::mark_replaced)
                     .is_some()
             }
+            HeartbeatBody::PlayerReport(report) if is_for_local_agent => {
+                self.player_reports.record_report(now, report);
+                false
+            }
             _ => false,
         };
         if needs_response {
@@ -257,6 +278,12 @@ impl Detector {
             }
             if let Some(delay) = peer.get_probe_delay(active_now, self.base_timeout) {
                 self.next_deadline = self.next_deadline.min(now + delay);
+            }
+        }
+        for (receiver, report) in self.unsent_player_reports.drain(..) {
+            if let Some(peer) = self.peers.get(&receiver) {
+                let body = HeartbeatBody::PlayerReport(report);
+                send_heartbeat(peer.get_address(), Heartbeat { receiver, reply_address, body });
             }
         }
         while let Some((receiver, (address, agent))) = self.replacement_notices.pop_first() {

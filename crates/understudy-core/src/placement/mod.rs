@@ -275,6 +275,9 @@ impl Placement {
             let previous = previous_reports.get(&agent);
             if let Some(status) = report.status {
                 host.set_load(now, status.load);
+                if status.is_unreachable_for_players {
+                    host.avoided_until = host.avoided_until.max(now + RESTART_AVOIDANCE);
+                }
                 if let Some(previous) = previous.and_then(|previous| previous.status)
                     && (host.is_partner || agent == self.local_agent)
                 {

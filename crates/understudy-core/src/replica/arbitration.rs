@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::{Epoch, Revision};
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
@@ -163,6 +164,22 @@ impl Replica {
         self.arbiter.retry_delay = Duration::ZERO;
     }
 
+    /// Tells the host of the replaced primary if the reports of players are the only evidence against it.
+    fn report_unreachable_primary<E: Environment>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+        migration_epoch: Option<Epoch>,
+    ) {
+        if self.find_loss_evidence(context) == Some("unreachable_for_players")
+            && let Some(primary) = self.get_peer()
+        {
+            let report = PlayerReport { match_id: self.descriptor.id, migration_epoch };
+            context
+                .environment
+                .perform_action(Action::SendPlayerReport(primary.host.agent, report));
+        }
+    }
+
     fn observe_record<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -179,6 +196,9 @@ impl Replica {
         let is_own_claim = self.arbiter.claim.as_ref() == Some(&record);
         let members = [record.backup.clone(), record.primary.clone()];
         let is_spare = matches!(self.role, RoleState::Spare(_));
+        let migration_epoch = (self.arbiter.get_current_record())
+            .filter(|previous| previous.cause == ReconfigurationCause::Migration)
+            .map(|previous| previous.epoch);
         self.arbiter.current = Some((record, revision));
         self.arbiter.confirmed_at = Some(context.now);
         match &mut self.role {
@@ -191,6 +211,7 @@ impl Replica {
         if is_over && (is_primary || is_backup) {
             self.finish_match(context.environment, is_own_claim);
         } else if is_own_claim {
+            self.report_unreachable_primary(context, migration_epoch);
             self.become_primary(context, epoch);
         } else if is_spare && is_backup {
             let [_, primary] = members;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
+use understudy_protocol::heartbeat::PlayerReport;
 use understudy_protocol::ids::{AgentId, ContentHash, ReplicaId, Revision, Step};
 use understudy_protocol::peer::PeerMessage;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec};
@@ -130,6 +131,8 @@ pub enum Action {
     ExportFiles,
     /// This replica has resumed output as the primary of a new epoch.
     ReportReconfiguration(ReconfigurationReport),
+    /// Calls `Detector::send_player_report`.
+    SendPlayerReport(AgentId, PlayerReport),
     /// A value that `Replica::get_status` returns has changed on the primary.
     PublishStatus,
 }

@@ -167,3 +167,27 @@ fn refills_a_restarted_host_and_then_stops() {
         assert_eq!(workload.count_moves(), role_change_count + copy_count);
     }
 }
+
+#[test]
+fn host_that_players_report_gets_no_primaries_until_its_penalty_ends() {
+    let mut workload = create_loaded_workload(8, 50);
+    workload.fleet.reported_hosts = vec![1];
+    restart_host(&mut workload, 1);
+    workload.run_rebalancer(60);
+    workload.start_matches(24, 12);
+    assert_eq!(workload.fleet.compute_loads()[1].primary_count, 0);
+
+    workload.fleet.reported_hosts.clear();
+    workload.run_rebalancer(120);
+    assert!(workload.fleet.compute_loads()[1].primary_count > 0);
+}
+
+#[test]
+fn player_reports_on_all_hosts_block_no_start_and_no_repair() {
+    let mut fleet = create_loaded_workload(8, 50).fleet;
+    fleet.reported_hosts = (0..8).collect();
+    fleet.exchange_heartbeats(Duration::from_secs(1));
+    assert!(fleet.start_match(0));
+    fleet.fail_hosts(&[1]);
+    assert!(fleet.matches.iter().all(|placed| placed.primary != 1 && placed.backup != 1));
+}

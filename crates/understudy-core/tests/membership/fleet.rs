@@ -38,6 +38,8 @@ pub struct Fleet {
     pub matches: Vec<Match>,
     pub health: Vec<PeerHealth>,
     pub unstable_hosts: Vec<usize>,
+    /// The hosts that announce that players cannot reach them.
+    pub reported_hosts: Vec<usize>,
     /// The CPU of each host without matches. By default the hosts report none.
     pub idle_cpu: Vec<CpuLoad>,
     /// The transfers that host 1 reports to be receiving.
@@ -61,6 +63,7 @@ impl Fleet {
             health: vec![PeerHealth::Alive; records.len()],
             incoming_transfer_count: 0,
             unstable_hosts: Vec::new(),
+            reported_hosts: Vec::new(),
             idle_cpu: vec![CpuLoad::default(); records.len()],
             now: HostTime(0),
             records,
@@ -111,7 +114,10 @@ impl Fleet {
     pub fn exchange_heartbeats(&mut self, elapsed: Duration) {
         self.now = self.now + elapsed;
         let loads = self.compute_loads();
-        let get_status = |host: usize| HostStatus::new(&self.records[host], loads[host]);
+        let get_status = |host: usize| HostStatus {
+            is_unreachable_for_players: self.reported_hosts.contains(&host),
+            ..HostStatus::new(&self.records[host], loads[host])
+        };
         for (host, placement) in self.placements.iter_mut().enumerate() {
             let build_report = |partner: usize| PeerReport {
                 health: self.health[partner],
