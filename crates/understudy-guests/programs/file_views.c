@@ -1,7 +1,9 @@
 // Mappings follow their file and each other. The first argument selects the check. The second is a
 // file of 8 pages of 'h', which the program changes.
 #include "check.h"
+#include <linux/futex.h>
 #include <setjmp.h>
+#include <sys/file.h>
 
 #define READ_WRITE (PROT_READ | PROT_WRITE)
 
@@ -171,6 +173,59 @@ static void check_node_reuse(int, const char *path) {
     CHECK(load_byte(map_file(open(other_path, O_RDONLY), 1, PROT_READ, MAP_SHARED, 0)) == 'o');
 }
 
+static void *wait_for_futex(void *address) { return (void *)syscall(SYS_futex, address, FUTEX_WAIT, 0, NULL); }
+
+static void check_shared_futex(int file, const char *) {
+    char *first = map_file(file, 2, READ_WRITE, MAP_SHARED, 0) + PAGE_BYTES;
+    char *second = map_file(file, 1, READ_WRITE, MAP_SHARED, 1);
+    memset(first, 0, 16);
+    pthread_t thread = start_thread(wait_for_futex, first + 4);
+    for (int attempt = 0; syscall(SYS_futex, second + 4, FUTEX_REQUEUE, 0, 1, second + 8) != 1; attempt++) {
+        CHECK(attempt < 5000);
+        end_step();
+    }
+    end_step();
+    CHECK(syscall(SYS_futex, first + 4, FUTEX_WAKE, 1) == 0);
+    CHECK(syscall(SYS_futex, first + 8 - PAGE_BYTES, FUTEX_WAKE, 1) == 0);
+    CHECK(syscall(SYS_futex, first + 8, FUTEX_WAKE, 1) == 1 && join_thread(thread) == NULL);
+}
+
+static time_t get_modification_time(int file) {
+    struct stat status;
+    CHECK(fstat(file, &status) == 0);
+    return status.st_mtime;
+}
+
+static void check_modification_time(int file, const char *) {
+    const struct timespec times[] = {{1000, 0}, {1000, 0}};
+    char *pages = map_file(file, 2, READ_WRITE, MAP_SHARED, 0);
+    CHECK(futimens(file, times) == 0);
+    CHECK(msync(pages, PAGE_BYTES, MS_SYNC) == 0 && get_modification_time(file) == 1000);
+    store_byte(pages, 1);
+    CHECK(msync(pages, PAGE_BYTES, MS_SYNC) == 0 && get_modification_time(file) > 1000);
+    store_byte(pages + PAGE_BYTES, 2);
+    CHECK(futimens(file, times) == 0);
+    end_step();
+    CHECK(munmap(pages, 2 * PAGE_BYTES) == 0 && get_modification_time(file) == 1000);
+    CHECK(read_byte(file, 0) == 1 && read_byte(file, PAGE_BYTES) == 2);
+    pages = map_file(file, 1, READ_WRITE, MAP_SHARED, 0);
+    CHECK(futimens(file, times) == 0);
+    store_byte(pages, 3);
+    CHECK(munmap(pages, PAGE_BYTES) == 0 && get_modification_time(file) > 1000);
+}
+
+static void check_file_lock(int file, const char *path) {
+    int other_file = open(path, O_RDONLY);
+    map_file(other_file, 1, PROT_READ, MAP_SHARED, 0);
+    char *pages = map_file(file, 1, PROT_READ, MAP_SHARED, 0);
+    CHECK(flock(file, LOCK_EX) == 0 && close(file) == 0);
+    end_step();
+    pages = mremap(pages, PAGE_BYTES, 2 * PAGE_BYTES, MREMAP_MAYMOVE);
+    CHECK(munmap(pages, PAGE_BYTES) == 0);
+    CHECK_ERRNO(flock(other_file, LOCK_EX | LOCK_NB), EWOULDBLOCK);
+    CHECK(munmap(pages + PAGE_BYTES, PAGE_BYTES) == 0 && flock(other_file, LOCK_EX | LOCK_NB) == 0);
+}
+
 int main(int, char **arguments) {
     const struct {
         const char *name;
@@ -181,6 +236,9 @@ int main(int, char **arguments) {
                   {"remapping", check_remapping},
                   {"end_of_file", check_end_of_file},
                   {"node_reuse", check_node_reuse},
+                  {"shared_futex", check_shared_futex},
+                  {"modification_time", check_modification_time},
+                  {"file_lock", check_file_lock},
                   {"random_operations", check_random_operations}};
     install_handler(SIGBUS, handle_fault, 0);
     install_handler(SIGSEGV, handle_fault, 0);

@@ -25,6 +25,7 @@ pub(crate) struct OpenFile {
     /// The access mode and status flags, as `F_GETFL` returns them.
     pub flags: i32,
     /// The number of descriptors, plus one while in an accept queue.
+    /// Its views together add one more.
     pub reference_count: u32,
     /// The blocked threads, each with the events that wake it.
     pub waiters: Vec<(ThreadId, u32)>,

@@ -16,7 +16,8 @@ impl Kernel {
         list.add_slice(&self.scratch[..0]);
         self.waits.list_working_set(list);
         self.network.list_working_set(list);
-        let files = self.files.iterate_entries().map(|(_, file)| file);
+        // `self.files` also has an entry for every mapped file.
+        let files = self.descriptors.iterate_entries().map(|(_, entry)| &self.files[entry.file]);
         for file in
             files.filter(|file| !matches!(file.object, Object::Node(_))).take(MAX_FILE_COUNT)
         {

@@ -1,10 +1,11 @@
 //! Futexes: wait queues, priority inheritance and robust lists.
 //!
-//! A match is one process, so the address alone identifies a futex. All threads have one priority,
+//! A match is one process, so the address identifies a futex. The exception is a process-shared futex in
+//! a shared view, which its file and offset identify. All threads have one priority,
 //! so a priority-inheritance futex is a lock that is handed over in first-in, first-out order.
 
 use serde::{Deserialize, Serialize};
-use understudy_kernel::{Errno, ThreadId};
+use understudy_kernel::{Errno, FileHandle, ThreadId};
 
 use crate::executor::Executor;
 
@@ -16,11 +17,28 @@ const OWNER_MASK: u32 = 0x3fff_ffff;
 /// The bound on a robust list, which may be circular.
 const MAX_ROBUST_ENTRY_COUNT: usize = 2_048;
 
+/// The identity of a futex.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FutexKey {
+    address: u64,
+    /// The file and offset of a process-shared futex in a shared view.
+    file_position: Option<(FileHandle, u64)>,
+}
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Waiter {
-    address: u64,
+    key: FutexKey,
     bits: u32,
     thread: ThreadId,
+}
+
+impl Waiter {
+    fn matches_key(&self, key: FutexKey) -> bool {
+        match self.key.file_position {
+            None => self.key.address == key.address,
+            position => position == key.file_position,
+        }
+    }
 }
 
 /// The waiting threads in arrival order. A thread waits on one futex at most.
@@ -28,8 +46,8 @@ struct Waiter {
 pub struct Futexes(Vec<Waiter>);
 
 impl Futexes {
-    pub fn add_waiter(&mut self, address: u64, bits: u32, thread: ThreadId) {
-        self.0.push(Waiter { address, bits, thread });
+    pub fn add_waiter(&mut self, key: FutexKey, bits: u32, thread: ThreadId) {
+        self.0.push(Waiter { key, bits, thread });
     }
 
     pub fn remove_waiter(&mut self, thread: ThreadId) {
@@ -37,29 +55,44 @@ impl Futexes {
     }
 
     /// Moves up to `max_count` waiters from `source` to `target`, and returns their number.
-    pub fn requeue_waiters(&mut self, source: u64, target: u64, max_count: u64) -> u64 {
-        let waiters = self.0.iter_mut().filter(|waiter| waiter.address == source);
+    pub fn requeue_waiters(&mut self, source: FutexKey, target: FutexKey, max_count: u64) -> u64 {
+        let waiters = self.0.iter_mut().filter(|waiter| waiter.matches_key(source));
         waiters.take(max_count as usize).fold(0, |count, waiter| {
-            waiter.address = target;
+            waiter.key = target;
             count + 1
         })
     }
 
-    fn find_waiter(&self, address: u64, bits: u32) -> Option<usize> {
-        self.0.iter().position(|waiter| waiter.address == address && waiter.bits & bits != 0)
+    fn find_waiter(&self, key: FutexKey, bits: u32) -> Option<usize> {
+        self.0.iter().position(|waiter| waiter.matches_key(key) && waiter.bits & bits != 0)
     }
 
-    fn pop_waiter(&mut self, address: u64, bits: u32) -> Option<ThreadId> {
-        Some(self.0.remove(self.find_waiter(address, bits)?).thread)
+    fn pop_waiter(&mut self, key: FutexKey, bits: u32) -> Option<ThreadId> {
+        Some(self.0.remove(self.find_waiter(key, bits)?).thread)
     }
 }
 
 impl Executor<'_> {
+    /// Returns the key of the futex at `address`. `is_shared` is false for `FUTEX_PRIVATE_FLAG`.
+    pub fn get_futex_key(&mut self, address: u64, is_shared: bool) -> FutexKey {
+        let addresses = address..address.saturating_add(1);
+        let view = is_shared.then(|| self.get_kernel().find_view(addresses)).flatten();
+        let file_position = view.filter(|view| view.is_shared).map(|view| (view.file, view.offset));
+        FutexKey { address, file_position }
+    }
+
+    /// Returns the key for waking `address`, with a view lookup only if a waiter needs it.
+    fn get_wake_key(&mut self, address: u64) -> FutexKey {
+        let is_shared = self.task.futexes.0.iter().any(|waiter| waiter.key.file_position.is_some());
+        self.get_futex_key(address, is_shared)
+    }
+
     /// Wakes up to `max_count` waiters that share a bit with `bits`, and returns their number.
     pub fn wake_futex(&mut self, address: u64, bits: u32, max_count: u64) -> u64 {
+        let key = self.get_wake_key(address);
         let mut count = 0;
         while count < max_count
-            && let Some(thread) = self.task.futexes.pop_waiter(address, bits)
+            && let Some(thread) = self.task.futexes.pop_waiter(key, bits)
         {
             self.task.threads.complete_wait(thread, 0);
             count += 1;
@@ -101,7 +134,8 @@ impl Executor<'_> {
 
     fn hand_over_futex(&mut self, address: u64, flags: u32) -> Result<(), Errno> {
         self.memory.write_value(address, flags)?;
-        let Some(owner) = self.task.futexes.pop_waiter(address, ANY_BITS) else { return Ok(()) };
+        let key = self.get_wake_key(address);
+        let Some(owner) = self.task.futexes.pop_waiter(key, ANY_BITS) else { return Ok(()) };
         self.task.threads.complete_wait(owner, 0);
         self.memory.write_value(address, owner | WAITERS_BIT | flags)
     }

@@ -68,6 +68,21 @@ fn a_mapping_never_shows_the_retained_pages_of_a_deleted_file() {
 }
 
 #[test]
+fn a_shared_futex_is_the_same_in_every_mapping_of_its_file() {
+    check_views("shared_futex");
+}
+
+#[test]
+fn a_mapped_store_sets_the_modification_time_once() {
+    check_views("modification_time");
+}
+
+#[test]
+fn a_mapping_holds_the_lock_of_its_open_file() {
+    check_views("file_lock");
+}
+
+#[test]
 fn random_operations_on_shared_mappings_agree_with_linux() {
     check_views("random_operations");
 }

@@ -104,6 +104,10 @@ impl Context<'_> {
         if modified != node.modified {
             self.prepare_attribute_change(&location, id)?;
         }
+        if !matches!(times[1], [_, libc::UTIME_NOW | libc::UTIME_OMIT]) {
+            // The write-back of earlier stores must not replace an explicit time.
+            self.kernel.file_system.detect_mapped_changes(self.guest, id, 0..u64::MAX);
+        }
         let node = &mut self.kernel.file_system.nodes[id];
         (node.accessed, node.modified) = (Some(accessed), modified);
         self.record_attribute_change(&location, id, event);

@@ -21,8 +21,8 @@ use crate::guest::{Guest, Overcommit};
 use crate::kernel::Kernel;
 use crate::outcome::{Errno, FileError};
 
-/// A regular file. The handle is valid until the next syscall.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// A regular file. The handle is valid until the next syscall, and while the file is mapped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileHandle(pub(super) NodeId);
 
 /// A regular file to map or execute.

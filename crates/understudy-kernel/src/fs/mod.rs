@@ -23,4 +23,5 @@ pub(crate) mod status;
 mod system;
 pub(crate) mod tree;
 mod view_table;
+mod view_times;
 pub(crate) mod views;

@@ -6,7 +6,7 @@
 //! same memory if one of them is a writer.
 //!
 //! A view that was writable counts against the memory limit as a region. Any other is charged here for
-//! its copies. All views of a node together hold one reference to it.
+//! its copies. All views of an open file together hold one reference to it, and so keep its locks.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,21 +20,27 @@ use crate::context::{Context, SCRATCH_BYTES};
 use crate::failure::*;
 use crate::guest::{Guest, Overcommit};
 use crate::kernel::Kernel;
+use crate::open_file::FileId;
 use crate::outcome::Errno;
 
 /// Beyond it `mmap` gives `ENOMEM`, as it does at the default `vm.max_map_count` of Linux.
 const MAX_VIEW_COUNT: usize = 65_530;
-const ALL_OFFSETS: Range<u64> = 0..u64::MAX;
 /// How much of an unmapped writer is stored before its pages are freed.
 const WRITE_BACK_BYTES: usize = 4 << 20;
 /// The copies for which a view is worth retaining.
 const MIN_RETAINED_BYTES: u64 = 256 << 10;
+
+/// An open file description. The handle is valid until the next syscall.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OpenFileHandle(FileId);
 
 /// The bytes of a file that a mapping shows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ViewSource {
     /// The file.
     pub file: FileHandle,
+    /// The open file description, from [`Kernel::find_open_file`].
+    pub open_file: OpenFileHandle,
     /// The offset of the first page.
     pub offset: u64,
     /// Whether the mapping has `MAP_SHARED`.
@@ -50,11 +56,7 @@ impl FileSystem {
         node: NodeId,
         offsets: Range<u64>,
     ) -> impl Iterator<Item = View> {
-        self.views.iterate_by_offset(node, offsets).filter(View::is_writer)
-    }
-
-    fn has_views(&self, node: NodeId) -> bool {
-        self.views.iterate_by_offset(node, ALL_OFFSETS).next().is_some()
+        self.views.iterate_writers(node, offsets)
     }
 
     /// Returns the memory that is reserved for the copies in `view`.
@@ -110,6 +112,7 @@ impl FileSystem {
         {
             guest.truncate_mapping(view.get_addresses());
         }
+        self.views.block_hashes.remove_blocks(node, end..u64::MAX);
         let count_copies = |file_system: &Self| -> u64 {
             let views = file_system.views.iterate_by_offset(node, end..u64::MAX);
             views.map(|view| file_system.count_copied_bytes(view)).sum()
@@ -193,9 +196,12 @@ impl FileSystem {
             let (mapped, stored) = (&mut mapped[..length], &mut stored[..length]);
             guest.read_mapping(writer.address + (offset - writer.offset), mapped);
             self.get_data(writer.node).read_bytes(guest, offset, stored);
+            if self.views.block_hashes.update_block((writer.node, offset), mapped, stored) {
+                self.nodes[writer.node].mark_modified(guest.get_wall_time());
+            }
             if mapped != stored {
                 self.store_data(guest, writer.node, offset, mapped, overcommit)?;
-                self.nodes[writer.node].mark_modified(guest.get_wall_time());
+                self.views.block_hashes.remove_blocks(writer.node, offset..offset + BLOCK_LENGTH);
                 has_changed = true;
             }
         }
@@ -215,11 +221,16 @@ impl FileSystem {
             .try_for_each(|writer| self.write_back_view(guest, writer, overcommit).map(drop))
     }
 
-    /// Returns the parts of the other shared views that show the bytes of `view`.
+    /// Returns the parts of the other shared views that show the bytes of the shared `view`, or nothing
+    /// if neither it nor any of them is a writer.
     fn list_overlaps(&self, view: View) -> Vec<View> {
+        let mut writers = self.iterate_writers(view.node, view.get_offsets());
+        if !view.is_shared || !view.is_writer() && writers.next().is_none() {
+            return Vec::new();
+        }
         let others = self.views.iterate_by_offset(view.node, view.get_offsets());
         let is_other = |other: &View| !view.get_addresses().contains(&other.address);
-        others.filter(|other| view.is_shared && other.is_shared && is_other(other)).collect()
+        others.filter(|other| other.is_shared && is_other(other)).collect()
     }
 }
 
@@ -252,9 +263,8 @@ impl Context<'_> {
 
     fn add_view(&mut self, view: View) -> Result<(), Errno> {
         let file_system = &mut self.kernel.file_system;
-        let overlaps = file_system.list_overlaps(view);
-        if overlaps.iter().any(|other| other.is_writer() || view.is_writer())
-            && file_system.nodes[view.node].link_count == 0
+        if file_system.nodes[view.node].link_count == 0
+            && !file_system.list_overlaps(view).is_empty()
         {
             self.report_unsupported(
                 "writable shared mapping of a part of a file that is mapped twice",
@@ -270,7 +280,11 @@ impl Context<'_> {
         // A further copy of the same blocks must leave as much memory free as it takes. A pool of
         // database connections then falls back to `read` before the heap runs out.
         let copied_bytes = file_system.count_copied_bytes(view);
-        let margin_bytes = if overlaps.is_empty() { 0 } else { copied_bytes };
+        let is_further_copy = view.is_shared
+            && copied_bytes > 0
+            && (file_system.views.iterate_by_offset(view.node, view.get_offsets()))
+                .any(|other| other.is_shared);
+        let margin_bytes = if is_further_copy { copied_bytes } else { 0 };
         self.guest.reserve_memory(copied_bytes + margin_bytes, Overcommit::Refuse)?;
         self.guest.release_memory(margin_bytes);
 
@@ -289,8 +303,8 @@ impl Context<'_> {
         }
         self.alias_view(view).inspect_err(|_| self.guest.release_memory(copied_bytes))?;
         let file_system = &mut self.kernel.file_system;
-        if !file_system.has_views(view.node) {
-            file_system.nodes[view.node].reference_count += 1;
+        if !file_system.views.uses_open_file(view.open_file) {
+            self.kernel.files[view.open_file].reference_count += 1;
         }
         file_system.views.insert_view(view);
         Ok(())
@@ -302,13 +316,21 @@ impl Context<'_> {
             let file_system = &mut self.kernel.file_system;
             self.guest.release_memory(file_system.count_copied_bytes(view));
             file_system.views.remove_part(view);
-            let (node, is_last) =
-                (&file_system.nodes[view.node], !file_system.has_views(view.node));
-            if view.is_writer() && (node.link_count > 0 || node.reference_count > 1 || !is_last) {
-                self.move_changes_to_store(view);
+            let node = &file_system.nodes[view.node];
+            let is_last = !file_system.views.uses_open_file(view.open_file);
+            let stays_open = !is_last || self.kernel.files[view.open_file].reference_count > 1;
+            if view.is_writer() {
+                if node.link_count > 0 || node.reference_count > 1 || stays_open {
+                    self.move_changes_to_store(view);
+                }
+                self.kernel
+                    .file_system
+                    .views
+                    .block_hashes
+                    .remove_blocks(view.node, view.get_offsets());
             }
             if is_last {
-                self.release_node(view.node);
+                self.release_file(view.open_file);
             }
         }
     }
@@ -329,6 +351,11 @@ impl Context<'_> {
 }
 
 impl Kernel {
+    /// Returns the open file description of `descriptor`.
+    pub fn find_open_file(&self, descriptor: i32) -> Option<OpenFileHandle> {
+        self.get_file(descriptor).ok().map(OpenFileHandle)
+    }
+
     /// Makes the new anonymous mapping at `addresses` show `source`. After an error, unmap it.
     ///
     /// Fails with `ENOMEM` if the copies or aliases exceed their limits. Fails with `ENODEV` for a
@@ -342,6 +369,7 @@ impl Kernel {
     ) -> Result<(), Errno> {
         Context::new(self, guest).add_view(View {
             node: source.file.0,
+            open_file: source.open_file.0,
             address: addresses.start,
             length: addresses.end - addresses.start,
             offset: source.offset,
@@ -368,9 +396,10 @@ impl Kernel {
 
     /// Returns what the first view within `addresses` shows from its first address there.
     pub fn find_view(&self, addresses: Range<u64>) -> Option<ViewSource> {
-        let View { node, offset, is_shared, allows_writing, .. } =
+        let View { node, open_file, offset, is_shared, allows_writing, .. } =
             *self.file_system.views.list_by_address(addresses).first()?;
-        Some(ViewSource { file: FileHandle(node), offset, is_shared, allows_writing })
+        let open_file = OpenFileHandle(open_file);
+        Some(ViewSource { file: FileHandle(node), open_file, offset, is_shared, allows_writing })
     }
 
     /// Returns the parts of `addresses` that are views, in ascending order.

@@ -5,7 +5,7 @@ use understudy_kernel::Errno;
 use super::{Action, Arguments, EINVAL, ENOSYS, SUCCESS, SyscallResult};
 use crate::clock::{ClockKind, Deadline};
 use crate::executor::Executor;
-use crate::futex::ANY_BITS;
+use crate::futex::{ANY_BITS, FutexKey};
 use crate::threads::{Wait, WaitKind};
 
 const EAGAIN: Errno = Errno(libc::EAGAIN);
@@ -52,17 +52,19 @@ impl Executor<'_> {
         let uses_wall_clock = operation & libc::FUTEX_CLOCK_REALTIME != 0;
         let clock = if uses_wall_clock { ClockKind::Wall } else { ClockKind::Monotonic };
         check_alignment(address)?;
+        let is_shared = operation & libc::FUTEX_PRIVATE_FLAG == 0;
+        let key = self.get_futex_key(address, is_shared);
         match operation & libc::FUTEX_CMD_MASK {
             libc::FUTEX_WAIT_BITSET | libc::FUTEX_WAKE_BITSET if last_value == 0 => Err(EINVAL),
             libc::FUTEX_WAIT => {
                 let deadline = self.read_deadline(fourth, clock, false)?;
                 self.check_futex_value(address, value as u32)?;
-                self.wait_for_futex(address, ANY_BITS, WaitKind::Futex, deadline)
+                self.wait_for_futex(key, ANY_BITS, WaitKind::Futex, deadline)
             }
             libc::FUTEX_WAIT_BITSET => {
                 let deadline = self.read_deadline(fourth, clock, true)?;
                 self.check_futex_value(address, value as u32)?;
-                self.wait_for_futex(address, last_value, WaitKind::Futex, deadline)
+                self.wait_for_futex(key, last_value, WaitKind::Futex, deadline)
             }
             libc::FUTEX_WAKE => {
                 Ok(Action::Return(self.wake_futex(address, ANY_BITS, get_wake_count(value))))
@@ -79,18 +81,15 @@ impl Executor<'_> {
                 if command != libc::FUTEX_REQUEUE {
                     self.check_futex_value(address, last_value)?;
                 }
+                let second_key = self.get_futex_key(second_address, is_shared);
                 if command == libc::FUTEX_CMP_REQUEUE_PI {
-                    let count = self.task.futexes.requeue_waiters(
-                        address,
-                        second_address,
-                        1 + requeue_count,
-                    );
+                    let count =
+                        self.task.futexes.requeue_waiters(key, second_key, 1 + requeue_count);
                     self.grant_requeued_futex(second_address)?;
                     return Ok(Action::Return(count));
                 }
                 let woken_count = self.wake_futex(address, ANY_BITS, wake_count);
-                let count =
-                    self.task.futexes.requeue_waiters(address, second_address, requeue_count);
+                let count = self.task.futexes.requeue_waiters(key, second_key, requeue_count);
                 Ok(Action::Return(woken_count + count))
             }
             libc::FUTEX_WAKE_OP => {
@@ -109,7 +108,7 @@ impl Executor<'_> {
                 let deadline = self.read_deadline(fourth, clock, true)?;
                 match self.try_lock_futex(address)? {
                     true => SUCCESS,
-                    false => self.wait_for_futex(address, ANY_BITS, WaitKind::FutexLock, deadline),
+                    false => self.wait_for_futex(key, ANY_BITS, WaitKind::FutexLock, deadline),
                 }
             }
             libc::FUTEX_TRYLOCK_PI if self.try_lock_futex(address)? => SUCCESS,
@@ -118,7 +117,7 @@ impl Executor<'_> {
             libc::FUTEX_WAIT_REQUEUE_PI => {
                 let deadline = self.read_deadline(fourth, clock, true)?;
                 self.check_futex_value(address, value as u32)?;
-                self.wait_for_futex(address, ANY_BITS, WaitKind::FutexLock, deadline)
+                self.wait_for_futex(key, ANY_BITS, WaitKind::FutexLock, deadline)
             }
             _ => Err(ENOSYS),
         }
@@ -130,12 +129,12 @@ impl Executor<'_> {
 
     fn wait_for_futex(
         &mut self,
-        address: u64,
+        key: FutexKey,
         bits: u32,
         kind: WaitKind,
         deadline: Option<Deadline>,
     ) -> SyscallResult {
-        self.task.futexes.add_waiter(address, bits, self.task.threads.get_current_id());
+        self.task.futexes.add_waiter(key, bits, self.task.threads.get_current_id());
         Ok(Action::Block(Wait { kind, deadline }))
     }
 }

@@ -96,7 +96,12 @@ impl Executor<'_> {
                 if !is_shared && file.content.is_none() {
                     region.kind = RegionKind::FileCopy;
                 }
-                let source = ViewSource { file: file.handle, offset, is_shared, allows_writing };
+                let open_file = self
+                    .get_kernel()
+                    .find_open_file(descriptor as i32)
+                    .ok_or(Errno(libc::EBADF))?;
+                let source =
+                    ViewSource { file: file.handle, open_file, offset, is_shared, allows_writing };
                 self.map_view(region, source)?;
             }
             Some(file) => self.map_file(region, &file, offset)?,
@@ -270,6 +275,12 @@ impl Executor<'_> {
         let range = self.check_mapped_range(address, length)?;
         let page_count = (range.end - range.start) / PAGE_BYTES;
         self.memory.get_bytes_mut(output, page_count as usize)?.fill(1);
+        SUCCESS
+    }
+
+    pub(super) fn handle_msync(&mut self, address: u64, length: u64) -> SyscallResult {
+        let range = self.check_mapped_range(address, length)?;
+        self.call_kernel(|kernel, guest| kernel.sync_views(guest, range));
         SUCCESS
     }
 

@@ -65,7 +65,7 @@ impl Executor<'_> {
             Sysno::mremap => self.handle_mremap(arguments),
             Sysno::madvise => self.handle_madvise(first, second, third as i32),
             Sysno::mincore => self.handle_mincore(first, second, third),
-            Sysno::msync => self.check_mapped_range(first, second).and(SUCCESS),
+            Sysno::msync => self.handle_msync(first, second),
             Sysno::mlock | Sysno::mlock2 | Sysno::munlock => self.handle_mlock(first, second),
             Sysno::mlockall | Sysno::munlockall => SUCCESS,
             Sysno::membarrier => memory::handle_membarrier(first),
