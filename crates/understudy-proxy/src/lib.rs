@@ -62,7 +62,7 @@ pub enum ProxyError {
     Worker(#[from] io::Error),
 }
 
-/// A running proxy. Dropping it makes all its players leave, and waits up to 2 s for that.
+/// A running proxy. Dropping it makes all its players leave, and waits up to 5 s for that.
 #[derive(Debug)]
 pub struct Proxy {
     local_addresses: Vec<SocketAddr>,

@@ -30,7 +30,10 @@ use crate::timers::Timers;
 const TIMER_GRANULARITY_NANOSECONDS: u64 = 5_000_000;
 
 /// How long a stopping worker waits for its players to leave.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The part of that in which they wait for the acknowledgement of their inputs.
+const STOP_LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The time until a socket is read again after an error, such as a lack of descriptors.
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -228,20 +231,22 @@ impl Worker {
 
     fn handle_event(&mut self, now: HostTime, event: &mio::event::Event) {
         match Source::from_token(event.token()) {
-            Source::Stop => {
-                self.stop_deadline = Some(now + STOP_TIMEOUT);
-                for key in 0..self.table.sessions.capacity() {
-                    if let Some(session) = self.table.queue_session(key) {
-                        session.connection.close(now);
-                    }
-                }
-            }
+            Source::Stop => self.close_sessions(now),
             Source::Session(key) => {
                 if let Some(Session { peer: Peer::Tcp(peer), .. }) = self.table.queue_session(key) {
                     peer.note_readiness(event);
                 }
             }
             source => self.readable_sources.push(source),
+        }
+    }
+
+    fn close_sessions(&mut self, now: HostTime) {
+        self.stop_deadline = Some(now + STOP_TIMEOUT);
+        for key in 0..self.table.sessions.capacity() {
+            if let Some(session) = self.table.queue_session(key) {
+                session.connection.close_with_deadline(now + STOP_LINGER_TIMEOUT);
+            }
         }
     }
 
@@ -409,5 +414,29 @@ impl Worker {
         if let Some(listener) = self.listeners[session.listener_index].get_udp_listener() {
             listener.sessions.remove(&session.source);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tokens::tests::{UDP_PORT, create_token};
+    use crate::{Forwarding, SharedToken};
+
+    #[test]
+    fn a_session_with_unacknowledged_inputs_leaves_before_the_worker_stops() {
+        let (now, listen_address) = (HostTime(0), ([127, 0, 0, 1], 0).into());
+        let token = SharedToken::new(create_token(1, 1, 1));
+        let forwarding = Forwarding { listen_address, port: UDP_PORT, token };
+        let (listener, _) = Listener::bind_socket(forwarding).unwrap();
+        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
+        let session =
+            worker.table.find_udp_session(now, (0, &mut worker.listeners[0]), listen_address);
+        session.unwrap().connection.send_input(b"unread").unwrap();
+        worker.close_sessions(now);
+        let connection = &mut worker.table.sessions[0].connection;
+        let last_time = HostTime(worker.stop_deadline.unwrap().0 - 1);
+        connection.poll_transmit(last_time, &mut worker.packet_buffer);
+        assert!(connection.get_disconnect_reason().is_some());
     }
 }

@@ -289,6 +289,14 @@ impl Discovery {
                 }
                 self.requests.push_back((Request::Locate, agent));
             }
+            // Without the arbiter, only the primary itself can correct a stale route.
+            if !is_connected && silence >= LOCATE_SILENCE {
+                for &agent in &self.agents {
+                    if !self.requests.contains(&(Request::Join, agent)) {
+                        self.requests.push_back((Request::Join, agent));
+                    }
+                }
+            }
         }
     }
 

@@ -191,6 +191,15 @@ impl Connection {
         self.closing.get_or_insert(Closing::Lingering { deadline: now + LINGER_TIMEOUT });
     }
 
+    /// Like [`Self::close`], but waits for acknowledgements only until `deadline`, even if it is already closing.
+    pub fn close_with_deadline(&mut self, deadline: HostTime) {
+        if let Closing::Lingering { deadline: current } =
+            self.closing.get_or_insert(Closing::Lingering { deadline })
+        {
+            *current = deadline.min(*current);
+        }
+    }
+
     /// Returns the next event. The match disconnects a UDP player that leaves updates unread for 15 s.
     pub fn poll_event(&mut self) -> Option<Event<'_>> {
         if self.has_reported_disconnection {

@@ -1,6 +1,7 @@
 //! Timers and outgoing packets.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use understudy_protocol::player::CloseReason;
 use understudy_protocol::player::locate::encode_locate_request;
@@ -12,8 +13,13 @@ use understudy_protocol::time::HostTime;
 use super::discovery::Request;
 use super::{Closing, Connection, DisconnectReason};
 
-/// After this many unanswered leaves, the session is left to the idle timeout of the primary.
-const MAX_LEAVE_ATTEMPT_COUNT: u32 = 4;
+/// After this many unanswered leaves, the session is left to the idle timeout of the primary. They take 5 s,
+/// which outlasts a takeover.
+const MAX_LEAVE_ATTEMPT_COUNT: u32 = 25;
+const LEAVE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The same before the join is accepted, when there may be no session to answer.
+const MAX_UNJOINED_LEAVE_ATTEMPT_COUNT: u32 = 4;
 
 impl Connection {
     /// Runs the timers, and writes the next packet that is due to `buffer`. Returns its destination
@@ -82,10 +88,15 @@ impl Connection {
             }
             _ => return false,
         };
-        if attempt_count == MAX_LEAVE_ATTEMPT_COUNT || self.discovery.primary.is_none() {
+        let max_attempt_count = if self.is_connected {
+            MAX_LEAVE_ATTEMPT_COUNT
+        } else {
+            MAX_UNJOINED_LEAVE_ATTEMPT_COUNT
+        };
+        if attempt_count == max_attempt_count || self.discovery.primary.is_none() {
             self.end_session(DisconnectReason::Closed(CloseReason::Left));
         }
-        let next_attempt_at = self.now + self.inputs.get_timeout(attempt_count);
+        let next_attempt_at = self.now + LEAVE_RETRY_INTERVAL;
         self.closing = Some(Closing::Leaving { next_attempt_at, attempt_count: attempt_count + 1 });
         true
     }

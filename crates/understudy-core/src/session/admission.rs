@@ -110,12 +110,13 @@ impl Admission {
         ip: IpAddr,
         epoch: Epoch,
         cookie: JoinCookie,
+        identity: &SessionIdentity,
         ended_sessions: &EndedSessions,
     ) -> Option<Challenge> {
         let address_cookie = self.compute_address_cookie(session_id, ip);
         let [ended_count, _] = cookie.0;
-        if ended_count >= ended_sessions.get_evicted_count()
-            && cookie == self.compute_join_cookie(address_cookie, epoch, ended_count)
+        if cookie == self.compute_join_cookie(address_cookie, epoch, ended_count)
+            && !ended_sessions.may_have_evicted(identity, ended_count)
         {
             return None;
         }

@@ -117,6 +117,7 @@ impl PlayerSessions {
             source.remote_address.ip(),
             primary.epoch,
             cookie,
+            &identity,
             ended_sessions,
         ) {
             return Some(ReplyBody::Challenge(challenge));

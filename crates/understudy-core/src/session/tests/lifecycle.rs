@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use understudy_client::{CloseReason, DisconnectReason, ExitStatus};
 use understudy_protocol::player::LocateAnswer;
+use understudy_protocol::player::message::JoinCookie;
+use understudy_protocol::player::packet::SessionIdentity;
 
 use super::game::{Behavior, CLOSE_COMMAND};
 use super::network::Conditions;
@@ -222,4 +224,55 @@ fn a_join_waits_for_the_arbiter_as_long_as_a_session_would() {
     assert_eq!(world.players[0].disconnect_reason, None);
     world.run_for(Duration::from_secs(2 * 60));
     assert_eq!(world.players[0].disconnect_reason, Some(DisconnectReason::JoinTimeout));
+}
+
+#[test]
+fn a_leave_during_a_freeze_reaches_the_successor() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(UDP_PORT, 1);
+    world.play_for(Duration::from_secs(1));
+    world.wait_for_delivery();
+    world.crash_primary();
+    world.players[0].close(world.now);
+    world.run_for(Duration::from_secs(3));
+    world.take_over();
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.backup.sessions.get_player_count(), 0);
+}
+
+#[test]
+fn a_join_with_a_stale_route_needs_no_arbiter() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+    world.locate_answer = Some(LocateAnswer::ArbiterUnavailable);
+    world.add_player(UDP_PORT);
+    let [primary, backup] = [4, 5].map(super::world::get_host_address);
+    let route = crate::session::Route { epoch: world.epoch, primary, backup, spare: None };
+    world.players[0].offer_route(world.now, route);
+    world.run_until(Duration::from_secs(3), |world| world.players[0].connection.is_connected());
+}
+
+#[test]
+fn a_join_cookie_outlasts_the_reasons_of_ended_sessions() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(UDP_PORT, 1100);
+    let ended_identity = world.get_primary().sessions.links.get_values()[0].identity;
+    let identities = [ended_identity, SessionIdentity { salt: [0xab; 16], ..ended_identity }];
+    let check_cookie = |world: &mut World, identity: &SessionIdentity, cookie| {
+        let (epoch, sessions) = (world.epoch, &world.get_primary().sessions);
+        let (id, ip) = (sessions.admission.derive_key(identity).get_session_id(), [192, 0, 2, 1]);
+        let ended_sessions = sessions.replicated.get_ended_sessions();
+        sessions
+            .admission
+            .check_join_cookie(id, ip.into(), epoch, cookie, identity, ended_sessions)?
+            .join_cookie
+    };
+    let cookies = identities.map(|it| check_cookie(&mut world, &it, JoinCookie([0; 2])).unwrap());
+    for range in [0..1, 1..1100] {
+        let now = world.now;
+        world.players[range].iter_mut().for_each(|player| player.close(now));
+        world.run_for(Duration::from_millis(100));
+    }
+    let are_valid =
+        [0, 1].map(|it| check_cookie(&mut world, &identities[it], cookies[it]).is_none());
+    assert_eq!(are_valid, [false, true]);
 }
