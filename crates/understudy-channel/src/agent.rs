@@ -281,6 +281,18 @@ impl StepEnd {
     }
 }
 
+/// Aborts the program while a call of the [`ControlEnd`] waits for its step.
+#[derive(Clone)]
+pub struct AbortHandle(Arc<SharedState>);
+
+impl AbortHandle {
+    /// Ends the program as the hang timeout does, at a point that no other replica reproduces. The
+    /// request is permanent, so the process can then only export its files.
+    pub fn abort_program(&self) {
+        self.0.memory.is_abort_requested.store(1, SeqCst);
+    }
+}
+
 /// Sends control requests, which the process serves between steps.
 pub struct ControlEnd {
     shared: Arc<SharedState>,
@@ -300,6 +312,11 @@ impl ControlEnd {
         let result = write_message(&self.stream, request, &[payload]);
         self.announce_request();
         result
+    }
+
+    /// Returns a handle for another thread.
+    pub fn create_abort_handle(&self) -> AbortHandle {
+        AbortHandle(self.shared.clone())
     }
 
     /// Returns the stream that carries requests and replies.

@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use rustix::thread::futex;
 use understudy_protocol::log::MAX_RECORD_BYTES;
@@ -22,6 +23,14 @@ const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 /// The largest number of step outputs that share one notification.
 const MAX_UNANNOUNCED_OUTPUT_COUNT: u32 = 16;
+
+/// The memory of the channel from [`ProcessChannel::connect_agent`].
+static AGENT_MEMORY: OnceLock<Arc<SharedMemory>> = OnceLock::new();
+
+/// Returns whether the agent of this process has called [`crate::agent::AbortHandle::abort_program`].
+pub fn is_abort_requested() -> bool {
+    AGENT_MEMORY.get().is_some_and(|memory| memory.is_abort_requested.load(SeqCst) != 0)
+}
 
 /// What the agent asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,7 +53,7 @@ pub struct Urgency {
 
 /// The process end. It reads no clock, so it works while `rdtsc` traps.
 pub struct ProcessChannel {
-    memory: SharedMemory,
+    memory: Arc<SharedMemory>,
     control: UnixStream,
     notification: OwnedFd,
     records: FrameReader,
@@ -59,17 +68,19 @@ pub struct ProcessChannel {
 impl ProcessChannel {
     /// Connects to the agent through the standard input and error of this process.
     pub fn connect_agent() -> io::Result<(Self, ContentClient)> {
-        Self::from_descriptors(ProcessDescriptors {
+        let (channel, content) = Self::from_descriptors(ProcessDescriptors {
             control: rustix::stdio::stdin().try_clone_to_owned()?,
             notification: rustix::stdio::stderr().try_clone_to_owned()?,
-        })
+        })?;
+        AGENT_MEMORY.get_or_init(|| channel.memory.clone());
+        Ok((channel, content))
     }
 
     /// Connects to the agent end that created `descriptors`.
     pub fn from_descriptors(descriptors: ProcessDescriptors) -> io::Result<(Self, ContentClient)> {
         let (_, [memory, content]) = receive_message(descriptors.control.as_fd())?;
         let channel = Self {
-            memory: SharedMemory::map_file(memory.as_fd())?,
+            memory: Arc::new(SharedMemory::map_file(memory.as_fd())?),
             control: descriptors.control.into(),
             notification: descriptors.notification,
             records: FrameReader::default(),

@@ -50,6 +50,8 @@ pub(crate) struct SharedLayout {
     pub deferral_horizon: AtomicU64,
     /// Nonzero if the deferral also covers steps that do more than consume inputs.
     pub defers_effects: AtomicU32,
+    /// Nonzero once the program must be aborted, because its match is over.
+    pub is_abort_requested: AtomicU32,
     record_positions: RingPositions,
     output_positions: RingPositions,
     record_bytes: UnsafeCell<[u8; RECORD_RING_BYTES]>,

@@ -196,6 +196,9 @@ impl Executor<'_> {
 
     /// Returns `None` if the current thread runs on.
     fn handle_tick(&mut self, run_time: &mut RunTime) -> Option<Stop> {
+        if understudy_channel::process::is_abort_requested() {
+            return Some(Stop::Aborted("the match ended during this step".into()));
+        }
         // The time before the first tick may have been spent elsewhere.
         let tick_count =
             cpu::get_tick_count() - *run_time.first_tick.get_or_insert(cpu::get_tick_count());

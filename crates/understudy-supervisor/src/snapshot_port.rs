@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 
-use understudy_channel::agent::ControlEnd;
+use understudy_channel::agent::{AbortHandle, ControlEnd};
 use understudy_channel::control::{
     ChunkHeader, ControlRequest, MAX_CHUNK_PAGES, MAX_CHUNK_PAYLOAD_BYTES, PAGE_BYTES, Reply,
     StagingPurpose, count_pages, read_message, read_payload,
@@ -36,6 +36,7 @@ const UNCHECKED_REPLY_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct SnapshotPort {
     control: Arc<Mutex<Control>>,
+    abort_handle: AbortHandle,
     child: Arc<ChildHandle>,
     runtime: Arc<RuntimeExecutable>,
 }
@@ -60,7 +61,14 @@ impl SnapshotPort {
         child: Arc<ChildHandle>,
         runtime: Arc<RuntimeExecutable>,
     ) -> Self {
-        Self { control: Arc::new(Mutex::new(Control { end, unindexed: None })), child, runtime }
+        let abort_handle = end.create_abort_handle();
+        let control = Arc::new(Mutex::new(Control { end, unindexed: None }));
+        Self { control, abort_handle, child, runtime }
+    }
+
+    /// See [`AbortHandle::abort_program`]. It does not block.
+    pub fn abort_program(&self) {
+        self.abort_handle.abort_program();
     }
 
     /// Returns the runtime of the process. Only a process with the same one can load its snapshots.

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use tokio::sync::{Notify, Semaphore, watch};
 use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::program::ProgramSpec;
 use understudy_protocol::records::{MatchOutcome, MatchRecord};
 use understudy_supervisor::{ExportDelay, SnapshotPort};
 
@@ -30,6 +31,11 @@ const ERROR_NAME: &str = "export-error";
 
 /// The time for which a download uses other hosts after a read of the files has failed.
 const READ_FAILURE_PERIOD: Duration = Duration::from_secs(30);
+
+/// The time for which a final export waits for a running step, which may be writing a file. The program
+/// is then aborted, whatever its own hang timeout.
+const FINAL_STEP_TIMEOUT: Duration =
+    Duration::from_secs(ProgramSpec::DEFAULT_HANG_TIMEOUT_SECONDS as u64);
 
 /// The bound on the archives of running matches that are in memory. Further exports wait.
 static LIVE_EXPORT_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -97,7 +103,37 @@ async fn export_through_memory(
     .await
 }
 
+async fn wait_while_disk_answers<T>(
+    directory: &Path,
+    result: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    let mut result = pin!(result);
+    loop {
+        match tokio::time::timeout(EXPORT_PROBE_INTERVAL, &mut result).await {
+            Ok(value) => return Ok(value),
+            Err(_) => drop(create_unnamed_file(directory.to_owned()).await?),
+        }
+    }
+}
+
+async fn create_unnamed_file(directory: PathBuf) -> anyhow::Result<File> {
+    run_download_operation(move |_| {
+        create_private_directory(&directory).and_then(|()| tempfile::tempfile_in(directory))
+    })
+    .await
+}
+
 impl MatchStore {
+    /// While `is_waiting` is set, final exports wait for no long step and for no hung disk.
+    pub fn set_exit_waiting(&self, is_waiting: bool) {
+        self.is_exit_waiting.send_replace(is_waiting);
+    }
+
+    /// Returns the number of running final exports.
+    pub fn count_exports(&self) -> usize {
+        self.exports.borrow().len()
+    }
+
     /// Saves the files of `replica`, whose program or match is over. The export counts as running from
     /// this call on, and until its archive can be read.
     pub fn export_files(
@@ -109,19 +145,29 @@ impl MatchStore {
         self.exports.send_modify(|exports| exports.push(match_id));
         let guard = ExportGuard { exports: self.exports.clone(), match_id };
         let directory = self.get_directory(match_id);
+        let mut is_exit_waiting = self.is_exit_waiting.subscribe();
         async move {
-            let output_directory = directory.clone();
-            let result = run_export(move |report_hang| {
+            let (output_directory, is_urgent) = (directory.clone(), is_exit_waiting.clone());
+            let mut export = pin!(run_export(move |report_hang| {
+                let started_at = Instant::now();
                 let report_delay = |delay| {
                     if delay == ExportDelay::Hang {
                         report_hang();
+                    } else if *is_urgent.borrow() || started_at.elapsed() >= FINAL_STEP_TIMEOUT {
+                        snapshots.abort_program();
                     }
                 };
                 store_archive(&output_directory, &format_archive_name(replica), |file| {
                     Ok(snapshots.export_archive(file, report_delay)?)
                 })
-            });
-            if let Err(error) = result.await {
+            }));
+            let result = tokio::select! {
+                result = &mut export => result,
+                true = async { is_exit_waiting.wait_for(|is_waiting| *is_waiting).await.is_ok() } => {
+                    wait_while_disk_answers(&directory, export).await.flatten()
+                }
+            };
+            if let Err(error) = result {
                 let reason = format!("{error:#}");
                 let write_reason = move |_: &_| fs::write(directory.join(ERROR_NAME), reason);
                 let _ = run_file_operation(FILE_TIMEOUT, write_reason).await;
@@ -140,7 +186,12 @@ impl MatchStore {
         snapshots: SnapshotPort,
         max_bytes: u64,
     ) -> anyhow::Result<Option<File>> {
-        export_through_memory(self.create_unnamed_file(match_id).await?, snapshots, max_bytes).await
+        export_through_memory(
+            create_unnamed_file(self.get_directory(match_id)).await?,
+            snapshots,
+            max_bytes,
+        )
+        .await
     }
 
     /// Returns such an archive of any size, from a process that runs no steps.
@@ -149,41 +200,19 @@ impl MatchStore {
         match_id: MatchId,
         snapshots: SnapshotPort,
     ) -> anyhow::Result<File> {
-        let file = self.create_unnamed_file(match_id).await?;
+        let file = create_unnamed_file(self.get_directory(match_id)).await?;
         let export = run_export(move |report_hang| {
             snapshots.export_archive(&file, |_| report_hang())?;
             Ok(file)
         });
-        self.wait_while_disk_answers(match_id, export).await?
-    }
-
-    async fn wait_while_disk_answers<T>(
-        &self,
-        match_id: MatchId,
-        result: impl Future<Output = T>,
-    ) -> anyhow::Result<T> {
-        let mut result = pin!(result);
-        loop {
-            match tokio::time::timeout(EXPORT_PROBE_INTERVAL, &mut result).await {
-                Ok(value) => return Ok(value),
-                Err(_) => drop(self.create_unnamed_file(match_id).await?),
-            }
-        }
-    }
-
-    async fn create_unnamed_file(&self, match_id: MatchId) -> anyhow::Result<File> {
-        let directory = self.get_directory(match_id);
-        run_download_operation(move |_| {
-            create_private_directory(&directory).and_then(|()| tempfile::tempfile_in(directory))
-        })
-        .await
+        wait_while_disk_answers(&self.get_directory(match_id), export).await?
     }
 
     /// Returns once no final export of `match_id` runs. It fails if the disk is hung.
     pub async fn wait_for_export(&self, match_id: MatchId) -> anyhow::Result<()> {
         let mut exports = self.exports.subscribe();
         let end = async { drop(exports.wait_for(|exports| !exports.contains(&match_id)).await) };
-        self.wait_while_disk_answers(match_id, end).await
+        wait_while_disk_answers(&self.get_directory(match_id), end).await
     }
 
     /// Returns the files of the end that `record` has, once a running export has finished. A directory of
@@ -260,7 +289,6 @@ impl MatchStore {
 mod tests {
     use rustix::process::{Pid, Signal, kill_process};
     use tokio::time::timeout;
-    use understudy_protocol::program::ProgramSpec;
     use understudy_supervisor::runner::{LocalRunner, RunnerOptions};
 
     use super::*;
@@ -318,6 +346,43 @@ mod tests {
         let result = timeout(Duration::from_secs(30), wait_for_failure).await;
         kill_process(process_id.unwrap(), Signal::KILL).unwrap();
         assert!(result.is_ok() && steps.join().unwrap().0.is_err());
+    }
+
+    /// Checks that the final export of a program in an endless loop saves its file within `max_duration`.
+    async fn check_export_of_endless_loop(is_exit_waiting: bool, max_duration: Duration) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = MatchStore::open_store(directory.path().to_owned()).unwrap();
+        let script = ": > /tmp/score; while :; do :; done";
+        let mut program = ProgramSpec::new("/bin/sh", vec!["-c".into(), script.into()]);
+        program.hang_timeout_seconds = 3_600;
+        let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+        let port = runner.get_process().snapshots.clone();
+        let process_id = Pid::from_raw(runner.get_process().steps.get_process_id() as i32);
+        let steps =
+            std::thread::spawn(move || (runner.run_to_exit(Duration::from_secs(600)), runner));
+        // A live export fails once the loop has begun.
+        while store.export_live_files(MatchId(1), port.clone(), 1 << 20).await.is_ok() {}
+        let export = store.export_files(MatchId(1), ReplicaId(3), port);
+        store.set_exit_waiting(is_exit_waiting);
+        let result = timeout(max_duration, export).await;
+        kill_process(process_id.unwrap(), Signal::KILL).unwrap();
+        drop(steps.join().unwrap());
+        result.unwrap().unwrap();
+        let path = store.get_directory(MatchId(1)).join(format_archive_name(ReplicaId(3)));
+        let mut archive = tar::Archive::new(File::open(path).unwrap());
+        assert!(
+            archive.entries().unwrap().any(|entry| *entry.unwrap().path_bytes() == *b"tmp/score")
+        );
+    }
+
+    #[tokio::test]
+    async fn a_final_export_aborts_a_program_that_loops() {
+        check_export_of_endless_loop(false, 2 * FINAL_STEP_TIMEOUT).await;
+    }
+
+    #[tokio::test]
+    async fn an_exit_does_not_wait_for_the_final_step_timeout() {
+        check_export_of_endless_loop(true, FINAL_STEP_TIMEOUT * 3 / 4).await;
     }
 
     #[tokio::test]

@@ -92,6 +92,8 @@ pub(crate) struct MatchStore {
     writer: Arc<WriterState>,
     /// The match of each running final export.
     exports: watch::Sender<Vec<MatchId>>,
+    /// Whether the exit of the agent waits for the final exports.
+    is_exit_waiting: watch::Sender<bool>,
     /// The time and the reason of recent failures to read final files: at most one for each match.
     read_failures: Mutex<HashMap<MatchId, (Instant, String)>>,
     /// The ends that the repair task has not taken yet: one for each member on this host.
@@ -138,6 +140,7 @@ impl MatchStore {
             queue_space: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             writer,
             exports: watch::Sender::default(),
+            is_exit_waiting: watch::Sender::default(),
             read_failures: Mutex::default(),
             ended_records: Mutex::default(),
             end_notification: Notify::new(),

@@ -182,6 +182,13 @@ impl Node {
     /// Ends the spares of this draining host. Once it runs no match process, it refuses all replicas
     /// for good. Returns false, and leaves it open, if it holds a member or its admission count has changed.
     pub(crate) async fn close_host(&self, expected_admission_count: u64) -> bool {
+        self.host.store.set_exit_waiting(true);
+        let is_closed = self.close_when_empty(expected_admission_count).await;
+        self.host.store.set_exit_waiting(is_closed);
+        is_closed
+    }
+
+    async fn close_when_empty(&self, expected_admission_count: u64) -> bool {
         let host = &self.host;
         while self.get_admission_count() == expected_admission_count {
             let describe_slot = |slot: &SlotView<'_>| {

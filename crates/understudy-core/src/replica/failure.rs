@@ -87,7 +87,10 @@ impl Replica {
         } else if peer.get_replacement_request(context).is_some_and(|request| request.is_stalled) {
             Some("replica_stalled")
         } else if let Some(sealed_at) = peer.sealed_at {
-            context.is_due(sealed_at + SEALED_PEER_TIMEOUT).then_some("replica_sealed")
+            // An outvoted primary competes with the claim of its backup only after the timeout of the vote.
+            let is_outvoted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)));
+            (!is_outvoted && context.is_due(sealed_at + SEALED_PEER_TIMEOUT))
+                .then_some("replica_sealed")
         } else if context.is_due(peer.heard_at.max(self.observing_since) + SILENCE_TIMEOUT) {
             Some("replica_silent")
         } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {

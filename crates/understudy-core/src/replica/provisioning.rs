@@ -31,6 +31,9 @@ const MAX_ABANDONED_COUNT: u32 = 2;
 /// The presumed speed of a snapshot, which is that of a link of 1 Gbit/s.
 const SNAPSHOT_BYTES_PER_MILLISECOND: u64 = 100 << 10;
 
+/// A snapshot never replaces a spare with this backlog or less. Its replay meets P5, whatever the link.
+const MAX_REPLAYED_BACKLOG: Duration = Duration::from_millis(2_700);
+
 #[derive(Debug, Default)]
 pub(super) struct Provisioning {
     pub transfer: Option<Transfer>,
@@ -178,7 +181,10 @@ impl Replica {
 
     /// Keeps one ready spare for a primary whose members are not changing.
     pub(super) fn maintain_spare<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        if self.is_fenced() || self.execution.metadata.status.exit_status.is_some() {
+        if self.is_fenced()
+            || self.is_spare_voting()
+            || self.execution.metadata.status.exit_status.is_some()
+        {
             self.cancel_transfer(context.environment);
             return;
         }
@@ -322,7 +328,9 @@ impl Replica {
         let host = self.choose_backup_host(context, cause).or_else(|| {
             let spare =
                 self.spares.spares.iter().find(|it| it.is_replaying() && it.is_responsive());
-            spare.filter(|_| backlog > Some(snapshot_time)).map(|spare| spare.host.clone())
+            spare
+                .filter(|_| backlog > Some(snapshot_time.max(MAX_REPLAYED_BACKLOG)))
+                .map(|spare| spare.host.clone())
         });
         match host {
             Some(host) => self.start_transfer(context, host, kind),

@@ -32,6 +32,20 @@ fn failover_sends_a_snapshot_if_the_spare_needs_longer_for_its_backlog() {
 }
 
 #[test]
+fn failover_on_a_slow_link_keeps_a_spare_that_can_catch_up_within_3_s() {
+    let faults = [
+        plan_fault(START + 20_000, Spare, Fault::Pause, 2_500),
+        plan_fault(START + 22_600, Primary, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        configure_busy_match(scenario);
+        scenario.cluster.link_bytes_per_second = 5 * MEBIBYTE / 4;
+        scenario.matches[0].changing_bytes = scenario.matches[0].memory_bytes;
+    });
+    assert_freeze(&outcomes, 2_200);
+}
+
+#[test]
 fn migration_seals_only_when_its_spare_is_close() {
     for target in [Primary, Backup] {
         let faults = [
