@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""A spin with exponential backoff is not recognised: each wait freezes the match for 1 s and replaces the backup.
+"""A spin with exponential backoff slows a server of 30 Hz to 3.5 Hz.
 
 Promise: EXEC8 (a thread that spins on memory without changing it lets other threads run, and the replicas stay in step).
 Trigger: a worker waits for a flag, and doubles its pause instructions up to 1,024 between two checks. It writes no memory.
 Default settings, no fault.
-Cause: run.rs probes at 1, 2, 4 ... 128 ticks for a cycle of at most 32 instructions for each tick, so at most 4,096. A
-longer cycle is never found, and the thread is preempted after 250 ticks.
+Cause: the runtime single-steps each wait until it has found the cycle.
 --control executes one pause between two checks.
 """
 
@@ -54,7 +53,7 @@ def run_test(cluster):
         len(re.findall("tick", cluster.read_console("game"))),
     )
     return (
-        match["preemption_count"] == 0,
+        match["preemption_count"] == 0 and tick_count >= 300,
         f"preemption_count={match['preemption_count']} epoch={match['epoch']}; {tick_count} ticks in 15 s",
     )
 
