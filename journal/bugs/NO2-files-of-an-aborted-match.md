@@ -12,3 +12,6 @@ and the files of the other one never count. Failing the download was rejected: a
 
 **Cost.** If that member's disk is lost before another host has copied the files, the download fails, although the other member has those of a nearby step. So does it if the primary is within a step
 and the backup is gone. The end has one more optional field, which earlier releases ignore.
+
+**Consequences.** Simulator seed 3166 showed that a diverged backup still wrote its own output after such an end; it now writes none. `stops_a_match_that_has_no_host_for_its_repair` required that the output
+lack the program's exit, which a primary can run in the 250 ms after the death of its backup. The files had that exit all along. The test now requires that both agree.

@@ -86,12 +86,16 @@ impl Kernel {
         self.move_backlog(id, usize::MAX);
     }
 
-    /// Takes one datagram of each player in turn.
+    /// Takes one datagram of each player in turn. The reserved inputs may exceed `charged_length`, or the
+    /// backlog of a small buffer would grow at an input rate that causes none.
     fn move_backlog(&mut self, id: FileId, charged_length: usize) {
         let socket = self.get_socket_mut(id);
         let (backlog, inbox) = (&mut socket.input_backlog, &mut socket.inbox);
         let initial_length = inbox.get_charged_length();
-        while inbox.get_charged_length() - initial_length < charged_length
+        let min_count =
+            inbox.envelopes.len() + RESERVED_INPUT_COUNT as usize * backlog.queues.len();
+        while (inbox.get_charged_length() - initial_length < charged_length
+            || inbox.envelopes.len() < min_count)
             && !backlog.queues.is_empty()
         {
             let Some((&player, queue)) = backlog.queues.range_mut(backlog.next_player..).next()

@@ -69,3 +69,22 @@ fn a_datagram_in_an_abandoned_socket_moves_before_it_stalls_its_player() {
         machine.assert_outputs(&[Output::InputsConsumed { player: PLAYER, input_count }]);
     }
 }
+
+#[test]
+fn a_backlog_shrinks_although_the_inputs_of_one_tick_exceed_the_buffer() {
+    let mut machine = create_machine();
+    let socket = machine.open_server("0.0.0.0", UDP_PORT, SOCK_NONBLOCK);
+    let capacity = [2304_i32];
+    let (level, name) = (libc::SOL_SOCKET, libc::SO_RCVBUF);
+    assert_eq!(run_syscall!(machine, SYS_setsockopt, socket, level, name, capacity.as_ptr(), 4), 0);
+    for player in (0..64).map(PlayerIndex) {
+        machine.join_player(player, UDP_PORT);
+        send_numbers(&mut machine, player, 0..15);
+    }
+    let mut read_count = 0;
+    for number in 15..30 {
+        (0..64).for_each(|it| send_numbers(&mut machine, PlayerIndex(it), number..number + 1));
+        read_count += run_tick(&mut machine, socket).len();
+    }
+    assert_eq!(read_count, 64 * 30);
+}
