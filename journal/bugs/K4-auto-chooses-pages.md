@@ -6,6 +6,6 @@
 
 **Fix.** `auto` always replays, and the measurements and the budget for pages are removed. An explicit `--spare pages` keeps its stated limit.
 
-**Test.** None, since the code that could choose pages is gone.
+**Test.** `auto_replays_a_match_that_computes_much_and_writes_little`.
 
 **Cost.** A match that computes much and changes little has a third execution: 0.35 cores instead of 0.0001 for `heavy --memory 2`.

@@ -7,7 +7,7 @@
 **Fix.** Such a token is refused. A signal for such a match gets one attempt, which the arbiter records first, and an attempt without an answer is reported as unknown.
 Refusing all keyed signals was rejected, because every command has a key and a stop must work. In the other direction an old agent forwards no identifier: its SIGTERM and SIGKILL count as those of a stop, and other signals are refused.
 
-A request that an old agent serves for an old match involves no code of this release, and can still deliver twice.
+[K23](K23-agents-of-the-first-release.md) keeps the commands of this release away from old agents.
 
 **Test.** `only_one_request_may_attempt_a_signal_and_the_others_see_its_commit`, `only_peer_protocols_1_and_2_are_of_the_first_release`. The handlers were tested only by scripts against the binaries of 0.1.0.
 

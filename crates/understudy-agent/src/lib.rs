@@ -5,6 +5,7 @@ mod claim_collector;
 mod clock;
 mod cpu_monitor;
 mod disk;
+pub mod first_release;
 mod gateway_directory;
 mod gateways;
 pub mod heap;

@@ -17,7 +17,7 @@ use understudy_protocol::records::StoredRecord;
 use super::error::{ApiResult, RequestError};
 use super::host_table::AgentCondition;
 use super::records::MatchView;
-use super::signals::{ATTEMPT_TIMEOUT, signal_locally, signal_member};
+use super::signals::{ATTEMPT_TIMEOUT, accept_forwarded_signal, signal_member};
 use super::{ApiState, POLL_INTERVAL};
 
 /// Matches share this many records, so that none must be removed with its match.
@@ -147,7 +147,7 @@ pub(super) async fn accept_anonymous_signal(
              upgraded agent"
         ))
     })?;
-    signal_locally(state, view, command).await?;
+    accept_forwarded_signal(state, view, command).await?;
     let attempt = SignalAttempt::new(view.get_record().descriptor.id, command.id);
     if command == SignalCommand::KILL || attempt.store_attempt(&state.arbiter).await? == attempt {
         return Ok(());

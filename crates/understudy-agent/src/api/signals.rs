@@ -65,17 +65,28 @@ pub(super) async fn signal_match(
     let forwarded_id = key.filter(|_| is_forwarded).and_then(|key| key.to_str().ok()?.parse().ok());
     let derive_id = || derive_signal_id(key.map(|key| key.as_bytes()), number);
     let command = SignalCommand { id: forwarded_id.map_or_else(derive_id, SignalId), number };
-    let record = view.get_record();
     if !is_forwarded {
         deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
     } else if key.is_none() {
         accept_anonymous_signal(&state, &view, number).await?;
-    } else if record.backup.host.name == state.host_name {
-        signal_member(&state, &view, &record.primary, command).await?;
     } else {
-        signal_locally(&state, &view, command).await?;
+        accept_forwarded_signal(&state, &view, command).await?;
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Gives `command` to the replica on this host. The host of the backup passes it to the primary.
+pub(super) async fn accept_forwarded_signal(
+    state: &ApiState,
+    view: &MatchView,
+    command: SignalCommand,
+) -> ApiResult<()> {
+    let record = view.get_record();
+    if record.backup.host.name == state.host_name {
+        signal_member(state, view, &record.primary, command).await
+    } else {
+        signal_locally(state, view, command).await
+    }
 }
 
 /// Returns an identifier that differs from those of a stop. Without a `key` it is random.
@@ -88,7 +99,7 @@ fn derive_signal_id(key: Option<&[u8]>, number: u8) -> SignalId {
     SignalId(key.map_or_else(|| fastrand::u64(..), hash_key) | 1 << 63)
 }
 
-pub(super) async fn signal_locally(
+async fn signal_locally(
     state: &ApiState,
     view: &MatchView,
     command: SignalCommand,

@@ -137,7 +137,11 @@ impl ApiClient {
         timeout: Duration,
     ) -> Result<MatchInfo, ClientError> {
         let body = StopRequest { timeout_seconds: timeout.as_secs_f64().ceil() as u32 };
-        let request = self.create_match_request(Method::POST, name, "/stop").await?;
+        let mut request = self.create_match_request(Method::POST, name, "/stop").await?;
+        // Without a timeout the only signal is SIGKILL, whose repetition has no effect.
+        if body.timeout_seconds > 0 {
+            request = request.require_deduplication();
+        }
         self.fetch_json(request.set_body(&body)).await
     }
 
@@ -150,7 +154,8 @@ impl ApiClient {
         idempotency_key: &str,
     ) -> Result<(), ClientError> {
         let body = SignalRequest { signal, id: Some(self.get_match(name).await?.summary.id) };
-        let request = ApiRequest::new(Method::POST, format_match_path(name, "/signal")?);
+        let request = ApiRequest::new(Method::POST, format_match_path(name, "/signal")?)
+            .require_deduplication();
         self.send_command(request.set_body(&body).set_idempotency_key(idempotency_key.into())).await
     }
 

@@ -322,3 +322,17 @@ fn members_that_share_a_rack_after_a_repair_are_separated() {
     assert_no_foreground_pages(&outcomes);
     assert_freeze(&outcomes, 120);
 }
+
+/// Such a match is the cheapest with pages, but nothing bounds what it writes before its next failover.
+#[test]
+fn auto_replays_a_match_that_computes_much_and_writes_little() {
+    let outcomes =
+        run_variants(6, &[plan_fault(6 * START, Primary, Fault::Crash, 0)], |scenario| {
+            configure_match(scenario);
+            let plan = &mut scenario.matches[0];
+            (plan.step_duration, plan.changing_bytes) = (20 * MILLISECOND, MEBIBYTE / 8);
+            plan.spare_mode = SpareMode::Auto;
+        });
+    assert_reconfigurations(&outcomes, 1);
+    assert_no_foreground_pages(&outcomes);
+}

@@ -1,4 +1,6 @@
-//! Hosts of different compatibility classes.
+//! Hosts of different compatibility classes, and agents of release 0.1.0.
+
+mod first_release;
 
 use understudy_protocol::records::{HostLiveness, HostRecord};
 
