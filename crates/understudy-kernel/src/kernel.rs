@@ -170,6 +170,7 @@ impl Kernel {
             Event::UpdatesAcknowledged { player, byte_count, .. } => {
                 self.apply_acknowledgement(player, byte_count)
             }
+            Event::MemoryPressure(has_pressure) => self.apply_memory_pressure(has_pressure),
             Event::FileResult(ref result) => self.file_system.apply_result(result),
             _ => {}
         }

@@ -4,6 +4,7 @@
 //! Binary formats encode enum variants by index, so a new variant goes at the end of its enum.
 
 pub mod arbiter_config;
+pub mod backlog;
 pub mod codec;
 pub mod compatibility;
 pub mod computation;

@@ -135,6 +135,9 @@ pub enum Event<'a> {
         /// The checks in which the player has not kept up with its updates.
         stalled_count: u8,
     },
+    /// Whether a host of the match is short of memory for its unacknowledged updates. While it is, the
+    /// default send buffers of TCP players are reduced.
+    MemoryPressure(bool),
 }
 
 /// A borrowed, encoded record with its decoded header.

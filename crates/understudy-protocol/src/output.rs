@@ -121,6 +121,11 @@ pub enum Output<'a> {
         /// The session.
         player: PlayerIndex,
     },
+    /// A `close` with `SO_LINGER` blocks until the acknowledgement of the earlier updates is logged.
+    Lingering {
+        /// The session.
+        player: PlayerIndex,
+    },
 }
 
 /// A borrowed, encoded step output with its decoded status.

@@ -152,6 +152,16 @@ impl Listener {
         self.forwarding.token.has_capacity(self.forwarding.port)
     }
 
+    pub(crate) fn has_closing_session(&self) -> bool {
+        self.forwarding.token.has_closing_session(self.forwarding.port)
+    }
+
+    /// Returns whether the TCP sessions of another port count against the same limit.
+    pub(crate) fn has_other_tcp_port(&self) -> bool {
+        (self.forwarding.token.list_ports().into_iter())
+            .any(|port| port.transport == Transport::Tcp && port != self.forwarding.port)
+    }
+
     pub(crate) fn create_connection(
         &self,
         now: HostTime,

@@ -13,11 +13,15 @@ use crate::catch_up::CatchUpPacer;
 use crate::listener::UdpListener;
 use crate::table::EVICTION_SILENCE;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
-use crate::tokens::SessionPermit;
+use crate::tokens::{ClosingGuard, SessionPermit};
 
 /// The datagrams of a client whose session has failed are dropped for this long, so that they do not
 /// each cause a new join.
 const REJOIN_DELAY: Duration = Duration::from_secs(1);
+
+/// A TCP session that has been closing for this long no longer delays the eviction of a silent one. It
+/// outlasts a failover.
+pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The state of a local UDP client.
 pub(crate) struct UdpPeer {
@@ -56,6 +60,9 @@ pub(crate) struct Session {
     pub(crate) connection: Connection,
     /// Absent once the connection is over.
     pub(crate) permit: Option<SessionPermit>,
+    /// When a TCP session began to close.
+    pub(crate) closing_start: Option<HostTime>,
+    pub(crate) closing_guard: Option<ClosingGuard>,
     pub(crate) listener_index: usize,
     pub(crate) source: SocketAddr,
     pub(crate) peer: Peer,
@@ -75,6 +82,23 @@ impl Session {
                 }
             }
             None => peer.eviction_flag = None,
+        }
+    }
+
+    /// Tells the other listeners whether this TCP session is about to return its permit.
+    pub(crate) fn update_closing_guard(&mut self, now: HostTime) {
+        let is_closing = match &self.peer {
+            Peer::Udp(_) => false,
+            Peer::Tcp(peer) => peer.is_closing(),
+            Peer::Detached => true,
+        };
+        let is_awaited =
+            is_closing && now - *self.closing_start.get_or_insert(now) < CLOSING_TIMEOUT;
+        match self.permit.as_ref().filter(|_| is_awaited) {
+            Some(permit) => {
+                _ = self.closing_guard.get_or_insert_with(|| permit.create_closing_guard())
+            }
+            None => self.closing_guard = None,
         }
     }
 

@@ -77,8 +77,16 @@ impl SessionTable {
             .ok()?;
         let session_id = connection.get_session_id();
         let permit = Some(permit);
-        let session =
-            Session { connection, permit, listener_index, source, peer, is_queued: false };
+        let session = Session {
+            connection,
+            permit,
+            closing_start: None,
+            closing_guard: None,
+            listener_index,
+            source,
+            peer,
+            is_queued: false,
+        };
         let key = self.sessions.insert(session);
         self.keys_by_id.insert(session_id, key);
         self.queue_session(key);
@@ -95,7 +103,12 @@ impl SessionTable {
         if let Some(&key) = listener.get_udp_listener()?.sessions.get(&source) {
             return self.queue_session(key);
         }
+        // A session returns its permit before it drops its guard, so this order misses neither.
+        let has_closing_session = listener.has_closing_session();
         let has_capacity = listener.has_session_capacity();
+        if !has_capacity && has_closing_session {
+            return None;
+        }
         let Listener { forwarding, socket: ListenerSocket::Udp(udp_listener), .. } = listener
         else {
             return None;

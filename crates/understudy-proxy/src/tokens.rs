@@ -10,22 +10,36 @@ use understudy_protocol::time::WallTime;
 
 /// Counts one session against the limit of its player id until it is dropped.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct SessionPermit(Arc<Mutex<EvictionFlags>>);
+pub(crate) struct SessionPermit(Arc<Mutex<PermitOffers>>);
 
-/// The flags of the silent sessions of a player id, oldest first. Dropped ones are removed when another is added.
-type EvictionFlags = Vec<Weak<AtomicBool>>;
+/// The sessions of a player id that can make room for another.
+#[derive(Debug, Default)]
+struct PermitOffers {
+    /// The flags of the silent sessions, oldest first. Dropped ones are removed when another is added.
+    eviction_flags: Vec<Weak<AtomicBool>>,
+    /// The original of the guards of the closing sessions.
+    closing_guard: ClosingGuard,
+}
+
+/// Tells all workers that a session is about to return its permit, until it is dropped.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct ClosingGuard(Arc<()>);
 
 impl SessionPermit {
-    fn lock_flags(&self) -> MutexGuard<'_, EvictionFlags> {
+    fn lock_offers(&self) -> MutexGuard<'_, PermitOffers> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns a flag that any worker sets if it needs this permit. Dropping it withdraws the offer.
     pub(crate) fn offer_eviction(&self) -> Arc<AtomicBool> {
-        let (flag, mut flags) = (Arc::default(), self.lock_flags());
+        let (flag, flags) = (Arc::default(), &mut self.lock_offers().eviction_flags);
         flags.retain(|flag| flag.strong_count() > 0);
         flags.push(Arc::downgrade(&flag));
         flag
+    }
+
+    pub(crate) fn create_closing_guard(&self) -> ClosingGuard {
+        self.lock_offers().closing_guard.clone()
     }
 }
 
@@ -85,13 +99,28 @@ impl SharedToken {
         select_entry(&self.lock_entries(), port).has_capacity()
     }
 
+    /// Returns the first result of `inspect_offers` among the valid tokens for `port`.
+    fn find_offer<T>(
+        &self,
+        port: Port,
+        inspect_offers: impl Fn(&PermitOffers) -> Option<T>,
+    ) -> Option<T> {
+        let wall_time = WallTime::from(SystemTime::now());
+        (self.lock_entries().iter())
+            .filter(|it| it.token.ports.contains(&port) && !it.token.claims.has_expired(wall_time))
+            .find_map(|entry| inspect_offers(&entry.permit.lock_offers()))
+    }
+
+    /// Returns whether a session, of any listener, is about to make room for one on `port`.
+    pub(crate) fn has_closing_session(&self, port: Port) -> bool {
+        self.find_offer(port, |it| (Arc::strong_count(&it.closing_guard.0) > 1).then_some(()))
+            .is_some()
+    }
+
     /// Asks a silent session, of any listener, to make room for one on `port`. Returns whether there is one.
     /// Until that has left, a repeated call selects it again.
     pub(crate) fn request_eviction(&self, port: Port) -> bool {
-        let wall_time = WallTime::from(SystemTime::now());
-        let flag = (self.lock_entries().iter())
-            .filter(|it| it.token.ports.contains(&port) && !it.token.claims.has_expired(wall_time))
-            .find_map(|entry| entry.permit.lock_flags().iter().find_map(Weak::upgrade));
+        let flag = self.find_offer(port, |it| it.eviction_flags.iter().find_map(Weak::upgrade));
         flag.inspect(|flag| flag.store(true, Ordering::Relaxed)).is_some()
     }
 

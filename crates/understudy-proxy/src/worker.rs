@@ -42,6 +42,9 @@ const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(2);
 
+/// The time in which the worker of another listener notices a close that preceded a connection.
+const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(100);
+
 /// The time between two checks of the send queue of an ended session. No event reports its progress.
 const SEND_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -347,9 +350,12 @@ impl Worker {
             },
         };
         // A client that closes and connects again is faster than the commit of its leave.
+        let has_closing_session = listener.has_closing_session();
         if !listener.has_session_capacity()
             && now - accepted_at < MAX_ACCEPT_DELAY
             && (self.table.make_room_for_tcp_client(now, index)
+                || has_closing_session
+                || (now - accepted_at < CLOSE_DETECTION_DELAY && listener.has_other_tcp_port())
                 || listener.forwarding.token.request_eviction(listener.forwarding.port))
         {
             listener.waiting_client = Some((stream, source, accepted_at));
@@ -393,6 +399,7 @@ impl Worker {
         }
         let deadline = session.connection.get_next_deadline();
         session.permit.take_if(|_| deadline.is_none());
+        session.update_closing_guard(now);
         let deadline = match deadline {
             _ if !is_drained && matches!(session.peer, Peer::Udp(_)) => {
                 deadline.into_iter().fold(now + PACING_INTERVAL, HostTime::min)
@@ -419,9 +426,49 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
+    use understudy_client::{ConnectToken, Port};
+
     use super::*;
-    use crate::tokens::tests::{UDP_PORT, create_token};
+    use crate::session::CLOSING_TIMEOUT;
+    use crate::table::EVICTION_SILENCE;
+    use crate::tokens::tests::{TCP_PORT, UDP_PORT, create_token};
     use crate::{Forwarding, SharedToken};
+
+    #[test]
+    fn a_closing_session_of_another_worker_delays_the_eviction_of_a_silent_client() {
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let other_port = Port { number: 2, ..TCP_PORT };
+        let token = SharedToken::new(ConnectToken {
+            ports: vec![UDP_PORT, TCP_PORT, other_port],
+            ..create_token(1, 1, 2)
+        });
+        let [(mut udp_worker, _), (mut old_worker, _), (mut worker, address)] =
+            [UDP_PORT, TCP_PORT, other_port].map(|port| {
+                let forwarding = Forwarding { listen_address, port, token: token.clone() };
+                let (listener, address) = Listener::bind_socket(forwarding).unwrap();
+                (Worker::new(vec![listener], Duration::MAX).unwrap().0, address)
+            });
+        let (start, listener) = (HostTime(0), &mut udp_worker.listeners[0]);
+        let udp_session =
+            udp_worker.table.find_udp_session(start, (0, listener), listen_address).unwrap();
+        let now = start + EVICTION_SILENCE;
+        udp_session.check_eviction(now);
+        old_worker.table.add_session(now, (0, &old_worker.listeners[0]), address, Peer::Detached);
+        let _client = std::net::TcpStream::connect(address).unwrap();
+        while worker.listeners[0].waiting_client.is_none() {
+            worker.accept_connection(now, 0).unwrap();
+        }
+        for delay in [CLOSE_DETECTION_DELAY, CLOSING_TIMEOUT / 2, 2 * CLOSING_TIMEOUT] {
+            old_worker.drive_session(now + delay, 0);
+            worker.accept_connection(now + delay, 0).unwrap();
+            udp_session.check_eviction(now + delay);
+            assert_eq!(
+                udp_session.connection.accepts_inputs(),
+                delay < CLOSING_TIMEOUT,
+                "{delay:?}"
+            );
+        }
+    }
 
     #[test]
     fn a_session_with_unacknowledged_inputs_leaves_before_the_worker_stops() {

@@ -90,9 +90,11 @@ impl PendingEvents {
             if !std::mem::replace(&mut link.queues.has_acknowledgement, true) {
                 self.acknowledging_players.push(player);
             }
-            if link.transport == Transport::Tcp
-                && received_offset - link.logged_updates.offset >= URGENT_ACKNOWLEDGEMENT_BYTES
-            {
+            let frees_send_buffer = link.transport == Transport::Tcp
+                && received_offset - link.logged_updates.offset >= URGENT_ACKNOWLEDGEMENT_BYTES;
+            let ends_lingering =
+                link.committed.is_lingering && received_offset >= link.committed.update_length;
+            if frees_send_buffer || ends_lingering {
                 self.acknowledgement_urgency = Some(Urgency::Immediate);
             } else if self.acknowledgement_urgency.is_none() {
                 self.acknowledgement_deadline
@@ -123,8 +125,11 @@ impl PlayerSessions {
             return Some(Urgency::Immediate);
         }
         let input_urgency = (!events.input_players.is_empty()).then_some(Urgency::Input);
-        let check_urgency = (!events.checked_players.is_empty()).then_some(Urgency::Lazy);
-        input_urgency.max(events.acknowledgement_urgency).max(check_urgency)
+        let has_lazy_event =
+            !events.checked_players.is_empty() || self.get_pressure_change().is_some();
+        input_urgency
+            .max(events.acknowledgement_urgency)
+            .max(has_lazy_event.then_some(Urgency::Lazy))
     }
 
     /// Appends at most 1 MiB of waiting events to a record. That record must then be executed.
@@ -138,6 +143,9 @@ impl PlayerSessions {
             self.write_acknowledgements(writer);
         }
         self.write_failed_checks(writer);
+        if let Some(has_pressure) = self.get_pressure_change() {
+            writer.write_event(&Event::MemoryPressure(has_pressure));
+        }
         for (player, reason) in self.events.leaving_players.drain(..) {
             writer.write_event(&Event::SessionEnd { player, reason });
             writer.write_event(&Event::Leave { player });

@@ -41,8 +41,12 @@ const MAX_GATEWAY_IDLE_CHECK_COUNT: u8 = 21;
 
 /// A UDP player or a gateway is disconnected after this many consecutive checks in which it had updates and
 /// read none, or was more than `MAX_SUSTAINED_BACKLOG_BYTES` behind. For TCP that is ordinary
-/// back-pressure, until the match has ended. A lasting gap in the inputs counts too.
+/// back-pressure, also after the exit: the socket buffers of a proxy hide slow reads for minutes. A lasting gap in the inputs counts too.
 const MAX_STALLED_CHECK_COUNT: u8 = 15;
+
+/// Above the soft limit of a host, a player can be disconnected once this many consecutive checks, which span
+/// 2 s, have found the same updates undelivered.
+const STALLED_DELIVERY_CHECK_COUNT: u8 = 3;
 
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
 const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
@@ -139,6 +143,9 @@ pub(super) struct Link {
     checked_consumed_offset: u64,
     /// The start of the first gap in the inputs at the latest check.
     checked_gap_offset: Option<u64>,
+    /// The received offset at the latest check, and the number of consecutive checks at which committed
+    /// updates followed that offset.
+    checked_delivery: (u64, u8),
     pub(super) queues: QueueMembership,
 }
 
@@ -179,6 +186,7 @@ impl Link {
             logged_failed_checks: FailedChecks::default(),
             checked_consumed_offset: 0,
             checked_gap_offset: None,
+            checked_delivery: (0, 0),
             queues: QueueMembership::default(),
         }
     }
@@ -225,6 +233,9 @@ impl Link {
         if progress.consumed_offset > self.committed.consumed_offset {
             self.inputs.set_consumed_offset(now, progress.consumed_offset);
             self.inputs.schedule_acknowledgement(now + ACKNOWLEDGEMENT_DELAY);
+        }
+        if progress.is_lingering && !self.committed.is_lingering {
+            self.inputs.schedule_acknowledgement(now);
         }
         self.committed = progress;
         if progress.is_closed {
@@ -285,7 +296,10 @@ impl Link {
 
     /// Returns whether the next data packet must ask for an immediate answer.
     pub(super) fn needs_answer(&self) -> bool {
-        self.announcement.is_some() || self.idle_check_count > 1 || self.closing_reason.is_some()
+        self.announcement.is_some()
+            || self.idle_check_count > 1
+            || self.closing_reason.is_some()
+            || self.committed.is_lingering
     }
 
     /// Returns the time of the next packet that is sent even without updates.
@@ -331,6 +345,21 @@ impl Link {
         self.next_check_at = compute_next_check(now, interval);
     }
 
+    fn check_delivery(&mut self) {
+        let received_offset = self.updates.get_received_offset();
+        let (checked_offset, check_count) = self.checked_delivery;
+        let check_count = if received_offset == checked_offset { check_count } else { 0 };
+        let increment = u8::from(received_offset < self.committed.update_length);
+        self.checked_delivery = (received_offset, check_count.saturating_add(increment));
+    }
+
+    /// Returns whether the player has had committed updates to receive, and has received none, for a while.
+    pub(super) fn is_delivery_stalled(&self) -> bool {
+        let (checked_offset, check_count) = self.checked_delivery;
+        check_count >= STALLED_DELIVERY_CHECK_COUNT
+            && checked_offset == self.updates.get_received_offset()
+    }
+
     pub(super) fn handle_timeout(&mut self, now: HostTime) {
         self.updates.handle_timeout(now);
         if now < self.next_check_at {
@@ -345,11 +374,10 @@ impl Link {
         if self.has_unsent_ping {
             return;
         }
+        self.check_delivery();
         let consumed_offset = self.updates.get_consumed_offset();
         let is_gateway = self.identity.is_gateway();
-        let must_read = self.transport == Transport::Udp
-            || is_gateway
-            || matches!(self.closing_reason, Some(CloseReason::MatchEnded(_)));
+        let must_read = self.transport == Transport::Udp || is_gateway;
         // The first clients resend inputs in packets that a narrow path drops, and never shorten them.
         let gap_offset = self.inputs.has_gap().then(|| self.inputs.get_received_offset());
         let previous_gap_offset = std::mem::replace(&mut self.checked_gap_offset, gap_offset);

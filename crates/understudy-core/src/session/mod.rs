@@ -23,6 +23,7 @@ mod transmit;
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
+use understudy_protocol::backlog::BacklogLimits;
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::{AgentId, Epoch, PlayerIndex, Step};
 use understudy_protocol::log::Record;
@@ -38,6 +39,7 @@ use understudy_protocol::time::HostTime;
 use understudy_protocol::token::MatchKeys;
 
 use self::admission::Admission;
+pub use self::backlog::BacklogBudget;
 use self::ended::EndedSessions;
 use self::events::PendingEvents;
 pub use self::events::Urgency;
@@ -108,6 +110,8 @@ pub struct PlayerSessions {
     route: Option<Route>,
     announcement_version: u64,
     input_deadline: Option<HostTime>,
+    backlog_limits: Option<BacklogLimits>,
+    next_backlog_search_at: HostTime,
     /// Shared by all sessions and never reset, so that no nonce repeats.
     last_packet_number: u64,
     /// The latest time that the caller has passed.
@@ -134,6 +138,8 @@ impl PlayerSessions {
             route: None,
             announcement_version: 0,
             input_deadline: None,
+            backlog_limits: None,
+            next_backlog_search_at: HostTime(0),
             last_packet_number: 0,
             now: HostTime(0),
             links: PlayerTable::default(),
@@ -162,7 +168,7 @@ impl PlayerSessions {
                 });
                 held_changes.push_back((step, player, change));
             })?;
-            self.enforce_backlog_limit();
+            self.enforce_backlog_limits();
             return Ok(effects);
         }
         let first_new_player = self.replicated.get_next_player();

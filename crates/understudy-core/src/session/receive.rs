@@ -100,12 +100,13 @@ impl PlayerSessions {
         if let Some(close) = primary.sessions_ended_after_exit.find_close(&identity) {
             return Some(ReplyBody::Close(close.clone()));
         }
-        if let Some(status) = &self.exit_status {
-            return refuse_join(CloseReason::MatchEnded(status.clone()));
-        }
+        // A session that is forgotten may have been cut, which `MatchEnded` would deny.
         let JoinRequest::Create { port, cookie } = request else {
             return refuse_join(CloseReason::UnknownSession);
         };
+        if let Some(status) = &self.exit_status {
+            return refuse_join(CloseReason::MatchEnded(status.clone()));
+        }
         if let Some(reason) = self.admission.find_refusal(wall_time, &identity.claims, port) {
             return refuse_join(reason);
         }

@@ -45,6 +45,8 @@ pub(super) struct Progress {
     pub(super) is_closed: bool,
     /// Whether it has done so without ending the stream.
     pub(super) is_aborted: bool,
+    /// Whether a `close` of the program waits for the acknowledgement of all updates.
+    pub(super) is_lingering: bool,
 }
 
 /// The effect of a step on one session.
@@ -108,6 +110,7 @@ pub(super) struct PlayerState {
     is_update_ended: bool,
     is_closed: bool,
     is_aborted: bool,
+    is_lingering: bool,
     pub(super) failed_checks: FailedChecks,
 }
 
@@ -126,6 +129,7 @@ impl PlayerState {
             is_update_ended: false,
             is_closed: false,
             is_aborted: false,
+            is_lingering: false,
             failed_checks: FailedChecks::default(),
         }
     }
@@ -137,6 +141,7 @@ impl PlayerState {
             consumed_count: self.consumed_count,
             is_closed: self.is_closed,
             is_aborted: self.is_aborted,
+            is_lingering: self.is_lingering,
         }
     }
 
@@ -218,6 +223,7 @@ impl PlayerState {
             Output::Aborted { .. } => {
                 (self.is_update_ended, self.is_closed, self.is_aborted) = (true, true, true);
             }
+            Output::Lingering { .. } => self.is_lingering = true,
             _ => return Ok(false),
         }
         Ok(true)
@@ -247,6 +253,8 @@ pub(super) struct ReplicatedState {
     /// The latest gateway whose session has ended, if it was idle or too slow.
     pub(super) unresponsive_gateway: Option<AgentId>,
     ended_sessions: EndedSessions,
+    /// The content of the latest [`Event::MemoryPressure`].
+    pub(super) has_memory_pressure: bool,
     /// The total length of the updates of `players`.
     #[serde(skip)]
     backlog_bytes: u64,
@@ -359,7 +367,8 @@ impl ReplicatedState {
             | Output::InputsConsumed { player, .. }
             | Output::UpdateEnd { player }
             | Output::Closed { player }
-            | Output::Aborted { player }) = output
+            | Output::Aborted { player }
+            | Output::Lingering { player }) = output
             else {
                 continue;
             };
@@ -418,6 +427,7 @@ impl ReplicatedState {
                 self.get_joined_player(player)?.failed_checks =
                     FailedChecks { idle_count, stalled_count };
             }
+            Event::MemoryPressure(has_pressure) => self.has_memory_pressure = has_pressure,
             Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
             Event::UpdatesAcknowledged { player, update_count, byte_count } => {
                 let state = self.get_joined_player(player)?;

@@ -1,6 +1,7 @@
 //! `close` with `SO_LINGER`, which waits until a player or a backend has acknowledged all bytes.
 
 use understudy_protocol::log::MachineVersion;
+use understudy_protocol::output::Output;
 
 use super::socket::{Peer, Socket};
 use crate::context::Context;
@@ -52,6 +53,9 @@ impl Context<'_> {
             return if is_repeated { Ok(0) } else { self.handle_close(descriptor) };
         }
         if !is_repeated {
+            if let Peer::Player(player) = self.kernel.get_socket(id).peer {
+                self.guest.emit_output(&Output::Lingering { player });
+            }
             self.kernel.get_socket_mut(id).is_lingering = true;
             self.kernel.remove_epoll_links(id);
             self.progress.succeeds_when_interrupted = true;

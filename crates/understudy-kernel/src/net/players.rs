@@ -270,6 +270,10 @@ impl Kernel {
         }
     }
 
+    pub(crate) fn apply_memory_pressure(&mut self, has_pressure: bool) {
+        self.network.send_budget.has_memory_pressure = has_pressure;
+    }
+
     pub(crate) fn apply_acknowledgement(&mut self, player: PlayerIndex, byte_count: u64) {
         let Some(id) = self.get_connection(player) else {
             return self.network.send_budget.acknowledge_bytes(player, byte_count);

@@ -25,16 +25,22 @@ pub(super) struct SendBudget {
     /// The players to which the program has written, until their leave, which may follow the close.
     backlogs: BTreeMap<PlayerIndex, Backlog>,
     total_bytes: u64,
+    /// Whether the budget counts as exceeded whatever `total_bytes` is.
+    pub has_memory_pressure: bool,
 }
 
 impl SendBudget {
+    fn is_exceeded(&self) -> bool {
+        self.has_memory_pressure || self.total_bytes > SEND_BUDGET_BYTES
+    }
+
     pub fn is_reduced(&self, player: PlayerIndex) -> bool {
         self.backlogs.get(&player).is_some_and(|backlog| backlog.is_reduced)
     }
 
     /// Reduces the send buffer of `player` if the budget is exceeded.
     pub fn prepare_write(&mut self, player: PlayerIndex) {
-        self.backlogs.entry(player).or_default().is_reduced |= self.total_bytes > SEND_BUDGET_BYTES;
+        self.backlogs.entry(player).or_default().is_reduced |= self.is_exceeded();
     }
 
     pub fn count_sent_bytes(&mut self, player: PlayerIndex, byte_count: usize) {
@@ -50,7 +56,8 @@ impl SendBudget {
         let byte_count = byte_count.clamp(backlog.acknowledged_byte_count, backlog.sent_byte_count);
         self.total_bytes -= byte_count - backlog.acknowledged_byte_count;
         backlog.acknowledged_byte_count = byte_count;
-        backlog.is_reduced &= self.total_bytes > SEND_BUDGET_BYTES;
+        let is_exceeded = self.is_exceeded();
+        self.backlogs.entry(player).and_modify(|backlog| backlog.is_reduced &= is_exceeded);
     }
 
     pub fn remove_player(&mut self, player: PlayerIndex) {

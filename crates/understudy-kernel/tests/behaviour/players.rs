@@ -271,6 +271,20 @@ fn send_buffers_shrink_while_the_players_together_are_far_behind() {
 }
 
 #[test]
+fn send_buffers_shrink_while_a_host_has_memory_pressure() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    let payload = vec![0; 1 << 20];
+    machine.apply_event(Event::MemoryPressure(true));
+    machine.restore_kernel();
+    assert_eq!(machine.write_bytes(connection, &payload), 16 << 10);
+    machine.apply_event(Event::MemoryPressure(false));
+    let player = PLAYER;
+    machine.apply_event(Event::UpdatesAcknowledged { player, update_count: 0, byte_count: 1 });
+    assert_eq!(machine.write_bytes(connection, &payload), (192 << 10) + 1);
+}
+
+#[test]
 fn closes_players_that_nothing_accepts() {
     let mut machine = create_machine();
     let listener = machine.open_server("::", TCP_PORT, 0);

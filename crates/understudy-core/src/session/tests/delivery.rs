@@ -5,7 +5,7 @@ use std::time::Duration;
 use understudy_client::{MAX_MESSAGE_BYTES, SendError};
 use understudy_protocol::player::stream::STREAM_WINDOW_BYTES;
 
-use super::game::{Behavior, TCP_SEND_BUFFER_BYTES};
+use super::game::{Behavior, LINGER_COMMAND, TCP_SEND_BUFFER_BYTES};
 use super::network::Conditions;
 use super::world::{TCP_PORT, UDP_PORT, World};
 use crate::session::link::MAX_UNCONSUMED_INPUT_COUNT;
@@ -186,5 +186,16 @@ fn an_acknowledgement_that_frees_a_reduced_send_buffer_is_logged_at_once() {
     world.players[0].send_input(Some(vec![0; 11_000])).unwrap();
     world.run_until(Duration::from_secs(1), |world| !world.players[0].update_times.is_empty());
     world.run_for(Duration::from_millis(90));
+    assert_eq!(world.get_primary().sessions.replicated.get_backlog_bytes(), 0);
+}
+
+#[test]
+fn the_acknowledgement_that_a_lingering_close_awaits_is_requested_and_logged_at_once() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.run_for(Duration::from_secs(1));
+    world.players[0].send_input(Some(LINGER_COMMAND.to_vec())).unwrap();
+    world.run_until(Duration::from_secs(1), |world| !world.players[0].update_times.is_empty());
+    world.run_for(Duration::from_millis(15));
     assert_eq!(world.get_primary().sessions.replicated.get_backlog_bytes(), 0);
 }

@@ -18,6 +18,9 @@ pub const CLOSE_COMMAND: &[u8] = b"close";
 /// The input that makes the game reset the connection.
 pub const ABORT_COMMAND: &[u8] = b"abort";
 
+/// The input after whose echo the game starts a lingering close.
+pub const LINGER_COMMAND: &[u8] = b"linger";
+
 /// What the game does.
 #[derive(Debug, Clone, Copy)]
 pub struct Behavior {
@@ -100,7 +103,7 @@ impl Game {
             {
                 updates.push(Some(self.state_hash.to_le_bytes().repeat(length / 8)));
             }
-            let (mut is_closed, mut is_aborted) = (false, false);
+            let (mut is_closed, mut is_aborted, mut is_lingering) = (false, false, false);
             while behavior.reads_inputs
                 && !is_closed
                 && (state.transport == Transport::Udp
@@ -111,6 +114,7 @@ impl Game {
                 let input_count = state.consumed_count;
                 encode_into(&Output::InputsConsumed { player, input_count }, &mut output);
                 effects.push((state.salt, Effect::Consumed(input.clone())));
+                is_lingering |= input.as_deref() == Some(LINGER_COMMAND);
                 is_aborted = input.as_deref() == Some(ABORT_COMMAND);
                 is_closed = is_aborted || input.as_deref() == Some(CLOSE_COMMAND);
                 if behavior.echoes_inputs && !is_closed {
@@ -124,6 +128,9 @@ impl Game {
                     None => encode_into(&Output::UpdateEnd { player }, &mut output),
                 }
                 effects.push((state.salt, Effect::Sent(update)));
+            }
+            if is_lingering {
+                encode_into(&Output::Lingering { player }, &mut output);
             }
             if is_aborted {
                 encode_into(&Output::Aborted { player }, &mut output);
@@ -162,7 +169,7 @@ impl Game {
                 self.players.get_mut(&player)?.acknowledged_bytes = byte_count;
             }
             Event::Leave { player } => drop(self.players.remove(&player)),
-            Event::SessionEnd { .. } | Event::FailedChecks { .. } => {}
+            Event::SessionEnd { .. } | Event::FailedChecks { .. } | Event::MemoryPressure(_) => {}
             _ => panic!("sessions logged the unexpected event {event:?}"),
         }
         None

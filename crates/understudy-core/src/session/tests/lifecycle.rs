@@ -194,6 +194,43 @@ fn the_end_of_the_match_follows_the_last_updates_also_after_a_takeover() {
 }
 
 #[test]
+fn a_tcp_player_that_pauses_its_reads_after_the_exit_gets_its_whole_stream() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].reads_updates = false;
+    for _ in 0..10 {
+        while world.players[0].send_input(Some(vec![1; 10_000])).is_ok() {}
+        world.run_for(Duration::from_millis(100));
+    }
+    world.get_primary().game.behavior.reads_inputs = false;
+    world.backup.game.behavior.reads_inputs = false;
+    let status = ExitStatus::Exited(0);
+    world.get_primary().sessions.end_match(&status);
+    world.run_for(Duration::from_secs(60));
+    world.players[0].reads_updates = true;
+    expect_close(&mut world, 0, CloseReason::MatchEnded(status));
+    assert!(world.players[0].has_all_updates());
+}
+
+#[test]
+fn a_cut_session_whose_reason_is_evicted_is_not_told_that_the_match_has_ended() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].send_input(Some(vec![1])).unwrap();
+    world.advance_time();
+    world.players[0].is_running = false;
+    world.run_for(Duration::from_secs(35));
+    world.connect_players(UDP_PORT, 1100);
+    let now = world.now;
+    world.players[1..].iter_mut().for_each(|player| player.close(now));
+    world.run_for(Duration::from_millis(100));
+    world.get_primary().sessions.end_match(&ExitStatus::Exited(0));
+    world.players[0].is_running = true;
+    expect_close(&mut world, 0, CloseReason::UnknownSession);
+    assert!(!world.players[0].has_all_updates());
+}
+
+#[test]
 fn any_agent_reports_a_lost_match() {
     let mut world = World::new(5, Conditions::PERFECT, Behavior::TICKING);
     world.connect_players(UDP_PORT, 1);

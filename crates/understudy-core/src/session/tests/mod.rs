@@ -1,6 +1,7 @@
 //! Real clients against replicas of [`super::PlayerSessions`], in virtual time. Every test also
 //! checks the invariants of [`world::World`] on each packet and event.
 
+mod backlog;
 mod delivery;
 mod failover;
 mod game;

@@ -102,3 +102,13 @@ fn disconnects_a_player_whose_long_packets_never_arrive() {
         Some(DisconnectReason::Closed(CloseReason::TooSlow))
     );
 }
+
+/// The narrow path stands for a client of release 0.1.0 on a path of the minimum MTU, as above.
+#[test]
+#[should_panic(expected = "K22")]
+fn applies_the_inputs_of_a_player_whose_long_packets_never_arrive() {
+    let mut world = create_world(BASE_PACKET_BYTES / 2, Conditions::PERFECT);
+    echo_messages(&mut world, 1_000, 1);
+    world.run_for(Duration::from_secs(10));
+    assert!(world.players[0].are_inputs_acknowledged(), "K22: the input is not applied");
+}

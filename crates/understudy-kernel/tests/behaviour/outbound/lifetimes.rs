@@ -31,7 +31,10 @@ fn a_lingering_close_waits_for_the_player_a_timeout_or_a_signal() {
         assert_eq!(run_syscall!(machine, SYS_dup, 0), connection);
         machine.restore_kernel();
         let player = PLAYER;
-        machine.assert_outputs(&[Output::Update { player, payload: b"result" }]);
+        machine.assert_outputs(&[
+            Output::Update { player, payload: b"result" },
+            Output::Lingering { player },
+        ]);
         let event = match ending {
             "acknowledgement" => {
                 Some(Event::UpdatesAcknowledged { player, update_count: 1, byte_count: 6 })

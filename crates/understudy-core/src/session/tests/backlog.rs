@@ -1,0 +1,86 @@
+//! The limits of a host on the unacknowledged updates of its matches.
+
+use std::time::Duration;
+
+use understudy_protocol::backlog::BacklogLimits;
+
+use super::game::Behavior;
+use super::network::Conditions;
+use super::world::{UDP_PORT, World};
+use crate::session::BacklogBudget;
+
+const PLAYER_COUNT: usize = 8;
+
+fn create_world(one_way_delay: Duration) -> World {
+    let behavior = Behavior { tick_update_bytes: Some(4_000), ..Behavior::TICKING };
+    let mut world = World::new(1, Conditions { one_way_delay, ..Conditions::PERFECT }, behavior);
+    world.connect_players(UDP_PORT, PLAYER_COUNT);
+    world
+}
+
+fn set_limits(world: &mut World, limits: Option<BacklogLimits>) {
+    let now = world.now;
+    world.get_primary().sessions.set_backlog_limits(now, limits);
+}
+
+#[test]
+fn the_limits_of_a_host_reduce_only_its_largest_backlogs() {
+    let compute_limits_mib = |backlogs_mib: &[u64]| {
+        let limits = BacklogBudget::new(0).compute_limits(backlogs_mib.iter().map(|it| it << 20));
+        limits.map(|limits| (limits.soft_bytes >> 20, limits.hard_bytes >> 20))
+    };
+    assert_eq!(compute_limits_mib(&[]), None);
+    assert_eq!(compute_limits_mib(&[100, 28, 0]), None);
+    assert_eq!(compute_limits_mib(&[100, 8, 0, 70]), Some((60, 128)));
+    assert_eq!(compute_limits_mib(&[100, 8, 100, 100, 100]), Some((30, 62)));
+}
+
+#[test]
+fn a_soft_limit_disconnects_only_stalled_players() {
+    let mut world = create_world(Duration::from_millis(150));
+    set_limits(&mut world, Some(BacklogLimits { soft_bytes: 1, ..BacklogLimits::UNLIMITED }));
+    world.play_for(Duration::from_secs(5));
+    world.players[0].is_deaf = true;
+    world.play_for(Duration::from_millis(1_200));
+    world.players[0].is_deaf = false;
+    world.is_backup_responsive = false;
+    world.play_for(Duration::from_secs(5));
+    world.replace_backup();
+    world.play_for(Duration::from_secs(5));
+    assert_eq!(world.backup.sessions.get_player_count(), PLAYER_COUNT);
+
+    world.players[1..3].iter_mut().for_each(|player| player.is_running = false);
+    world.play_for(Duration::from_secs(4));
+    assert_eq!(world.backup.sessions.get_player_count(), PLAYER_COUNT - 2);
+}
+
+#[test]
+fn a_hard_limit_disconnects_the_players_that_are_furthest_behind_at_once() {
+    let mut world = create_world(Duration::from_millis(5));
+    let limit_bytes = 400_000;
+    set_limits(
+        &mut world,
+        Some(BacklogLimits { soft_bytes: limit_bytes, hard_bytes: limit_bytes }),
+    );
+    world.players[1..].iter_mut().for_each(|player| player.is_running = false);
+    for _ in 0..150 {
+        world.play_for(Duration::from_millis(10));
+        let tick_bytes = 4_002 * PLAYER_COUNT as u64;
+        assert!(world.backup.sessions.get_backlog_bytes() <= limit_bytes + 2 * tick_bytes);
+    }
+    assert!(world.backup.sessions.get_player_count() > 1);
+    world.players.truncate(1);
+    world.wait_for_delivery();
+}
+
+#[test]
+fn a_successor_ends_the_memory_pressure_that_its_predecessor_has_logged() {
+    let mut world = create_world(Duration::from_millis(50));
+    set_limits(&mut world, Some(BacklogLimits { soft_bytes: 1, ..BacklogLimits::UNLIMITED }));
+    world.run_until(Duration::from_secs(1), |it| it.backup.sessions.replicated.has_memory_pressure);
+    world.crash_primary();
+    world.take_over();
+    assert!(world.backup.sessions.replicated.has_memory_pressure);
+    world
+        .run_until(Duration::from_secs(1), |it| !it.backup.sessions.replicated.has_memory_pressure);
+}
