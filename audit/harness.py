@@ -219,7 +219,7 @@ class Harness:
 
         `match_id` is required if the host stores several matches.
         """
-        (path,) = self.cluster.get_host_directory(host).glob(f"state/matches/{match_id}/console*")
+        (path,) = self.cluster.get_host_directory(host).glob(f"state/matches/{match_id}/console")
         self.record.outcomes[name].log_prefixes.append(path.read_text())
 
     def expect_matches_ended(self) -> None:

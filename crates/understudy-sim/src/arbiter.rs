@@ -457,6 +457,8 @@ impl World {
             cause: record.cause,
             page_bytes: self.page_bytes,
             outcome: record.end.as_ref().map(|end| end.outcome.clone()),
+            final_host: (record.end.as_ref().and_then(|end| end.final_replica))
+                .map(|it| self.slots[members[usize::from(it == record.backup.replica)]].host),
         });
     }
 

@@ -60,6 +60,8 @@ pub struct StoredRecord {
     pub page_bytes: PageBytes,
     /// How the match has ended, if it has.
     pub outcome: Option<MatchOutcome>,
+    /// The host of the only member whose files count after an abort.
+    pub final_host: Option<usize>,
 }
 
 /// The summary of a run that has passed all checks.

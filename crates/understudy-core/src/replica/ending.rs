@@ -56,6 +56,8 @@ pub(super) struct Ending {
     close_repeat: Option<(HostTime, u32)>,
     /// The bytes that the claim of an abort adds to the console output, with their offset.
     pub console_tail: Option<(u64, Vec<u8>)>,
+    /// The last step whose output that claim includes.
+    pub claimed_step: Step,
 }
 
 impl Replica {

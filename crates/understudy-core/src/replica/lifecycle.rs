@@ -21,6 +21,9 @@ pub const LISTEN_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time in which a listening program must find a backup host and reach the arbiter.
 const PROTECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The longest silence of the other member at which an abort still counts on its files.
+const MAX_PEER_SILENCE: Duration = Duration::from_secs(1);
+
 /// The number of characters of the failure of a process that enter the record.
 const MAX_FAILURE_LENGTH: usize = 500;
 
@@ -36,7 +39,16 @@ impl Replica {
             return Some(if is_committed { SignalState::Committed } else { SignalState::Pending });
         }
         let is_retained = |time| now < self.clock.get_due_time(time + SIGNAL_RETENTION);
-        Some(self.sequencer.signals.push_signal(command, &metadata.signals, is_retained))
+        Some(self.sequencer.signals.push_signal(now, command, &metadata.signals, is_retained))
+    }
+
+    /// Returns whether the next signal waits for an answer of the backup. A primary runs a few steps after
+    /// the failure of its backup, and an abort would make the effects of a signal in them final.
+    pub(super) fn is_signal_deferred(&mut self) -> bool {
+        let requested_at =
+            self.sequencer.signals.find_request_time(&self.execution.metadata.signals);
+        (requested_at.zip(self.role.get_backup_progress()))
+            .is_some_and(|(requested_at, backup)| !backup.has_answered_since(requested_at))
     }
 
     /// Notes that `agent` has been replaced or removed, so that a member on it cannot say that it is gone.
@@ -97,11 +109,12 @@ impl Replica {
             || self.execution.metadata.committed_step >= self.execution.get_executed_step()
     }
 
-    /// Returns the member of `record` whose state an abort makes final, or `None` for any other end. No
-    /// history can follow a recorded end, so the claim of a primary commits the steps that it has run. Its
-    /// process could not undo their writes.
+    /// Returns the member of `record` whose state an abort makes final, or `None` if the files of either
+    /// one count. No history can follow a recorded end, so the claim of a primary commits the steps that it
+    /// has run. Its process could not undo their writes.
     fn choose_final_replica(
         &self,
+        now: HostTime,
         record: &MatchRecord,
         outcome: &MatchOutcome,
     ) -> Option<ReplicaId> {
@@ -109,9 +122,14 @@ impl Replica {
         if *outcome == MatchOutcome::Lost || (has_exited && self.are_executed_steps_final()) {
             return None;
         }
-        let can_export = self.process_failure.is_none()
-            && self.execution.submitted_step == self.execution.get_executed_step();
-        Some(if can_export { self.identity.replica } else { record.backup.replica })
+        if self.process_failure.is_some() {
+            // A primary may have exported the files of an exit that was never committed.
+            return (self.get_role() == Role::Primary).then_some(record.backup.replica);
+        }
+        // Members that hear each other run the same step, and the process of either one may hang in it.
+        let is_peer_heard = (self.role.get_peer())
+            .is_some_and(|peer| !peer.is_gone && now - peer.heard_at < MAX_PEER_SILENCE);
+        (self.execution.is_idle() || !is_peer_heard).then_some(self.identity.replica)
     }
 
     pub(super) fn claim_end<E: Environment>(
@@ -124,7 +142,7 @@ impl Replica {
         }
         let Some(current) = self.arbiter.get_current_record() else { return };
         let metadata = &self.execution.metadata;
-        let final_replica = self.choose_final_replica(current, &outcome);
+        let final_replica = self.choose_final_replica(context.now, current, &outcome);
         let is_final =
             self.are_executed_steps_final() || final_replica == Some(self.identity.replica);
         let describe_loss = |failure| {
@@ -160,6 +178,7 @@ impl Replica {
             ..current.clone()
         }));
         self.ending.console_tail = Some((tail_offset, console_tail));
+        self.ending.claimed_step = last_step;
         self.cancel_transfer(context.environment);
     }
 
@@ -171,7 +190,10 @@ impl Replica {
         }) = end
         {
             if is_own_claim && *final_replica == Some(self.identity.replica) {
-                self.execution.metadata.artifacts.release_bytes(Step(u64::MAX), environment);
+                self.execution
+                    .metadata
+                    .artifacts
+                    .release_bytes(self.ending.claimed_step, environment);
             } else if final_replica.is_some_and(|replica| replica != self.identity.replica) {
                 // Steps that were never compared can differ from those of `final_replica`.
             } else if self.are_executed_steps_final() {

@@ -458,7 +458,8 @@ impl Replica {
         }
         self.send_acknowledgements(context);
         self.notify_peer(context);
-        self.send_to_backup(context, needs_lease);
+        let needs_answer = needs_lease || self.is_signal_deferred();
+        self.send_to_backup(context, needs_answer);
         self.send_preview(context.environment);
         self.send_to_spares(context);
         self.trim_log(context.now);

@@ -190,6 +190,7 @@ impl Replica {
         };
         let Some(trigger) = trigger else { return };
 
+        let is_signal_deferred = self.is_signal_deferred();
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
         let time_limit = metadata.status.get_time_limit();
         sequencer.appended_wall_time = context.environment.get_wall_time();
@@ -214,7 +215,9 @@ impl Replica {
             if let Some(update) = metadata.status.measurement.cost_update.take() {
                 writer.write_event(&Event::CostUpdate(update));
             }
-            sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
+            if !is_signal_deferred {
+                sequencer.signals.write_next_signal(&metadata.signals, &mut writer);
+            }
             self.sessions.write_pending_events(&mut writer);
             let is_own_step = trigger == Trigger::MemoryDigest;
             if sequencer.digest_schedule.record_step(
@@ -332,6 +335,7 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> Option<Trigger> {
+        let is_signal_deferred = self.is_signal_deferred();
         let (sequencer, metadata) = (&mut self.sequencer, &self.execution.metadata);
         if metadata.status.file_request.is_some() {
             return sequencer.files.poll_result(context, metadata).then_some(Trigger::Other);
@@ -341,7 +345,7 @@ impl Replica {
             return Some(Trigger::Timer);
         }
         if sequencer.start_seed.is_some()
-            || sequencer.signals.has_undelivered_signal(&metadata.signals)
+            || (sequencer.signals.has_undelivered_signal(&metadata.signals) && !is_signal_deferred)
             || metadata.status.wants_clock_sample
         {
             return Some(Trigger::Other);

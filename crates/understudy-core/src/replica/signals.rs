@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::{SignalId, Step};
 use understudy_protocol::log::{Event, Record, RecordWriter};
-use understudy_protocol::time::GuestTime;
+use understudy_protocol::time::{GuestTime, HostTime};
 
 /// The bound on remembered signals. The oldest is dropped, and a further signal is refused while that
 /// one is younger than [`SIGNAL_RETENTION`]. The signals of a stop are never dropped or refused.
@@ -85,42 +85,50 @@ impl SignalHistory {
     }
 }
 
-/// The signals that wait for a record of this primary. [`MAX_SIGNAL_COUNT`] bounds them.
+/// The signals that wait for a record of this primary, each with the time of its first request.
+/// [`MAX_SIGNAL_COUNT`] bounds them.
 #[derive(Debug, Default)]
-pub(super) struct SignalQueue(VecDeque<SignalCommand>);
+pub(super) struct SignalQueue(VecDeque<(SignalCommand, HostTime)>);
 
 impl SignalQueue {
     /// Drops the signals in `history`, and returns whether another one waits.
     pub fn has_undelivered_signal(&mut self, history: &SignalHistory) -> bool {
-        while self.0.pop_front_if(|command| history.find_step(command.id).is_some()).is_some() {}
-        !self.0.is_empty()
+        self.find_request_time(history).is_some()
+    }
+
+    /// Drops the signals in `history`, and returns when the next one was requested.
+    pub fn find_request_time(&mut self, history: &SignalHistory) -> Option<HostTime> {
+        while self.0.pop_front_if(|(it, _)| history.find_step(it.id).is_some()).is_some() {}
+        self.0.front().map(|(_, requested_at)| *requested_at)
     }
 
     /// Queues `command`, which is not in `history`, within the bound. `is_retained` says whether a
     /// signal that was delivered at a given time still counts.
     pub fn push_signal(
         &mut self,
+        now: HostTime,
         command: SignalCommand,
         history: &SignalHistory,
         is_retained: impl Fn(GuestTime) -> bool,
     ) -> SignalState {
         // The signal of the latest step can be in both the queue and the history.
-        if self.has_undelivered_signal(history) && self.0.contains(&command) {
+        if self.has_undelivered_signal(history) && self.0.iter().any(|(it, _)| *it == command) {
             return SignalState::Pending;
         }
         let retained = history.0.iter().filter(|it| is_stop_signal(it.id) || is_retained(it.time));
         if retained.count() + self.0.len() >= MAX_SIGNAL_COUNT && !is_stop_signal(command.id) {
             return SignalState::Refused;
         }
-        self.0.push_back(command);
+        self.0.push_back((command, now));
         SignalState::Pending
     }
 
     /// Logs the oldest waiting signal. Each has a step of its own, or equal numbers would merge.
     pub fn write_next_signal(&mut self, history: &SignalHistory, writer: &mut RecordWriter<'_>) {
         if self.has_undelivered_signal(history) {
-            writer.write_event(&Event::SignalId(self.0[0].id));
-            writer.write_event(&Event::Signal(self.0[0].number));
+            let (command, _) = self.0[0];
+            writer.write_event(&Event::SignalId(command.id));
+            writer.write_event(&Event::Signal(command.number));
         }
     }
 }
@@ -131,6 +139,10 @@ mod tests {
     use understudy_protocol::log::RecordHeader;
 
     use super::*;
+
+    fn create_queue(commands: impl IntoIterator<Item = SignalCommand>) -> SignalQueue {
+        SignalQueue(commands.into_iter().map(|command| (command, HostTime(0))).collect())
+    }
 
     /// Runs one step, and returns the signal numbers of its record.
     fn run_step(queue: &mut SignalQueue, history: &mut SignalHistory) -> Vec<u8> {
@@ -151,10 +163,10 @@ mod tests {
     fn a_successor_delivers_only_the_signals_that_the_log_lacks() {
         let commands = [2, 3, 4].map(|id| SignalCommand { id: SignalId(id), number: 10 });
         let mut history = SignalHistory::default();
-        assert_eq!(run_step(&mut SignalQueue(commands.into()), &mut history), [10]);
+        assert_eq!(run_step(&mut create_queue(commands), &mut history), [10]);
 
         let mut history = decode_value(&encode_value(&history)).unwrap();
-        let mut retries = SignalQueue(commands.into());
+        let mut retries = create_queue(commands);
         let steps = [(); 3].map(|()| run_step(&mut retries, &mut history));
         assert_eq!(steps, [vec![10], vec![10], vec![]]);
     }
@@ -166,7 +178,8 @@ mod tests {
             let command = SignalCommand { id: SignalId(index as u64 + 2), number: 10 };
             let expected_state =
                 if index < MAX_SIGNAL_COUNT { SignalState::Pending } else { SignalState::Refused };
-            assert_eq!(queue.push_signal(command, &history, |_| true), expected_state, "{index}");
+            let state = queue.push_signal(HostTime(0), command, &history, |_| true);
+            assert_eq!(state, expected_state, "{index}");
             run_step(&mut queue, &mut history);
         }
     }
@@ -175,7 +188,7 @@ mod tests {
     fn a_full_history_drops_the_oldest_signal_but_not_that_of_a_stop() {
         let others = (2..).map(|id| SignalCommand { id: SignalId(id), number: 10 });
         let commands = [SignalCommand::TERMINATE].into_iter().chain(others.take(MAX_SIGNAL_COUNT));
-        let (mut queue, mut history) = (SignalQueue(commands.collect()), SignalHistory::default());
+        let (mut queue, mut history) = (create_queue(commands), SignalHistory::default());
         while !run_step(&mut queue, &mut history).is_empty() {}
         assert_eq!(history.0.len(), MAX_SIGNAL_COUNT);
         let is_known = [0, 2, 3].map(|id| history.find_step(SignalId(id)).is_some());

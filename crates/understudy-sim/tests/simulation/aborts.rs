@@ -51,6 +51,32 @@ fn member_aborts_a_match_whose_processes_are_both_stopped() {
 }
 
 #[test]
+fn abort_within_a_step_never_depends_on_the_files_of_an_absent_backup() {
+    let faults = [
+        plan_fault(START, Primary, Fault::StopProcess, 3_000),
+        plan_fault(START + 50, Backup, Fault::Pause, 3_000),
+        plan_fault(START + 1_500, Primary, Fault::Abort, 0),
+    ];
+    assert_each(&run_faults(2, &faults), |outcome| {
+        outcome.records.last().is_some_and(|it| it.final_host == Some(it.member_hosts[0]))
+    });
+}
+
+#[test]
+fn abort_within_a_step_accepts_the_files_of_a_member_that_answers() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, Primary, Fault::StopProcess, 3_000),
+            plan_fault(START, Backup, Fault::StopProcess, 3_000),
+            plan_fault(START + 1_500, target, Fault::Abort, 0),
+        ];
+        let outcomes = run_faults(2, &faults);
+        assert_aborted_by(&outcomes, START + 1_520);
+        assert!(outcomes.iter().any(|it| it.records.last().unwrap().final_host.is_none()));
+    }
+}
+
+#[test]
 fn abort_takes_effect_at_each_stage_of_a_failover() {
     for stage in
         [Stage::SeedingStarted, Stage::Sealed, Stage::ClaimSent, Stage::ClaimStored, Stage::Resumed]

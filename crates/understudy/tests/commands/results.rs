@@ -423,6 +423,26 @@ for tick in itertools.count():
     assert_eq!(cluster.run_command("match logs one").lines().last(), Some(&*tick));
 }
 
+#[test]
+fn a_third_host_copies_the_results_of_an_aborted_match() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --env GREETING=saved"));
+    cluster.signal_host("host-3", Signal::STOP);
+    kill_hosts(&cluster, &["host-2"]);
+    let summary = cluster.read_json("match stop one --timeout 1s");
+    assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
+    let output = cluster.run_command("match logs one");
+    cluster.signal_host("host-3", Signal::CONT);
+    wait_for_archive(&cluster, "host-3");
+    kill_hosts(&cluster, &["host-1"]);
+    cluster.run_command("match files one --output-dir files");
+    assert_eq!(
+        fs::read(cluster.get_path("files/home/match/saves/greeting.txt")).unwrap(),
+        b"saved"
+    );
+    assert_eq!(cluster.run_command("match logs one"), output);
+}
+
 #[tokio::test]
 async fn a_drained_host_refuses_the_results_of_another_drain() {
     let cluster = TestCluster::start_cluster("--hosts 3");

@@ -88,12 +88,9 @@ fn stops_a_match_that_has_no_host_for_its_repair() {
         let summary = cluster.read_json("match stop one --timeout 1s");
         assert!(get_text(&summary["exit_status"]["aborted"]).contains("frozen"), "{summary}");
         let output = cluster.run_command("match logs one");
-        assert!(output.starts_with(&earlier_output), "{output}");
+        assert!(output.starts_with(&earlier_output) && !output.contains("end"), "{output}");
         cluster.run_command("match files one --output-dir files");
-        // A primary runs for 250 ms without its backup, and can handle the SIGTERM of the stop in that time.
-        let has_result = cluster.get_path("files/home/match/result.txt").exists();
-        assert!(!has_result || failed_host == "host-2");
-        assert_eq!(output.contains("end"), has_result, "{output}");
+        assert!(!cluster.get_path("files/home/match/result.txt").exists());
         let greeting = std::fs::read(cluster.get_path("files/home/match/saves/greeting.txt"));
         assert_eq!(greeting.unwrap(), b"saved");
     }

@@ -1,4 +1,4 @@
-//! Keeps two whole copies of the results of an ended match when a host drains.
+//! Keeps two whole copies of the results of an ended match when a host drains, and after an abort.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -18,7 +18,7 @@ use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord};
 use utoipa::IntoParams;
 
 use super::chunks::wait_for_completion;
-use super::repairs::{fetch_results, repair_ended_match};
+use super::repairs::{MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_results, repair_ended_match};
 use super::sources::list_holders;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{PathName, UrlQuery};
@@ -152,7 +152,7 @@ impl ApiState {
                     .filter(|record| {
                         self.needs_hand_over(record, &batch.hosts, stored_ids.as_ref())
                     })
-                    .map(|record| self.hand_over_match(record, &batch.hosts))
+                    .map(|record| self.hand_over_match(record, &batch.hosts, COPY_COUNT))
                     .collect();
                 let results: Vec<_> =
                     stream::iter(hand_overs).buffer_unordered(COPY_CONCURRENCY).collect().await;
@@ -197,10 +197,35 @@ impl ApiState {
         }
     }
 
+    /// Copies the results of the aborted match of `record` to one other host, if only a member on this
+    /// host has them. The other member is usually gone or cut off.
+    pub(super) async fn duplicate_aborted_results(&self, record: &MatchRecord) {
+        let final_replica = record.end.as_ref().and_then(|end| end.final_replica);
+        let is_only_source = [&record.primary, &record.backup].iter().any(|member| {
+            Some(member.replica) == final_replica && member.host.name == self.host_name
+        });
+        if !is_only_source {
+            return;
+        }
+        let mut interval = REPAIR_INTERVAL;
+        loop {
+            if let Ok(hosts) = self.read_all_hosts().await
+                && self.hand_over_match(record, &hosts, 1).await.is_ok()
+            {
+                return;
+            }
+            tokio::time::sleep(interval).await;
+            interval = (2 * interval).min(MAX_RETRY_INTERVAL);
+        }
+    }
+
+    /// Asks other hosts for copies until `max_copy_count` have one. It succeeds with one, and after the
+    /// removal of the match.
     async fn hand_over_match(
         &self,
         record: &MatchRecord,
         hosts: &HostTable,
+        max_copy_count: usize,
     ) -> Result<(), HandOverError> {
         let name = &record.descriptor.name;
         let create_error = |reason: &dyn Display, is_transient| HandOverError {
@@ -236,7 +261,7 @@ impl ApiState {
                         }
                     }
                 }
-                if copy_count == COPY_COUNT {
+                if copy_count == max_copy_count {
                     return Ok(());
                 }
             }

@@ -21,9 +21,9 @@ use crate::disk::FILE_TIMEOUT;
 use crate::match_store::StoredFiles;
 use crate::node::ReplicaArtifacts;
 
-const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between two attempts for an ended match doubles up to this, unless the local disk fails.
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of running matches, and of ended ones, whose copies are repaired at once.
 const REPAIR_CONCURRENCY: usize = 4;
 
@@ -164,9 +164,12 @@ async fn complete_results(state: Arc<ApiState>, record: MatchRecord) {
     if let Err(error) = &result {
         tracing::error!(name = descriptor.name, "cannot sync the results: {error:#}");
     }
-    if !result.unwrap_or(false) {
-        repair_ended_match(&state, descriptor.id, &descriptor.name).await;
-    }
+    let repair = async {
+        if !result.unwrap_or(false) {
+            repair_ended_match(&state, descriptor.id, &descriptor.name).await;
+        }
+    };
+    tokio::join!(repair, state.duplicate_aborted_results(&record));
 }
 
 /// Resumes the repairs that an earlier run of the agent has left unfinished.
