@@ -1,4 +1,5 @@
-//! Answers players who ask where their match runs, from the arbiter.
+//! Answers players who ask where their match runs, from the arbiter. While that is unavailable, they also get
+//! the route that this host knows.
 
 use std::collections::HashMap;
 use std::net::UdpSocket;
@@ -9,7 +10,7 @@ use tokio::task::JoinSet;
 use understudy_arbiter::Arbiter;
 use understudy_network::udp::SendBatch;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::player::{LocateAnswer, LocateRequest, encode_locate_reply};
+use understudy_protocol::player::{LocateAnswer, LocateRequest, Route, encode_locate_reply};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchRecord;
 use understudy_protocol::sink::{PacketSink, UdpPath};
@@ -20,8 +21,8 @@ pub(crate) const MAX_QUEUED_REQUEST_COUNT: usize = 8_192;
 /// The pause between rounds of reads. A match costs the arbiter at most one read per round.
 const ROUND_PAUSE: Duration = Duration::from_millis(10);
 
-/// An authenticated request and its source.
-pub(crate) type QueuedRequest = (LocateRequest, UdpPath);
+/// An authenticated request, its source, and the latest route that a replica on this host has known.
+pub(crate) type QueuedRequest = (LocateRequest, UdpPath, Option<Route>);
 
 pub(crate) async fn run_locator(
     arbiter: Arbiter,
@@ -42,7 +43,12 @@ pub(crate) async fn run_locator(
         }
         while let Some(read) = reads.join_next().await {
             let Ok((result, requests)) = read else { continue };
-            for (request, source) in requests {
+            for (request, source, known_route) in requests {
+                // Both replies together are shorter than the request.
+                if let Some(route) = known_route.filter(|_| result.is_err()) {
+                    let reply = encode_locate_reply(&request, &LocateAnswer::Route(route));
+                    replies.send_on_path(source, &reply);
+                }
                 let answer = result.as_ref().map_or(LocateAnswer::ArbiterUnavailable, |record| {
                     create_answer(request.match_id, record.as_ref().map(|record| &record.value))
                 });

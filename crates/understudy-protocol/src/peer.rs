@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::backlog::BacklogLimits;
 use crate::ids::{Epoch, OutputDigest, ReplicaId, Revision, Step};
 use crate::records::{HostIdentity, ReconfigurationCause, ReconfigurationReport};
 use crate::time::{GuestTime, HostTime};
@@ -236,6 +237,8 @@ pub struct Acknowledgement {
     pub is_candidate: bool,
     /// The `version` of the latest [`Configuration`] that has arrived, or 0.
     pub configuration_version: u32,
+    /// The limits of the host of the follower, while it is short of memory for unacknowledged updates.
+    pub backlog_limits: Option<BacklogLimits>,
 }
 
 /// A spare, as the primary describes it to its backup.

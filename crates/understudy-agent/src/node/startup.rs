@@ -32,7 +32,7 @@ use crate::membership::{FaultSource, Membership, MembershipConfig};
 use crate::metrics::Metrics;
 use crate::retention::run_pool_expiry;
 use crate::retention::run_retention;
-use crate::shard::{Mailbox, ShardResources, spawn_shard};
+use crate::shard::{BacklogTracker, Mailbox, ShardResources, spawn_shard};
 use crate::spare_pool::SparePool;
 use crate::transfer::{TransferScheduler, accept_links};
 
@@ -159,6 +159,8 @@ impl Node {
             mailboxes,
         });
         let (locate_requests, locate_queue) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+        let backlogs =
+            Arc::new(BacklogTracker::new(limits.get_memory_capacity_bytes(), shard_count));
         let mut drop_counters = Vec::new();
         let sockets = player_sockets.into_iter().zip(peer_sockets.shard_sockets);
         let sockets = sockets.zip(peer_sockets.preview_sockets.into_iter().map(Into::into));
@@ -176,6 +178,7 @@ impl Node {
                     preview_socket,
                     commands,
                     locate_requests,
+                    backlogs: backlogs.clone(),
                 },
             )?;
         }

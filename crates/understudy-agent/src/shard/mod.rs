@@ -3,8 +3,10 @@
 
 mod actions;
 mod arbitration;
+mod backlogs;
 mod deferred_packets;
 mod environment;
+mod former_routes;
 mod mailbox;
 mod peer_outbox;
 mod poll_schedule;
@@ -33,6 +35,7 @@ use understudy_protocol::peer::{HostTag, PeerBody, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
 use understudy_protocol::time::HostTime;
 
+pub(crate) use self::backlogs::BacklogTracker;
 use self::environment::{HostStateCache, Outbox};
 pub(crate) use self::mailbox::{Command, Mailbox, collect_from_replicas};
 use self::peer_outbox::Destination;
@@ -64,7 +67,7 @@ const MAX_BATCH_COUNT: usize = 16;
 /// number at most this. More would delay the first of them.
 const MAX_FLUSH_WEIGHT: usize = 48;
 
-/// The delay until a cordon is noticed. A change of health is noticed at once.
+/// The delay until a cordon or a backlog of updates is noticed. A change of health is noticed at once.
 const HOST_STATE_LIFETIME: Duration = Duration::from_millis(50);
 
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -80,6 +83,7 @@ pub(crate) struct ShardResources {
     pub preview_socket: PreviewSocket,
     pub commands: mpsc::Receiver<Command>,
     pub locate_requests: mpsc::Sender<QueuedRequest>,
+    pub backlogs: Arc<BacklogTracker>,
 }
 
 struct Shard {
@@ -214,6 +218,7 @@ impl Shard {
         if self.host_states_expire_at <= now {
             self.host_states_expire_at = now + HOST_STATE_LIFETIME;
             self.host_states.clear_states();
+            self.resources.backlogs.update_limits(self.resources.index, &mut self.table);
         }
         self.resources.preview_socket.receive_previews(
             now,
@@ -470,7 +475,9 @@ impl Shard {
                     Some((_, PacketClass::Locate)) => {
                         if let Some(request) = decode_locate_request(&self.host.cluster_key, packet)
                         {
-                            let _ = self.resources.locate_requests.try_send((request, source));
+                            let route = self.table.find_known_route(request.match_id);
+                            let _ =
+                                self.resources.locate_requests.try_send((request, source, route));
                         }
                     }
                     None => {}

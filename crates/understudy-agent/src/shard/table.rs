@@ -5,11 +5,13 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::HashMap;
 use slab::Slab;
 use understudy_protocol::ids::{MatchId, ReplicaId};
+use understudy_protocol::player::Route;
 use understudy_protocol::time::HostTime;
 
+use super::former_routes::FormerRoutes;
 use super::slot::Slot;
 
-/// Every collection is bounded by the replica capacity of the host.
+/// Every collection of slots is bounded by the replica capacity of the host.
 #[derive(Default)]
 pub(super) struct ReplicaTable {
     slots: Slab<Slot>,
@@ -18,6 +20,7 @@ pub(super) struct ReplicaTable {
     indexes_by_match: HashMap<MatchId, Vec<usize>>,
     timers: BTreeSet<(HostTime, usize)>,
     scheduled_indexes: VecDeque<usize>,
+    former_routes: FormerRoutes,
 }
 
 fn schedule_slot<'a>(
@@ -54,7 +57,17 @@ impl ReplicaTable {
         if siblings.is_empty() {
             self.indexes_by_match.remove(&match_id);
         }
+        if let Some(route) = slot.replica.find_known_route() {
+            self.former_routes.add_route(match_id, route);
+        }
         slot
+    }
+
+    /// Returns the latest route that a present or a removed replica of the match knows.
+    pub fn find_known_route(&self, match_id: MatchId) -> Option<Route> {
+        let indexes = self.indexes_by_match.get(&match_id).into_iter().flatten();
+        let routes = indexes.filter_map(|&index| self.slots[index].replica.find_known_route());
+        self.former_routes.get_route(match_id).into_iter().chain(routes).max_by_key(|it| it.epoch)
     }
 
     pub fn get_slot(&mut self, index: usize) -> Option<&mut Slot> {

@@ -9,6 +9,7 @@ use understudy_protocol::ids::{AgentId, Epoch};
 
 use super::advance_context::AdvanceContext;
 use super::lifecycle::LISTEN_TIMEOUT;
+use super::role::RoleState;
 use super::{Replica, Role, SignalCommand};
 use crate::clock::INITIAL_TIME;
 use crate::session::Route;
@@ -48,6 +49,25 @@ impl Replica {
     /// Returns the previous gateway of the match, if any primary has ended its session for a timeout.
     pub fn get_unresponsive_gateway(&self) -> Option<AgentId> {
         self.sessions.get_unresponsive_gateway()
+    }
+
+    /// Returns the members as this replica knows them, for clients that cannot locate them through the arbiter.
+    pub fn find_known_route(&self) -> Option<Route> {
+        let local = &self.identity;
+        let (epoch, primary, backup) = match &self.role {
+            RoleState::Starting => return None,
+            RoleState::Primary(state) => (self.epoch, local, &state.backup.member),
+            RoleState::Backup(state) => (self.epoch, &state.primary.member, local),
+            // A spare may know only one member, and not its role. With the preceding epoch, the route
+            // of any member replaces this one.
+            RoleState::Spare(state) => (
+                Epoch(self.epoch.0.saturating_sub(1)),
+                &state.leaders.first()?.member,
+                &state.leaders.last()?.member,
+            ),
+        };
+        let [primary, backup] = [primary, backup].map(|member| member.host.player_address);
+        (self.epoch > Epoch(0)).then_some(Route { epoch, primary, backup, spare: None })
     }
 
     /// Returns the route by which a gateway joins, if this primary lacks one and could admit it now.

@@ -195,6 +195,7 @@ impl Replica {
                 .count(),
             _ => 0,
         };
+        let backlog_limits = self.sessions.get_host_limits();
         let mut acknowledge =
             |replay: &Replay, upstream: &mut Upstream, member: &Member, is_candidate, version| {
                 (upstream.is_answer_due, upstream.acknowledged_step) = (false, executed_step);
@@ -221,6 +222,7 @@ impl Replica {
                     has_exited: execution.metadata.status.exit_status.is_some(),
                     is_candidate,
                     configuration_version: version,
+                    backlog_limits,
                 };
                 sender.send_body(
                     context.environment,

@@ -183,6 +183,7 @@ impl Replica {
         if !self.execution.is_idle() || self.execution.metadata.status.exit_status.is_some() {
             return;
         }
+        self.apply_backlog_limits(context.now);
         let trigger = match self.get_role() {
             Role::Primary if !self.is_paused(context.now) => self.find_trigger(context),
             Role::Backup if self.is_takeover_step_due(context) => Some(Trigger::Timer),

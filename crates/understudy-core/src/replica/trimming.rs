@@ -1,7 +1,9 @@
-//! Returns the queues of a replica to their usual size after a stall. See journal/memory-growth.md.
+//! Bounds the memory of a replica: the unacknowledged updates by the limits of its hosts, and the queues by
+//! their usual size after a stall. See journal/memory-growth.md.
 
 use std::time::Duration;
 
+use understudy_protocol::backlog::BacklogLimits;
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
@@ -10,6 +12,27 @@ use super::Replica;
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replica {
+    /// Returns the total length of the unacknowledged updates that this replica holds.
+    pub fn get_update_backlog_bytes(&self) -> u64 {
+        self.sessions.get_backlog_bytes()
+    }
+
+    /// Sets the result of `BacklogBudget::compute_limits` for the local host.
+    pub fn set_backlog_limits(&mut self, limits: Option<BacklogLimits>) {
+        self.sessions.set_host_limits(limits);
+    }
+
+    /// Makes the sessions of a primary keep to the limits of its own host and of the followers that answer.
+    pub(super) fn apply_backlog_limits(&mut self, now: HostTime) {
+        let Some(backup) = self.role.get_backup_progress() else { return };
+        let spares = self.spares.spares.iter().filter(|spare| spare.unresponsive_since.is_none());
+        let limits = (spares.filter_map(|spare| spare.get_progress()).chain([backup]))
+            .filter_map(|follower| follower.get_acknowledgement()?.backlog_limits)
+            .chain(self.sessions.get_host_limits())
+            .reduce(BacklogLimits::intersect_limits);
+        self.sessions.set_backlog_limits(now, limits);
+    }
+
     /// Releases unused capacity once in each `TRIM_INTERVAL`. It requests no wake-up.
     pub(super) fn trim_queues(&mut self, now: HostTime) {
         if now < self.next_trim_at {

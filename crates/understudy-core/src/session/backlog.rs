@@ -74,6 +74,16 @@ impl PlayerSessions {
         self.replicated.get_backlog_bytes()
     }
 
+    /// Returns the limits of the local host.
+    pub fn get_host_limits(&self) -> Option<BacklogLimits> {
+        self.host_limits
+    }
+
+    /// Stores the limits of the local host.
+    pub fn set_host_limits(&mut self, limits: Option<BacklogLimits>) {
+        self.host_limits = limits;
+    }
+
     /// Sets the strictest limits of the hosts of the match, which a primary enforces.
     pub fn set_backlog_limits(&mut self, now: HostTime, limits: Option<BacklogLimits>) {
         self.backlog_limits = limits;

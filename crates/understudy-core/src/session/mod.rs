@@ -110,6 +110,8 @@ pub struct PlayerSessions {
     route: Option<Route>,
     announcement_version: u64,
     input_deadline: Option<HostTime>,
+    /// The limits of the local host, and the strictest of all hosts of the match.
+    host_limits: Option<BacklogLimits>,
     backlog_limits: Option<BacklogLimits>,
     next_backlog_search_at: HostTime,
     /// Shared by all sessions and never reset, so that no nonce repeats.
@@ -138,6 +140,7 @@ impl PlayerSessions {
             route: None,
             announcement_version: 0,
             input_deadline: None,
+            host_limits: None,
             backlog_limits: None,
             next_backlog_search_at: HostTime(0),
             last_packet_number: 0,

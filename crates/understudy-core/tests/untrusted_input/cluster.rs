@@ -209,6 +209,10 @@ impl Cluster {
         }
     }
 
+    pub fn find_replica(&mut self, role: Role) -> Option<&mut Replica> {
+        self.slots.iter_mut().map(|slot| &mut *slot.replica).find(|it| it.get_role() == role)
+    }
+
     pub fn has_backlogged_spare(&self) -> bool {
         self.slots.iter().any(|slot| slot.replica.is_spare_backlogged(self.now))
     }

@@ -3,6 +3,7 @@
 mod clock_pause;
 mod cluster;
 mod heartbeats;
+mod host_limits;
 mod memory;
 mod mutator;
 mod spare_backlog;

@@ -1,5 +1,7 @@
 //! The `match` commands.
 
+mod sessions;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::thread;
