@@ -1,6 +1,6 @@
 # A slow TCP reader was reset 15 s after the exit, and a cut stream could look complete
 
-Independent tests of the clients and of client histories, run by models, left three leads.
+Independent tests of the clients and of client histories, run by models, left three leads. A later test found the first again, as UC2.
 
 | Lead | Result |
 |---|---|

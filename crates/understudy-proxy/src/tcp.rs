@@ -75,7 +75,9 @@ impl TcpPeer {
 
     /// Returns the time since which no data has moved or waited for the client.
     pub(crate) fn get_idle_start(&self, now: HostTime) -> HostTime {
-        self.idle_start.filter(|_| self.pending_bytes.is_empty()).unwrap_or(now)
+        let has_waiting_data = !self.pending_bytes.is_empty()
+            || count_unacknowledged_bytes(&self.stream).is_ok_and(|byte_count| byte_count > 0);
+        self.idle_start.filter(|_| !has_waiting_data).unwrap_or(now)
     }
 
     /// Moves data in both directions. Returns whether a close of the socket would lose no update.
@@ -282,6 +284,14 @@ mod tests {
         assert!(results.by_ref().take(10).all(|result| result == Some(false)));
         client.write_all(b"!").unwrap();
         assert_eq!(results.find(|&result| result != Some(false)), Some(None));
+    }
+
+    #[test]
+    fn a_client_with_bytes_in_its_send_queue_is_not_idle() {
+        let (_client, mut peer, mut connection) = connect_peer();
+        while peer.stream.write(&[0; 1 << 16]).is_ok() {}
+        peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        assert_eq!(peer.get_idle_start(NOW + STALL_TIMEOUT), NOW + STALL_TIMEOUT);
     }
 
     #[test]

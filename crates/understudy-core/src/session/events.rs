@@ -13,7 +13,7 @@ use understudy_protocol::time::HostTime;
 
 use super::PlayerSessions;
 use super::link::Link;
-use super::replicated::FailedChecks;
+use super::replicated::{FailedChecks, PlayerState};
 use super::schedule::round_deadline;
 
 /// Acknowledgements are collected for this long. A longer time makes the log smaller, and the
@@ -147,6 +147,14 @@ impl PlayerSessions {
             writer.write_event(&Event::MemoryPressure(has_pressure));
         }
         for (player, reason) in self.events.leaving_players.drain(..) {
+            // `SIOCOUTQ` keeps the value that it has at the leave.
+            if let Some(link) = self.links.get_mut(player)
+                && link.transport == Transport::Tcp
+                && !link.identity.is_gateway()
+                && let Some(state) = self.replicated.get_player(player)
+            {
+                write_acknowledgement(writer, player, link, state);
+            }
             writer.write_event(&Event::SessionEnd { player, reason });
             writer.write_event(&Event::Leave { player });
         }
@@ -199,19 +207,25 @@ impl PlayerSessions {
             let Some(state) = self.replicated.get_player(player).filter(|_| is_joined) else {
                 continue;
             };
-            link.examined_update_offset = link.updates.get_received_offset();
-            let prefix = &mut link.logged_updates;
-            let previous_offset = prefix.offset;
-            while prefix.add_update(&state.updates, link.examined_update_offset) {}
-            if prefix.offset > previous_offset {
-                let (update_count, byte_count) = (prefix.update_count, prefix.byte_count);
-                writer.write_event(&Event::UpdatesAcknowledged {
-                    player,
-                    update_count,
-                    byte_count,
-                });
-            }
+            write_acknowledgement(writer, player, link, state);
         }
+    }
+}
+
+/// Logs the whole updates that the player of `link` has received, if they are more than the logged ones.
+fn write_acknowledgement(
+    writer: &mut RecordWriter<'_>,
+    player: PlayerIndex,
+    link: &mut Link,
+    state: &PlayerState,
+) {
+    link.examined_update_offset = link.updates.get_received_offset();
+    let prefix = &mut link.logged_updates;
+    let previous_offset = prefix.offset;
+    while prefix.add_update(&state.updates, link.examined_update_offset) {}
+    if prefix.offset > previous_offset {
+        let (update_count, byte_count) = (prefix.update_count, prefix.byte_count);
+        writer.write_event(&Event::UpdatesAcknowledged { player, update_count, byte_count });
     }
 }
 

@@ -48,6 +48,10 @@ const MAX_STALLED_CHECK_COUNT: u8 = 15;
 /// 2 s, have found the same updates undelivered.
 const STALLED_DELIVERY_CHECK_COUNT: u8 = 3;
 
+/// With this many inputs that a closed connection will never consume, the next may not fit the window. Such a
+/// TCP player must read, like a UDP one, since it may otherwise wait in a send for a reset.
+const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
+
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
 const MAX_SUSTAINED_BACKLOG_BYTES: u64 = 1 << 20;
 
@@ -377,7 +381,11 @@ impl Link {
         self.check_delivery();
         let consumed_offset = self.updates.get_consumed_offset();
         let is_gateway = self.identity.is_gateway();
-        let must_read = self.transport == Transport::Udp || is_gateway;
+        let unconsumed_bytes =
+            self.inputs.get_received_offset().saturating_sub(self.committed.consumed_offset);
+        let is_sender_blocked =
+            self.committed.is_closed && unconsumed_bytes >= BLOCKED_SENDER_BYTES;
+        let must_read = self.transport == Transport::Udp || is_gateway || is_sender_blocked;
         // The first clients resend inputs in packets that a narrow path drops, and never shorten them.
         let gap_offset = self.inputs.has_gap().then(|| self.inputs.get_received_offset());
         let previous_gap_offset = std::mem::replace(&mut self.checked_gap_offset, gap_offset);

@@ -260,6 +260,7 @@ impl Context<'_> {
             }
             let datagrams = self.kernel.network.undelivered_datagrams.take_messages();
             self.kernel.redeliver_inputs(datagrams);
+            self.kernel.reroute_large_backlogs(port);
         }
     }
 

@@ -44,6 +44,9 @@ impl Kernel {
         self.flush_input_backlog(id);
         let datagrams = self.get_socket_mut(id).inbox.take_messages();
         self.redeliver_inputs(datagrams);
+        if let Some(port) = self.get_socket(id).get_port() {
+            self.reroute_large_backlogs(port);
+        }
         if self.get_socket(id).domain != Domain::Unix {
             return;
         }

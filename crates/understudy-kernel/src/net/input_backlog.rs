@@ -8,9 +8,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::PlayerIndex;
 use understudy_protocol::log::MachineVersion;
+use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::GuestTime;
 
 use super::inbox::Inbox;
+use super::players::MAX_PENDING_INPUT_COUNT;
 use crate::kernel::Kernel;
 use crate::open_file::FileId;
 use crate::readiness::READABLE;
@@ -23,6 +25,10 @@ const MAX_READ_BUFFER_COUNT: usize = 4;
 
 /// This many unread inputs of a player enter a full buffer, so that the backlog of another does not defer them.
 const RESERVED_INPUT_COUNT: u32 = 4;
+
+/// With this many unread bytes, half of its window, a player may send too few further inputs for the program
+/// to pass over the unread ones.
+const MAX_STRANDED_BYTES: usize = 128 << 10;
 
 /// The agent bounds the unread inputs of each player.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -58,6 +64,28 @@ impl Kernel {
             socket.input_backlog.queues.entry(player).or_default()
         } else {
             &mut socket.inbox
+        }
+    }
+
+    /// After a change of the sockets on `port`, moves the inputs of each player whose window they nearly close
+    /// to the socket that it reaches now.
+    pub(super) fn reroute_large_backlogs(&mut self, port: Port) {
+        if self.machine_version < MachineVersion::Third || port.transport != Transport::Udp {
+            return;
+        }
+        let mut totals = BTreeMap::<PlayerIndex, (u32, usize)>::new();
+        for socket in self.get_bound_sockets(port).iter().map(|&id| self.get_socket(id)) {
+            let queues = socket.input_backlog.queues.values().chain([&socket.inbox]);
+            for envelope in queues.flat_map(|queue| &queue.envelopes) {
+                let Some(player) = envelope.player else { continue };
+                let (input_count, byte_count) = totals.entry(player).or_default();
+                (*input_count, *byte_count) = (*input_count + 1, *byte_count + envelope.length);
+            }
+        }
+        for (player, (input_count, byte_count)) in totals {
+            if input_count >= MAX_PENDING_INPUT_COUNT || byte_count >= MAX_STRANDED_BYTES {
+                self.reroute_unread_inputs(player);
+            }
         }
     }
 

@@ -155,9 +155,10 @@ impl Context<'_> {
         const SIOCATMARK: libc::Ioctl = 0x8905;
         match request {
             libc::TIOCOUTQ => {
+                let socket = self.kernel.get_socket(id);
                 let byte_count =
-                    self.kernel.get_send_queue_length(self.kernel.get_socket(id)) as i32;
-                self.write_value(address, &byte_count)
+                    self.kernel.get_send_queue_length(socket) + socket.undelivered_byte_count;
+                self.write_value(address, &(byte_count as i32))
             }
             SIOCATMARK => self.write_value(address, &0i32),
             libc::SIOCGIFCONF => self.write_interface_list(address),

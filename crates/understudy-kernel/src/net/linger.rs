@@ -11,13 +11,21 @@ use crate::open_file::FileId;
 use crate::readiness::WRITABLE;
 
 impl Kernel {
-    /// Returns the `SIOCOUTQ` of `socket`. It includes the send queue of the gateway.
+    /// Returns the bytes of `socket` that await an acknowledgement. It includes the send queue of the gateway.
     pub(super) fn get_send_queue_length(&self, socket: &Socket) -> usize {
         match socket.peer {
             Peer::Backend(request) if self.machine_version >= MachineVersion::Third => {
                 self.network.outbound.count_unacknowledged_bytes(request)
             }
             _ => self.count_unsent_bytes(socket),
+        }
+    }
+
+    /// Keeps the `SIOCOUTQ` of socket `id`, which is about to lose its peer. On Linux a reset leaves it unchanged.
+    pub(super) fn record_undelivered_bytes(&mut self, id: FileId) {
+        if self.machine_version >= MachineVersion::Third {
+            let byte_count = self.get_send_queue_length(self.get_socket(id));
+            self.get_socket_mut(id).undelivered_byte_count += byte_count;
         }
     }
 

@@ -26,7 +26,7 @@ use crate::readiness::{READABLE, WRITABLE};
 /// A datagram that the program has passed over moves to another socket at either limit. They are a quarter of
 /// the bytes and half of the inputs that a session may have beyond its acknowledged prefix.
 const MAX_EARLY_BYTES: usize = 64 << 10;
-const MAX_PENDING_INPUT_COUNT: u32 = 2048;
+pub(super) const MAX_PENDING_INPUT_COUNT: u32 = 2048;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
@@ -330,6 +330,9 @@ impl Context<'_> {
     /// overflow: nothing else bounds what departed players leave there.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
         self.kernel.network.send_budget.remove_player(player);
+        if let Some(id) = self.kernel.get_connection(player) {
+            self.kernel.record_undelivered_bytes(id);
+        }
         let Some(state) = self.kernel.network.players.remove(player) else { return };
         if self.kernel.is_gateway(player) {
             return self.apply_gateway_leave();
@@ -350,6 +353,10 @@ impl Context<'_> {
         };
         self.kernel.get_socket_mut(id).peer = Peer::Departed;
         self.kernel.consume_stream(id, 0);
+        let socket = self.kernel.get_socket(id);
+        if socket.peer == Peer::Departed && !self.kernel.has_enough_input(socket) {
+            self.kernel.notify_watchers(id, READABLE);
+        }
         // A writer that waits for acknowledgements would otherwise wait for ever.
         self.kernel.notify_watchers(id, WRITABLE);
         for listener in receivers {

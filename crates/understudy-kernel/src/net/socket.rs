@@ -79,6 +79,8 @@ pub(crate) struct Socket {
     pub(super) is_connecting: bool,
     /// Whether `close` has removed the last descriptor, and waits for acknowledgements.
     pub(super) is_lingering: bool,
+    /// The bytes that were unacknowledged when the player left or the outbound connection failed.
+    pub(super) undelivered_byte_count: usize,
     pub(super) options: Options,
 }
 
@@ -106,6 +108,7 @@ impl Socket {
             has_received_end: false,
             is_connecting: false,
             is_lingering: false,
+            undelivered_byte_count: 0,
             options: Options::default(),
         }
     }
@@ -222,7 +225,9 @@ impl Kernel {
             return select_events(!queue.is_empty() || socket.is_read_shut, READABLE);
         }
         let is_unconnected = socket.kind != Kind::Datagram && socket.peer == Peer::None;
-        select_events(self.has_enough_input(socket) || socket.is_read_shut, READABLE)
+        // The reset of a departed player follows its last input, whatever `SO_RCVLOWAT` is.
+        let has_final_input = socket.is_read_shut || socket.peer == Peer::Departed;
+        select_events(self.has_enough_input(socket) || has_final_input, READABLE)
             | select_events(socket.is_read_shut, READ_HANGUP)
             | select_events(socket.is_write_shut || self.is_socket_writable(socket), WRITABLE)
             | select_events(socket.is_read_shut && socket.is_write_shut || is_unconnected, HANGUP)

@@ -88,3 +88,15 @@ fn a_backlog_shrinks_although_the_inputs_of_one_tick_exceed_the_buffer() {
     }
     assert_eq!(read_count, 64 * 30);
 }
+
+#[test]
+fn a_backlog_that_closes_the_window_of_its_player_moves_to_a_new_socket() {
+    for (input_count, payload_bytes) in [(4096, 1), (218, 1200)] {
+        let mut machine = create_machine();
+        machine.open_server("::1", UDP_PORT, SOCK_NONBLOCK);
+        machine.join_player(PLAYER, UDP_PORT);
+        (0..input_count).for_each(|_| machine.send_input(PLAYER, &vec![0; payload_bytes]));
+        let socket = machine.bind_socket("0.0.0.0", UDP_PORT, SOCK_NONBLOCK);
+        assert_eq!(std::iter::from_fn(|| machine.read_bytes(socket, 8).ok()).count(), input_count);
+    }
+}

@@ -285,6 +285,21 @@ fn send_buffers_shrink_while_a_host_has_memory_pressure() {
 }
 
 #[test]
+fn a_departure_makes_a_socket_readable_below_its_threshold() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    run_syscall!(machine, SYS_setsockopt, connection, SOL_SOCKET, SO_RCVLOWAT, [8].as_ptr(), 4);
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    machine.control_epoll(epoll, EPOLL_CTL_ADD, connection, EPOLLIN);
+    machine.send_input(PLAYER, b"abc");
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), []);
+    machine.apply_event(Event::Leave { player: PLAYER });
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), [(connection, EPOLLIN)]);
+    assert_eq!(machine.read_bytes(connection, 8).unwrap(), b"abc");
+    assert!(machine.read_bytes(connection, 8).is_err());
+}
+
+#[test]
 fn closes_players_that_nothing_accepts() {
     let mut machine = create_machine();
     let listener = machine.open_server("::", TCP_PORT, 0);

@@ -64,6 +64,8 @@ struct Player {
 #[derive(Debug, Clone)]
 pub struct Game {
     pub behavior: Behavior,
+    /// The echoed bytes that were unacknowledged when their players left.
+    pub abandoned_byte_count: u64,
     players: BTreeMap<PlayerIndex, Player>,
     tick: u64,
     /// Covers every record, so that replicas with different logs send different updates.
@@ -72,7 +74,7 @@ pub struct Game {
 
 impl Game {
     pub fn new(behavior: Behavior) -> Self {
-        Self { behavior, players: BTreeMap::new(), tick: 0, state_hash: 0 }
+        Self { behavior, abandoned_byte_count: 0, players: BTreeMap::new(), tick: 0, state_hash: 0 }
     }
 
     pub fn is_tick_due(&self, time_nanoseconds: u64) -> bool {
@@ -168,7 +170,11 @@ impl Game {
             Event::UpdatesAcknowledged { player, byte_count, .. } => {
                 self.players.get_mut(&player)?.acknowledged_bytes = byte_count;
             }
-            Event::Leave { player } => drop(self.players.remove(&player)),
+            Event::Leave { player } => {
+                let state = self.players.remove(&player)?;
+                self.abandoned_byte_count +=
+                    state.sent_bytes.saturating_sub(state.acknowledged_bytes);
+            }
             Event::SessionEnd { .. } | Event::FailedChecks { .. } | Event::MemoryPressure(_) => {}
             _ => panic!("sessions logged the unexpected event {event:?}"),
         }

@@ -231,6 +231,36 @@ fn a_cut_session_whose_reason_is_evicted_is_not_told_that_the_match_has_ended() 
 }
 
 #[test]
+fn a_closed_session_ends_if_its_player_reads_nothing_and_is_blocked_in_a_send() {
+    for is_blocked in [false, true] {
+        let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+        world.connect_players(TCP_PORT, 1);
+        world.players[0].reads_updates = false;
+        for input in vec![vec![1; 60_000]; 5].into_iter().chain([CLOSE_COMMAND.to_vec()]) {
+            world.players[0].send_input(Some(input)).unwrap();
+            world.run_for(Duration::from_millis(200));
+        }
+        while world.players[0].send_input(Some(vec![1; 16_000])).is_ok() && is_blocked {}
+        world.run_for(Duration::from_secs(40));
+        world.players[0].reads_updates = true;
+        let reason = if is_blocked { CloseReason::TooSlow } else { CloseReason::ClosedByProgram };
+        expect_close(&mut world, 0, reason);
+    }
+}
+
+#[test]
+fn the_last_acknowledgement_of_a_tcp_player_is_logged_before_its_leave() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].send_input(Some(b"result".to_vec())).unwrap();
+    world.run_until(Duration::from_secs(1), |world| !world.players[0].update_times.is_empty());
+    let now = world.now;
+    world.players[0].close(now);
+    expect_close(&mut world, 0, CloseReason::Left);
+    assert_eq!(world.backup.game.abandoned_byte_count, 0);
+}
+
+#[test]
 fn any_agent_reports_a_lost_match() {
     let mut world = World::new(5, Conditions::PERFECT, Behavior::TICKING);
     world.connect_players(UDP_PORT, 1);

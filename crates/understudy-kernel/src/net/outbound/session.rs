@@ -202,6 +202,9 @@ impl Context<'_> {
 
     /// Removes a connection that the gateway no longer has, and gives its socket the error.
     pub(super) fn fail_connection(&mut self, request: RequestId, cause: FailureCause) {
+        if let Some(id) = self.kernel.find_stream_socket(request) {
+            self.kernel.record_undelivered_bytes(id);
+        }
         let Some(connection) = self.kernel.remove_connection(request) else { return };
         let (id, target) = (connection.socket, connection.target);
         let socket = self.kernel.get_socket_mut(id);

@@ -51,7 +51,7 @@ impl Outbound {
 
 impl Kernel {
     /// Returns the socket of `request` if it is an established TCP connection.
-    fn find_stream_socket(&self, request: RequestId) -> Option<FileId> {
+    pub(super) fn find_stream_socket(&self, request: RequestId) -> Option<FileId> {
         let id = self.network.outbound.connections.get(&request)?.socket;
         (self.get_socket(id).peer == Peer::Backend(request)).then_some(id)
     }

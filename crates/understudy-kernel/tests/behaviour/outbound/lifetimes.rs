@@ -116,3 +116,24 @@ fn an_idle_flow_gives_way_to_a_connection_at_the_limit() {
     let target = create_target(Transport::Tcp, 0, BACKEND);
     fixture.assert_frames(&[MatchFrame::Close(RequestId(3)), MatchFrame::Connect(request, target)]);
 }
+
+#[test]
+fn the_send_queue_keeps_its_length_after_a_reset() {
+    let read_queue_length = |machine: &mut Machine, socket: i64| {
+        let mut byte_count = 0i32;
+        run_syscall!(machine, SYS_ioctl, socket, TIOCOUTQ, &raw mut byte_count);
+        byte_count
+    };
+    let mut fixture = Fixture::new();
+    let socket = fixture.establish_connection(FIRST);
+    fixture.machine.write_bytes(socket, b"result");
+    fixture.send_frame(GatewayFrame::Credit(FIRST, 2));
+    fixture.send_frame(GatewayFrame::Failed(FIRST, FailureCause::Errno(ECONNRESET)));
+    assert_eq!(read_queue_length(&mut fixture.machine, socket), 4);
+
+    let mut machine = create_machine();
+    let socket = machine.accept_player(SOCK_NONBLOCK);
+    machine.write_bytes(socket, b"result");
+    machine.apply_event(Event::Leave { player: PLAYER });
+    assert_eq!(read_queue_length(&mut machine, socket), 6);
+}
