@@ -54,8 +54,8 @@ The default became 50 ms with the replaying spare. These are seeds with a false 
 
 Ten minutes among 25 hosts had none with 5% loss and 10 ms of jitter, or with 20 ms of jitter alone.
 
-After a lasting delay of about the timeout, the delayed host also fails a healthy partner: in 16 seeds at 50 ms (delays of 50 to
-80 ms), and in 29 at 100 ms (100 and 120 ms). That is not fixed. Outages and pauses never had this effect.
+After a lasting delay of about the timeout, the delayed host also failed a healthy partner: in 16 seeds at 50 ms (delays of 50 to
+80 ms), and in 29 at 100 ms (100 and 120 ms). [K27](bugs/K27-delayed-host-fails-a-partner.md) has the fix. Outages and pauses never had this effect.
 
 ## The choice of 50 ms
 

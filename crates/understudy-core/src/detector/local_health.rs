@@ -72,7 +72,7 @@ impl LocalHealth {
         for peer in peers.filter(|peer| peer.is_evaluated()) {
             peer_count += 1;
             lossy_count += usize::from(peer.is_lossy());
-            if peer.is_suspicious(active_now, base_timeout) {
+            if peer.is_suspicious(active_now, base_timeout) || peer.reports_silence(base_timeout) {
                 silent_count += 1;
                 // This host would not survive the loss of its own rack, so that is no common cause.
                 has_independent_silences |=

@@ -269,6 +269,12 @@ impl Peer {
         self.get_silence(active_now) >= self.get_timeout(active_now, base_timeout) * 3 / 5
     }
 
+    /// Returns whether the peer reports that it has not heard this host. Noise does not raise this
+    /// threshold: a new delay on all paths first makes this host record noise, and then draws such reports.
+    pub(super) fn reports_silence(&self, base_timeout: Duration) -> bool {
+        self.heard_at - self.acknowledged_at >= base_timeout * 3 / 5
+    }
+
     pub(super) fn is_lossy(&self) -> bool {
         let reverse_rate = self.get_latest_report().map_or(0, |report| report.loss_rate);
         self.loss_rate.max(reverse_rate) > LOSSY_RATE

@@ -132,11 +132,25 @@ fn tolerates_stalls_well_below_the_timeout() {
 fn stall_above_the_default_timeout_fails_the_stalled_host() {
     for seed in 0..SEED_COUNT * 10 {
         let [delay, outage, pause] = run_stalls(DEFAULT_TIMEOUT, 60, seed);
-        // A host whose paths stay delayed by more than the timeout may also fail a partner.
         assert!(delay.iter().any(|verdict| verdict.subject == 0), "seed {seed}");
         for failures in [outage, pause] {
             assert!(!failures.is_empty(), "seed {seed}");
             assert!(failures.iter().all(|it| it.subject == 0), "seed {seed}: {failures:?}");
+        }
+    }
+}
+
+#[test]
+fn host_with_a_lasting_delay_fails_no_partner() {
+    for timeout in TIMEOUTS {
+        for delay in (9..=24).map(|tenths| timeout * tenths / 10) {
+            for seed in 0..SEED_COUNT * 10 {
+                let [failures, ..] = run_stalls(timeout, delay, seed);
+                assert!(
+                    failures.iter().all(|it| it.subject == 0),
+                    "timeout {timeout}, delay {delay}, seed {seed}: {failures:?}"
+                );
+            }
         }
     }
 }
