@@ -17,9 +17,9 @@ use super::execution::Execution;
 use super::log_stream::LogSender;
 use super::retained_log::RetainedLog;
 use super::timeouts::{
-    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_BURST_LEASE_DURATION,
-    MAX_FLUSH_DELAY, MAX_GRANT_DURATION, MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT,
-    SPARE_LAG, STALL_TIMEOUT,
+    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_BLOCKED_ALLOWANCE,
+    MAX_BURST_LEASE_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION, MAX_LEASE_DURATION,
+    MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
 };
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
@@ -93,6 +93,8 @@ pub(super) struct FollowerProgress {
     pub stepped_at: HostTime,
     /// The first and the latest answer that showed the follower running the latest records that it got.
     seen_running: (HostTime, HostTime),
+    /// Since when all answers have shown the follower blocked before the same step.
+    blocked_since: Option<HostTime>,
     /// The time of the latest request that was answered. Answers to earlier ones are ignored.
     answered_request_at: HostTime,
     /// When the latest answer arrived.
@@ -131,6 +133,7 @@ impl FollowerProgress {
             progressed_at: now,
             stepped_at: now,
             seen_running: (now, now),
+            blocked_since: None,
             answered_request_at: now,
             answered_at: now,
             latest_request_at: None,
@@ -237,7 +240,12 @@ impl FollowerProgress {
                     execution.find_next_report(reported_step, horizon).min(self.flushed_step);
                 let work =
                     execution.sum_work_after(reported_step) - execution.sum_work_after(last_step);
-                Some(since.max(execution.find_step(last_step)?.finished_at) + timeout + work)
+                let start = since.max(execution.find_step(last_step)?.finished_at);
+                // The local time of a step says nothing about a process that does not run it.
+                let allowance = self.blocked_since.map_or(work, |blocked_since| {
+                    work.min((blocked_since - start) + MAX_BLOCKED_ALLOWANCE)
+                });
+                Some(start + timeout + allowance)
             }
             // The limit for a step is known only once that step has finished here.
             None => (next_step <= execution.get_executed_step()).then(|| since + timeout),
@@ -309,6 +317,8 @@ impl FollowerProgress {
         } else if !has_run_all {
             self.seen_running.1 = now;
         }
+        let blocked_since = self.blocked_since.filter(|_| !has_run_steps).unwrap_or(now);
+        self.blocked_since = acknowledgement.is_blocked.then_some(blocked_since);
         if acknowledgement.has_gap {
             let round_trip_time = self.round_trip_time.mean + self.round_trip_time.deviation;
             self.sender.rewind_stream(now, round_trip_time);

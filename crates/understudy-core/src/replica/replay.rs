@@ -186,8 +186,7 @@ impl Replica {
         let (sender, has_file_fault) = (self.get_sender(), self.has_file_fault());
         let (execution, log) = (&self.execution, &self.log);
         let executed_step = execution.get_executed_step();
-        let is_step_overdue = matches!(self.role, RoleState::Spare(_))
-            && !execution.is_idle()
+        let is_step_overdue = !execution.is_idle()
             && context.now - execution.started_at.max(self.observing_since) >= BLOCKED_STEP_TIMEOUT;
         let claimant_count = match &self.role {
             RoleState::Spare(state) => (state.leaders.iter().filter_map(|it| it.upstream.as_ref()))

@@ -134,3 +134,17 @@ fn gateway_keeps_its_session_through_a_long_pause_among_failovers() {
         assert_eq!(run_scenario(scenario).err(), None, "seed {seed}");
     }
 }
+
+/// A tick of 5 s stands for a process that spins, since the primary cannot tell the two apart.
+#[test]
+fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_blocked_backup() {
+    let faults = [plan_fault(START + 1_000, Backup, Fault::StopProcess, 20_000)];
+    let outcomes = run_variants(4, &faults, |scenario| {
+        scenario.matches[0].slow_tick = Some((20, 5 * SECOND));
+        // A replaying spare would have to run that tick too.
+        scenario.matches[0].spare_mode = SpareMode::Pages;
+    });
+    assert_reconfigurations(&outcomes, 1);
+    // The tick takes up to 6 s.
+    assert_freeze(&outcomes, 7_500);
+}
