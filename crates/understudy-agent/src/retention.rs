@@ -8,7 +8,6 @@ use std::{fs, io};
 
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
-use understudy_operator::api::validate_name;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 
@@ -16,6 +15,7 @@ use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
 use crate::match_history::HistoryArchive;
+use crate::match_store::read_match_name;
 use crate::shard::{SlotView, collect_from_replicas};
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,7 +49,7 @@ pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
 struct Sweeper {
     host: Arc<Host>,
     retention: Duration,
-    /// The names of stored matches. The directory of a lost match has no end marker with its name.
+    /// The names of stored matches. A directory lacks its name after a failed write, or if 0.2.0 stored it.
     names: HashMap<MatchId, String>,
     /// The matches that were stored at the first sweep, until a listing has given their names.
     unresolved_ids: Option<HashSet<MatchId>>,
@@ -58,8 +58,7 @@ struct Sweeper {
 /// A directory without a replica, in which nothing has changed for the retention time.
 struct IdleDirectory {
     match_id: MatchId,
-    /// The content of its end marker.
-    ended_name: Option<String>,
+    stored_name: Option<String>,
 }
 
 impl Sweeper {
@@ -110,19 +109,15 @@ impl Sweeper {
     }
 
     async fn inspect_directory(&self, match_id: MatchId) -> anyhow::Result<Option<IdleDirectory>> {
-        let store = &self.host.store;
-        let (path, marker_path) =
-            (store.get_directory(match_id), store.get_end_marker_path(match_id));
+        let path = self.host.store.get_directory(match_id);
         let inspect_directory =
-            move |_: &_| get_age(&path).map(|age| (age, fs::read_to_string(marker_path).ok()));
-        let (age, ended_name) = run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
-        // A power loss can leave any bytes in the marker.
-        let ended_name = ended_name.filter(|name| validate_name("match name", name).is_ok());
-        Ok((age >= self.retention).then_some(IdleDirectory { match_id, ended_name }))
+            move |_: &_| get_age(&path).map(|age| (age, read_match_name(&path)));
+        let (age, stored_name) = run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
+        Ok((age >= self.retention).then_some(IdleDirectory { match_id, stored_name }))
     }
 
     fn find_name<'a>(&'a self, directory: &'a IdleDirectory) -> Option<&'a String> {
-        directory.ended_name.as_ref().or(self.names.get(&directory.match_id))
+        directory.stored_name.as_ref().or(self.names.get(&directory.match_id))
     }
 
     fn is_unresolved(&self, directory: &IdleDirectory) -> bool {

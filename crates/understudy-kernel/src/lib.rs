@@ -33,7 +33,7 @@ mod transfer;
 mod wait;
 mod working_set;
 
-pub use fs::export::{WrittenEntry, WrittenKind};
+pub use fs::export::{IndexSource, WrittenEntry, WrittenKind};
 pub use fs::mapping::{FileHandle, MappableFile};
 pub use fs::views::ViewSource;
 pub use guest::{Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation, ThreadId};

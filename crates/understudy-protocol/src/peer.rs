@@ -96,6 +96,8 @@ pub enum PeerBody<'a> {
     },
     /// Backup to primary, once: a takeover was withdrawn after it had sent most pages to this host.
     PartialCopy(Box<HostIdentity>),
+    /// Primary to backup, repeatedly after the exit: a session that lacks its last updates still answers.
+    SessionAnswered,
 }
 
 /// A part of the log, which is a byte stream of records that each follow a 32-bit little-endian length.

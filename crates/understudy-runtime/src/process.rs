@@ -3,7 +3,7 @@
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
-use understudy_kernel::{FileHandle, Kernel, WrittenEntry};
+use understudy_kernel::{FileHandle, IndexSource, Kernel, WrittenEntry};
 use understudy_protocol::codec::DecodeError;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Event, MachineVersion, Record};
@@ -187,8 +187,11 @@ impl Process {
     }
 
     /// Returns the files that the program created or changed, parents before children.
-    pub fn list_written_files(&self) -> Vec<WrittenEntry> {
-        self.program.as_deref().map(|(kernel, _)| kernel.list_written_files()).unwrap_or_default()
+    pub fn list_written_files(&self, indexes: &mut dyn IndexSource) -> Vec<WrittenEntry> {
+        self.program
+            .as_deref()
+            .map(|(kernel, _)| kernel.list_written_files(indexes))
+            .unwrap_or_default()
     }
 
     /// Returns the first offset of a written file from `offset` on that is not known to be in a hole.

@@ -376,6 +376,37 @@ os.chmod("settings", 0o600)
 }
 
 #[test]
+fn an_export_has_the_hard_links_of_a_written_file_that_were_never_looked_up() {
+    const SCRIPT: &str = r#"
+import os, sys
+os.chdir(sys.argv[1])
+os.remove("game/removed")
+open("game/world", "w").write("new")
+os.rename("game/slot", "game/final")
+"#;
+    let fixture = Fixture::new(1);
+    fixture.write_file("game/world", "old");
+    for name in ["game/removed", "game/slot/deep/world", "game/kept/deep/world", "single"] {
+        let path = fixture.get_path(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::hard_link(fixture.get_path("game/world"), path).unwrap();
+    }
+    let mut program = fixture.create_program(&["/usr/bin/python3", "-c", SCRIPT]);
+    program.read_paths.push(fixture.get_path("single").display().to_string());
+    let options = RunnerOptions { captures_declared_paths: true, ..RunnerOptions::default() };
+    let mut runner = LocalRunner::new(program, options).unwrap();
+    assert_eq!(runner.run_to_exit(TIMEOUT).unwrap(), ExitStatus::Exited(0));
+    let output = TempDir::new().unwrap();
+    runner.get_process().snapshots.export_files(output.path()).unwrap();
+    let exported_root = output.path().join(fixture.0.path().strip_prefix("/").unwrap());
+    for name in ["game/world", "game/final/deep/world", "game/kept/deep/world", "single"] {
+        assert_eq!(fs::read(exported_root.join(name)).ok(), Some(b"new".into()), "{name}");
+    }
+    assert!(!exported_root.join("game/removed").exists());
+    assert!(!exported_root.join("game/slot").exists());
+}
+
+#[test]
 fn a_declared_directory_that_the_host_cannot_read_gives_an_error() {
     const SCRIPT: &str = r#"
 import os, sys

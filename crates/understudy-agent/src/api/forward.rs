@@ -52,6 +52,10 @@ impl ApiState {
         let reason = tokio::select! {
             result = exchange => match result {
                 Err(ClientError::Unreachable(reason)) => reason,
+                // The token of the caller is not the one that was refused.
+                Err(ClientError::Api(error)) if error.code == ErrorCode::Unauthorized => {
+                    format!("{address}: its operator.token differs from that of host {}", self.host_name)
+                }
                 result => return Ok(result?),
             },
             () = self.transport.wait_until_unresponsive(address, probe_timeout) => {

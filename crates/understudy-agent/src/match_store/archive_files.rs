@@ -1,11 +1,12 @@
 //! Archives on the disk that are either whole or absent, also after a power loss.
 //!
 //! Until it is synced, the archive `NAME` is the file `NAME.HASH.unsynced`. A run of the agent trusts such
-//! a file only if it has written it, or has found that its content has that hash.
+//! a file only if it has written it, or has found that its content has that hash. The empty file `HASH.NAME.sum`
+//! keeps the hash after the sync, so that later damage is found too.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -16,6 +17,7 @@ use understudy_supervisor::Progress;
 use super::segments::create_private_directory;
 
 const UNSYNCED_EXTENSION: &str = "unsynced";
+const CHECKSUM_EXTENSION: &str = "sum";
 const VERIFIED_PART_BYTES: u64 = 1 << 20;
 
 /// The unsynced archives that this run trusts: at most three for each match whose sync has not finished.
@@ -42,6 +44,10 @@ fn get_unsynced_path(path: &Path, hasher: &blake3::Hasher) -> PathBuf {
     path.with_added_extension(&*hasher.finalize().to_hex()).with_added_extension(UNSYNCED_EXTENSION)
 }
 
+fn get_checksum_path(directory: &Path, name: &str, hasher: &blake3::Hasher) -> PathBuf {
+    directory.join(format!("{}.{name}.{CHECKSUM_EXTENSION}", hasher.finalize()))
+}
+
 /// Returns the path that `path` gets from a sync, if it is that of an unsynced archive.
 fn find_synced_path(path: &Path) -> Option<PathBuf> {
     (path.extension()? == UNSYNCED_EXTENSION).then(|| path.with_extension("").with_extension(""))
@@ -58,6 +64,7 @@ pub(super) fn store_archive(
     let mut writer = HashingWriter { file: file.as_file(), hasher: blake3::Hasher::new() };
     write_archive(&mut writer)?;
     let path = get_unsynced_path(&directory.join(name), &writer.hasher);
+    File::create(get_checksum_path(directory, name, &writer.hasher))?;
     file.persist(&path)?;
     TRUSTED_PATHS.lock().insert(path);
     Ok(())
@@ -80,6 +87,15 @@ fn open_optional_file(path: &Path) -> io::Result<Option<File>> {
     }
 }
 
+fn hash_file(mut file: &File, progress: &Progress) -> io::Result<blake3::Hasher> {
+    let mut hasher = blake3::Hasher::new();
+    while io::copy(&mut io::Read::take(file, VERIFIED_PART_BYTES), &mut hasher)? > 0 {
+        progress.record_advance();
+    }
+    file.rewind()?;
+    Ok(hasher)
+}
+
 /// Returns whether `file`, the unsynced form `unsynced_path` of the archive `path`, is whole.
 fn verify_archive(
     file: &File,
@@ -90,18 +106,14 @@ fn verify_archive(
     if TRUSTED_PATHS.lock().contains(unsynced_path) {
         return Ok(true);
     }
-    let mut hasher = blake3::Hasher::new();
-    while io::copy(&mut io::Read::take(file, VERIFIED_PART_BYTES), &mut hasher)? > 0 {
-        progress.record_advance();
-    }
-    let is_whole = get_unsynced_path(path, &hasher) == unsynced_path;
+    let is_whole = get_unsynced_path(path, &hash_file(file, progress)?) == unsynced_path;
     if is_whole && unsynced_path.exists() {
         TRUSTED_PATHS.lock().insert(unsynced_path.to_owned());
     }
     Ok(is_whole)
 }
 
-/// Opens the archive `name` in `directory`, if that is whole. The position of the file is arbitrary.
+/// Opens the archive `name` in `directory`, if that is whole.
 pub(super) fn open_archive(
     directory: &Path,
     name: &str,
@@ -113,8 +125,10 @@ pub(super) fn open_archive(
         result => result?,
     };
     // In this order, a concurrent sync cannot hide the archive.
+    let (checksum_suffix, mut has_checksum) = (format!(".{name}.{CHECKSUM_EXTENSION}"), false);
     for entry in entries {
         let unsynced_path = entry?.path();
+        has_checksum |= unsynced_path.to_string_lossy().ends_with(&checksum_suffix);
         if find_synced_path(&unsynced_path).as_ref() == Some(&path)
             && let Some(file) = open_optional_file(&unsynced_path)?
             && verify_archive(&file, &unsynced_path, &path, progress)?
@@ -122,7 +136,14 @@ pub(super) fn open_archive(
             return Ok(Some(file));
         }
     }
-    open_optional_file(&path)
+    let Some(file) = open_optional_file(&path)? else { return Ok(None) };
+    if has_checksum
+        && !get_checksum_path(directory, name, &hash_file(&file, progress)?).try_exists()?
+    {
+        tracing::warn!(path = %path.display(), "the archive does not match its checksum");
+        return Ok(None);
+    }
+    Ok(Some(file))
 }
 
 #[cfg(test)]
@@ -133,8 +154,10 @@ mod tests {
 
     const NAME: &str = "files.tar";
 
+    /// Returns all files but the checksums.
     fn list_paths(directory: &Path) -> Vec<PathBuf> {
-        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+        let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_none_or(|it| it != CHECKSUM_EXTENSION)).collect()
     }
 
     fn read_archive(directory: &Path) -> Option<[u8; 5]> {
@@ -157,6 +180,19 @@ mod tests {
             finish_sync(&path).unwrap();
             assert_eq!(directory.path().join(NAME).exists(), expected.is_some());
             assert_eq!(read_archive(directory.path()), expected);
+        }
+    }
+
+    #[test]
+    fn a_synced_archive_that_is_damaged_counts_as_absent() {
+        for damaged_content in [&b"fir\0\0"[..], b"fir"] {
+            let directory = tempfile::tempdir().unwrap();
+            store_archive(directory.path(), NAME, |output| Ok(output.write_all(b"first")?))
+                .unwrap();
+            list_paths(directory.path()).iter().for_each(|path| finish_sync(path).unwrap());
+            assert_eq!(read_archive(directory.path()), Some(*b"first"));
+            fs::write(directory.path().join(NAME), damaged_content).unwrap();
+            assert_eq!(read_archive(directory.path()), None);
         }
     }
 

@@ -7,7 +7,7 @@ mod segments;
 mod sync;
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -125,6 +125,13 @@ fn run_writer(mut jobs: mpsc::UnboundedReceiver<Job>, state: &WriterState) {
     }
 }
 
+/// Returns the name of the match in `directory`. A power loss can leave any bytes in its files.
+pub(crate) fn read_match_name(directory: &Path) -> Option<String> {
+    let paths = [END_MARKER_NAME, NAME_FILE_NAME].map(|name| directory.join(name));
+    let mut names = paths.iter().filter_map(|path| fs::read_to_string(path).ok());
+    names.find(|name| validate_name("match name", name).is_ok())
+}
+
 impl MatchStore {
     pub fn open_store(root: PathBuf) -> io::Result<Self> {
         create_private_directory(&root)?;
@@ -171,12 +178,8 @@ impl MatchStore {
 
     /// Returns the name of a stored match, unless a power loss has destroyed it.
     pub async fn read_name(&self, match_id: MatchId) -> Option<String> {
-        let paths =
-            [END_MARKER_NAME, NAME_FILE_NAME].map(|name| self.get_directory(match_id).join(name));
-        let read_name = move |_: &_| {
-            let mut names = paths.iter().filter_map(|path| fs::read_to_string(path).ok());
-            io::Result::Ok(names.find(|name| validate_name("match name", name).is_ok()))
-        };
+        let directory = self.get_directory(match_id);
+        let read_name = move |_: &_| io::Result::Ok(read_match_name(&directory));
         run_file_operation(FILE_TIMEOUT, read_name).await.ok()?
     }
 

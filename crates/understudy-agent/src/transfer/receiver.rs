@@ -182,6 +182,7 @@ impl Receiver {
                         spare.record_progress()
                     })
                     .await?;
+                    host.store.store_name(match_id, &self.descriptor.name).await;
                     let artifact_lengths = read_artifact_lengths(&host.store, match_id).await;
                     self.link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;
                 }

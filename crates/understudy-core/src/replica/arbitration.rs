@@ -193,7 +193,7 @@ impl Replica {
         let (epoch, is_over) = (record.epoch, record.end.is_some());
         let (is_primary, is_backup) =
             (record.primary.replica == own_id, record.backup.replica == own_id);
-        let is_own_claim = self.arbiter.claim.as_ref() == Some(&record);
+        let is_own_claim = self.arbiter.claim.as_ref().is_some_and(|it| record.is_result_of(it));
         let members = [record.backup.clone(), record.primary.clone()];
         let is_spare = matches!(self.role, RoleState::Spare(_));
         let migration_epoch = (self.arbiter.get_current_record())

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::ids::Step;
+use understudy_protocol::peer::PeerBody;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
 use understudy_protocol::time::HostTime;
@@ -21,6 +22,9 @@ const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The least time in which players can answer a new primary, which does not know who was silent.
 const MIN_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
+/// How often the primary tells the backup that a session answers.
+const ANSWER_NOTICE_INTERVAL: Duration = Duration::from_millis(250);
+
 /// A client cannot ask for a lost close packet once the end is recorded, so the last ones are repeated.
 const CLOSE_REPEAT_COUNT: u32 = 3;
 const CLOSE_REPEAT_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,8 +40,14 @@ const ABORT_REASON: &str = "the match was stopped while it was frozen";
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct DeliveryTimes {
     total: Duration,
-    /// Since a session last answered this replica.
+    /// Since a session last answered the primary.
     silence: Duration,
+}
+
+impl DeliveryTimes {
+    pub fn reset_silence(&mut self) {
+        self.silence = Duration::ZERO;
+    }
 }
 
 /// What one replica knows about the coming end of its match.
@@ -52,6 +62,8 @@ pub(super) struct Ending {
     pub has_exported_files: bool,
     /// The time for which this primary has delivered the last updates, once it has begun to.
     delivery_time: Option<Duration>,
+    /// When the backup is next told that a session answers.
+    next_answer_notice_at: HostTime,
     /// The time of the next repeat of the close packets, and the number of earlier ones.
     close_repeat: Option<(HostTime, u32)>,
     /// The bytes that the claim of an abort adds to the console output, with their offset.
@@ -74,7 +86,7 @@ impl Replica {
         self.ending.frozen_time >= frozen_timeout || self.is_exit_committed()
     }
 
-    fn is_exit_committed(&self) -> bool {
+    pub(super) fn is_exit_committed(&self) -> bool {
         let metadata = &self.execution.metadata;
         metadata.status.exit_status.is_some() && metadata.committed_step >= metadata.status.step
     }
@@ -130,10 +142,14 @@ impl Replica {
             self.sessions.end_match(&status);
             Duration::ZERO
         });
-        let times = &mut self.execution.metadata.delivery_times;
         if self.sessions.has_responsive_session() {
-            times.silence = Duration::ZERO;
+            self.execution.metadata.delivery_times.reset_silence();
+            if self.ending.next_answer_notice_at <= context.now {
+                self.ending.next_answer_notice_at = context.now + ANSWER_NOTICE_INTERVAL;
+                self.send_to_peer(context.environment, PeerBody::SessionAnswered);
+            }
         }
+        let times = &self.execution.metadata.delivery_times;
         let is_expired = times.total >= FINAL_DELIVERY_TIMEOUT
             || (times.silence >= FINAL_SILENCE_TIMEOUT && delivery_time >= MIN_DELIVERY_TIME);
         // Without a backup the last updates could not be sent. If they have been, none is needed.

@@ -242,7 +242,7 @@ impl Replica {
     }
 
     /// Runs a replica that has lost its process. It stays until a record omits it, so that it can
-    /// record the loss of the match if the other member is gone too.
+    /// record the end of the match if the other member is gone too.
     pub(super) fn advance_without_process<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
@@ -260,7 +260,12 @@ impl Replica {
         }
         self.poll_record(context, silence);
         if is_peer_gone {
-            self.claim_end(context, MatchOutcome::Lost);
+            let exit_status = self.execution.metadata.status.exit_status.clone();
+            let committed_status = exit_status.filter(|_| self.is_exit_committed());
+            self.claim_end(
+                context,
+                committed_status.map_or(MatchOutcome::Lost, MatchOutcome::Ended),
+            );
         }
         self.advance_abort(context);
     }

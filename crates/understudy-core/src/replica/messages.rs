@@ -175,6 +175,7 @@ impl Replica {
                 }
             }
             PeerBody::PartialCopy(host) => self.provisioning.partial_copy_host = Some(host),
+            PeerBody::SessionAnswered => self.execution.metadata.delivery_times.reset_silence(),
             PeerBody::Gone => peer.is_gone = true,
             PeerBody::Report(report) => self.inherited_report = Some(*report),
             // These were sent while the backup was a spare.

@@ -66,6 +66,7 @@ struct Effects {
     messages: Vec<Vec<u8>>,
     records: Vec<Vec<u8>>,
     actions: Vec<Action>,
+    console_length: u64,
 }
 
 impl PacketSink for Effects {
@@ -125,7 +126,11 @@ impl Environment for Effects {
         self.records.push(record.to_vec());
     }
 
-    fn write_artifact(&mut self, _: ArtifactKind, _: u64, _: &[u8]) {}
+    fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]) {
+        if kind == ArtifactKind::Console {
+            self.console_length = offset + bytes.len() as u64;
+        }
+    }
 
     fn perform_action(&mut self, action: Action) {
         self.actions.push(action);
@@ -150,6 +155,10 @@ pub struct Cluster {
     pub unknown_spare: Option<ReplicaId>,
     /// The receivers of all dismissals.
     pub dismissed_replicas: Vec<ReplicaId>,
+    /// A host that receives the results before a member reads the record of the end.
+    pub copy_host: Option<String>,
+    /// The length of the longest copy of the console output.
+    pub console_length: u64,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -193,6 +202,8 @@ impl Cluster {
             is_transfer_queue_blocked: false,
             unknown_spare: None,
             dismissed_replicas: Vec::new(),
+            copy_host: None,
+            console_length: 0,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -289,6 +300,7 @@ impl Cluster {
         };
         assert!((0..4).any(is_idle), "the deadline of a replica stays in the past");
         self.messages.extend(effects.messages);
+        self.console_length = self.console_length.max(effects.console_length);
         for mut packet in effects.packets {
             self.player.handle_packet(self.now, slot.host.player_address, &mut packet);
         }
@@ -308,7 +320,8 @@ impl Cluster {
         Some(match action {
             Action::ReadRecord => self.read_record(),
             Action::ProbeWrite { .. } => ReplicaEvent::WriteProbed { is_stored: true },
-            Action::SwapRecord { expected, record } => {
+            Action::SwapRecord { expected, mut record } => {
+                record.end.iter_mut().for_each(|end| end.copy_hosts.extend(self.copy_host.clone()));
                 if expected.0 == self.record.as_ref().map_or(0, |stored| stored.epoch.0) {
                     self.record = Some(record);
                 }

@@ -16,18 +16,23 @@ use crate::lookups::Lookups;
 /// the program gets, since a freeze delays its requests.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The time of the latest answer with each name and address. An answer removes the expired entries of its name.
-type AnswerTimes = HashMap<(String, IpAddr), Instant>;
+/// What the resolver has said about one name.
+#[derive(Debug, Default)]
+struct Answers {
+    latest_addresses: Vec<IpAddr>,
+    /// The time of the latest answer with each address. An answer removes the expired entries.
+    times: HashMap<IpAddr, Instant>,
+}
 
 #[derive(Debug)]
 pub(super) struct Destinations {
     destinations: Vec<Destination>,
-    answer_times: Mutex<AnswerTimes>,
+    answers: Mutex<HashMap<String, Answers>>,
 }
 
 impl Destinations {
     pub fn new(destinations: Vec<Destination>) -> Self {
-        Self { destinations, answer_times: Mutex::default() }
+        Self { destinations, answers: Mutex::default() }
     }
 
     fn get_destination(&self, index: u8) -> Result<&Destination, FailureCause> {
@@ -41,12 +46,13 @@ impl Destinations {
         index: u8,
     ) -> Result<Vec<IpAddr>, FailureCause> {
         let name = self.get_destination(index)?.get_name().ok_or(FailureCause::NotAllowed)?;
-        let (mut addresses, mut family_counts) = (lookups.resolve_name(name).await?, [0, 0]);
+        let answer = lookups.resolve_name(name).await;
+        self.remember_result(name, &answer);
+        let (mut addresses, mut family_counts) = (answer?, [0, 0]);
         addresses.retain(|ip| {
             family_counts[usize::from(ip.is_ipv6())] += 1;
             family_counts[usize::from(ip.is_ipv6())] <= MAX_ADDRESS_COUNT
         });
-        self.remember_answer(name, &addresses);
         Ok(addresses)
     }
 
@@ -91,40 +97,44 @@ impl Destinations {
             DestinationHost::Ip(_) => return Err(FailureCause::NotAllowed),
             DestinationHost::Name(name) => name,
         };
-        let answered_at = self.lock_answer_times().get(&(name.clone(), ip)).copied();
+        let answered_at = self.lock_answers().get(name).and_then(|it| it.times.get(&ip).copied());
         if answered_at.is_some_and(|time| time.elapsed() < ANSWER_LIFETIME) {
             return Ok(ip);
         }
-        let addresses = match resolve_name(name.clone()).await {
-            Ok(addresses) if addresses.contains(&ip) => {
-                self.remember_answer(name, &[ip]);
-                return Ok(ip);
-            }
-            // No later answer has contradicted the expired one.
+        let answer = resolve_name(name.clone()).await;
+        self.remember_result(name, &answer);
+        let addresses = match answer {
             Err(cause @ FailureCause::ResolverFailed) => {
-                return answered_at.map(|_| ip).ok_or(cause);
+                self.lock_answers().get(name).ok_or(cause)?.latest_addresses.clone()
             }
-            answer => {
-                self.remember_answer(name, &[]);
-                answer?
-            }
+            ref answer => answer.clone()?,
         };
+        if addresses.contains(&ip) {
+            return Ok(ip);
+        }
         // The `/etc/hosts` of a match gives `localhost` both families, whichever this host has.
         let is_localhost = name == "localhost" && ip.is_loopback();
         let lacks_family = addresses.iter().all(|other| other.is_ipv6() != ip.is_ipv6());
-        if is_localhost && lacks_family { Ok(addresses[0]) } else { Err(FailureCause::NotAllowed) }
+        let substitute = addresses.first().copied().filter(|_| is_localhost && lacks_family);
+        substitute.ok_or(answer.err().unwrap_or(FailureCause::NotAllowed))
+    }
+
+    fn remember_result(&self, name: &str, result: &Result<Vec<IpAddr>, FailureCause>) {
+        if *result != Err(FailureCause::ResolverFailed) {
+            self.remember_answer(name, result.as_deref().unwrap_or_default());
+        }
     }
 
     fn remember_answer(&self, name: &str, addresses: &[IpAddr]) {
-        let (mut answer_times, now) = (self.lock_answer_times(), Instant::now());
-        answer_times.retain(|(other, _), answered_at| {
-            other != name || now - *answered_at < ANSWER_LIFETIME
-        });
-        answer_times.extend(addresses.iter().map(|&ip| ((name.to_owned(), ip), now)));
+        let (mut answers, now) = (self.lock_answers(), Instant::now());
+        let Answers { latest_addresses, times } = answers.entry(name.to_owned()).or_default();
+        addresses.clone_into(latest_addresses);
+        times.retain(|_, answered_at| now - *answered_at < ANSWER_LIFETIME);
+        times.extend(addresses.iter().map(|&ip| (ip, now)));
     }
 
-    fn lock_answer_times(&self) -> MutexGuard<'_, AnswerTimes> {
-        self.answer_times.lock().expect("no code panics while it holds the lock")
+    fn lock_answers(&self) -> MutexGuard<'_, HashMap<String, Answers>> {
+        self.answers.lock().expect("no code panics while it holds the lock")
     }
 }
 
@@ -169,6 +179,24 @@ mod tests {
             let resolve_name = |_| std::future::ready(answer.clone());
             assert_eq!(destinations.check_with_resolver(resolve_name, &target).await, expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uses_exactly_the_latest_answer_while_the_resolver_fails() {
+        let destinations = Destinations::new(vec!["results:80".parse().unwrap()]);
+        let [withdrawn, first, second] = [1, 2, 3].map(|it| IpAddr::from([192, 0, 2, it]));
+        let check_ip = async |ip, answer: Result<Vec<IpAddr>, FailureCause>| {
+            let target = Target { address: (ip, 80).into(), ..create_target() };
+            destinations.check_with_resolver(|_| std::future::ready(answer.clone()), &target).await
+        };
+        destinations.remember_answer("results", &[withdrawn]);
+        destinations.remember_answer("results", &[first, second]);
+        tokio::time::advance(ANSWER_LIFETIME).await;
+        let failure = FailureCause::ResolverFailed;
+        assert_eq!(check_ip(withdrawn, Err(failure)).await, Err(failure));
+        assert_eq!(check_ip(first, Ok(vec![first, second])).await, Ok(first));
+        tokio::time::advance(ANSWER_LIFETIME).await;
+        assert_eq!(check_ip(second, Err(failure)).await, Ok(second));
     }
 
     #[tokio::test(start_paused = true)]

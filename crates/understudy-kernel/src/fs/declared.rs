@@ -7,9 +7,11 @@ use serde_bytes::{ByteBuf, Bytes};
 use understudy_protocol::files::index::{EntryBody, TreeIndex};
 use understudy_protocol::files::{
     ContentReference, Declaration, DirectoryEntry, FileMetadata, FileRequest, FileResult,
-    PathSource,
+    HardLinks, PathSource,
 };
 
+use super::export::IndexSource;
+use super::tree::join_path;
 use crate::guest::Guest;
 
 const NOT_FOUND: FileResult = FileResult::Error(libc::ENOENT);
@@ -47,6 +49,29 @@ impl DeclaredPaths {
         match self.find_declaration(path)? {
             ((_, PathSource::Tree(index)), relative_path) => Some((index, relative_path)),
             _ => None,
+        }
+    }
+
+    /// Calls `visit_file` with the path and the links of each declared file that has several names.
+    pub fn visit_hard_links(
+        &self,
+        indexes: &mut dyn IndexSource,
+        mut visit_file: impl FnMut(&[u8], HardLinks),
+    ) {
+        for (path, (metadata, source)) in &self.0 {
+            metadata.inode.hard_links.inspect(|links| visit_file(path, *links));
+            let PathSource::Tree(index) = source else { continue };
+            let index = indexes.map_index(index);
+            let mut parents = Vec::from_iter(index.find_entry(b"").map(|it| (path.to_vec(), it)));
+            while let Some((parent_path, parent)) = parents.pop() {
+                for child in index.iterate_children(&parent) {
+                    let path = join_path(&parent_path, child.name);
+                    match child.metadata.inode.hard_links {
+                        Some(links) => visit_file(&path, links),
+                        None => parents.push((path, child)),
+                    }
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! The listing of written files.
 
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::index::TreeIndex;
 use understudy_protocol::log::MachineVersion;
 
 use super::data::{Base, FileData};
@@ -11,6 +12,12 @@ use super::tree::{ROOT_NODE, join_path};
 use crate::context::Context;
 use crate::failure::*;
 use crate::kernel::Kernel;
+
+/// Supplies the indexes of declared trees.
+pub trait IndexSource {
+    /// Returns the index that `content` identifies.
+    fn map_index(&mut self, content: &ContentReference) -> TreeIndex<'_>;
+}
 
 /// The type of a [`WrittenEntry`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,8 +59,10 @@ pub struct WrittenEntry {
 impl Kernel {
     /// Returns what the program created, changed or moved, parents before children. Unchanged ancestors
     /// are omitted, and so are host files that the program cannot read.
-    pub fn list_written_files(&self) -> Vec<WrittenEntry> {
+    pub fn list_written_files(&self, indexes: &mut dyn IndexSource) -> Vec<WrittenEntry> {
         let file_system = &self.file_system;
+        let is_written = |id| file_system.nodes[id].is_written || file_system.is_mapped(id);
+        let link_paths = file_system.host.list_link_paths(indexes, is_written);
         let find_declared = |host_path: &[u8]| {
             let (index, relative_path) = file_system.host.declared_paths.find_tree(host_path)?;
             let (index, relative_path) = (Box::new(index.clone()), relative_path.to_vec());
@@ -64,7 +73,7 @@ impl Kernel {
         let mut stack = vec![(Vec::new(), ROOT_NODE, &[][..], None, false)];
         while let Some((path, id, name, parent_host_path, has_parent_moved)) = stack.pop() {
             let node = &file_system.nodes[id];
-            let is_exported = node.is_written || has_parent_moved || file_system.is_mapped(id);
+            let is_exported = is_written(id) || has_parent_moved;
             let kind = match &node.kind {
                 NodeKind::Directory(directory) => {
                     let host_path = directory.host_path.as_ref().map(|path| path.as_slice());
@@ -72,6 +81,23 @@ impl Kernel {
                     stack.extend(directory.entries.iter().rev().map(|(name, &child)| {
                         (join_path(&path, name), child, name.as_slice(), host_path, has_moved)
                     }));
+                    // A write also changes the hard links that the program has never looked up.
+                    if let Some(host_path) = host_path.filter(|_| !directory.is_complete) {
+                        let prefix = join_path(host_path, b"");
+                        for (link_path, &child) in link_paths.range(prefix.clone()..) {
+                            let Some(rest) = link_path.strip_prefix(&prefix[..]) else { break };
+                            let name = rest.split(|&byte| byte == b'/').next().unwrap_or(rest);
+                            if !directory.entries.contains_key(serde_bytes::Bytes::new(name)) {
+                                stack.push((
+                                    join_path(&path, rest),
+                                    child,
+                                    rest,
+                                    Some(host_path),
+                                    false,
+                                ));
+                            }
+                        }
+                    }
                     let unlisted_path = host_path.filter(|_| has_moved && !directory.is_complete);
                     Some(unlisted_path.and_then(find_declared).unwrap_or(WrittenKind::Directory))
                 }

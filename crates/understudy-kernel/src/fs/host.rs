@@ -15,6 +15,7 @@ use understudy_protocol::files::{
 
 use super::data::{Base, FileData};
 use super::declared::DeclaredPaths;
+use super::export::IndexSource;
 use super::node::{Node, NodeId, NodeKind, Timestamp};
 use super::tree::{FileSystem, ROOT_NODE, join_path};
 use crate::failure::*;
@@ -110,6 +111,22 @@ impl HostCache {
         };
         let node = Node::new(kind, metadata.permissions, modified);
         Node { is_owned: self.is_owned(path), changed, ..node }
+    }
+
+    /// Returns the declared paths of the selected nodes that have names which were never looked up.
+    pub fn list_link_paths(
+        &self,
+        indexes: &mut dyn IndexSource,
+        is_selected: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<Vec<u8>, NodeId> {
+        let mut paths = BTreeMap::new();
+        if self.linked_files.values().any(|(id, _)| is_selected(*id)) {
+            self.declared_paths.visit_hard_links(indexes, |path, links| {
+                let node = self.linked_files.get(&(links.id, self.is_owned(path)));
+                paths.extend(node.filter(|it| is_selected(it.0)).map(|it| (path.to_vec(), it.0)));
+            });
+        }
+        paths
     }
 
     fn is_owned(&self, path: &[u8]) -> bool {

@@ -224,7 +224,7 @@ fn run_actions(seed: u64, memory: &Memory, restores: bool) -> Vec<Outcome> {
     machine.kernel.close_all_descriptors(&mut machine.guest);
     let has_stored_file = machine
         .kernel
-        .list_written_files()
+        .list_written_files(&mut machine.guest)
         .iter()
         .any(|entry| matches!(entry.kind, understudy_kernel::WrittenKind::Regular { .. }));
     assert!(

@@ -33,7 +33,7 @@ fn writes_over_declared_paths_only_and_lists_what_was_written() {
     }
     machine.restore_kernel();
     let mut written = Vec::new();
-    for entry in machine.kernel.list_written_files() {
+    for entry in machine.kernel.list_written_files(&mut machine.guest) {
         if let WrittenKind::Regular { handle, size } = entry.kind {
             let mut content = vec![0; size as usize];
             machine.kernel.read_file(&mut machine.guest, handle, 0, &mut content);
@@ -48,7 +48,7 @@ fn keeps_the_nanoseconds_of_a_host_file_and_lists_them() {
     let mut machine = create_machine();
     machine.add_host_file("/game/save", FileKind::Regular, b"host");
     assert_eq!(run_syscall!(machine, SYS_rename, c"/game/save".as_ptr(), c"/game/old".as_ptr()), 0);
-    let entries = machine.kernel.list_written_files();
+    let entries = machine.kernel.list_written_files(&mut machine.guest);
     let entry = entries.iter().find(|entry| entry.path == b"/game/old").unwrap();
     assert_eq!((entry.permissions, entry.modified), (0o644, [1, 2]));
 }
@@ -61,7 +61,7 @@ fn finds_the_data_of_a_sparse_file() {
     assert_eq!(run_syscall!(machine, SYS_ftruncate, descriptor, 2 * DATA_OFFSET), 0);
     run_syscall!(machine, SYS_lseek, descriptor, DATA_OFFSET, SEEK_SET);
     assert_eq!(machine.write_bytes(descriptor, b"data"), 4);
-    let entry = machine.kernel.list_written_files().pop().unwrap();
+    let entry = machine.kernel.list_written_files(&mut machine.guest).pop().unwrap();
     let WrittenKind::Regular { handle, .. } = entry.kind else { panic!("{entry:?}") };
     let find_offset = |offset| machine.kernel.find_data_offset(handle, offset);
     assert_eq!(find_offset(0), Some(DATA_OFFSET));

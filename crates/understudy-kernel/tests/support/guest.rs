@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use understudy_kernel::{
-    Errno, Guest, Overcommit, ProcessFile, ProcessStatistics, SignalInformation,
+    Errno, Guest, IndexSource, Overcommit, ProcessFile, ProcessStatistics, SignalInformation,
 };
 use understudy_protocol::codec::encode_into;
 use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::index::TreeIndex;
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::output::Output;
 use understudy_protocol::time::{GuestTime, WallTime};
@@ -45,6 +46,12 @@ impl TestGuest {
             None => Some(address),
         };
         translated.ok_or(Errno(libc::EFAULT))
+    }
+}
+
+impl IndexSource for TestGuest {
+    fn map_index(&mut self, content: &ContentReference) -> TreeIndex<'_> {
+        TreeIndex(self.map_content(content))
     }
 }
 

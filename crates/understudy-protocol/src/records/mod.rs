@@ -292,6 +292,14 @@ pub struct MatchRecord {
     pub end: Option<MatchEnd>,
 }
 
+impl MatchRecord {
+    /// Returns whether this record is `claim`, apart from the hosts that have received its results since.
+    pub fn is_result_of(&self, claim: &Self) -> bool {
+        let end = self.end.clone().map(|end| MatchEnd { copy_hosts: Vec::new(), ..end });
+        Self { end, ..self.clone() } == *claim
+    }
+}
+
 impl StoredRecord for MatchRecord {
     const KEY_PREFIX: &'static str = "matches/";
 

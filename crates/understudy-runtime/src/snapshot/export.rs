@@ -13,10 +13,10 @@ use understudy_channel::control::{
     EntryKind, ExportEntry, MAX_EXPORT_BYTES, MAX_EXPORT_PATH_BYTES, PAGE_BYTES, Reply,
     write_message,
 };
-use understudy_kernel::{FileHandle, WrittenEntry, WrittenKind};
+use understudy_kernel::{FileHandle, IndexSource, WrittenEntry, WrittenKind};
 use understudy_protocol::codec::encode_value;
-use understudy_protocol::files::FileKind;
 use understudy_protocol::files::index::{EntryBody, IndexEntry, TreeIndex};
+use understudy_protocol::files::{ContentReference, FileKind};
 use understudy_protocol::ids::ContentHash;
 
 use crate::content::ContentFiles;
@@ -43,6 +43,12 @@ struct RegularFile {
 }
 
 type Entry = (ExportEntry, Option<RegularFile>);
+
+impl IndexSource for ContentFiles {
+    fn map_index(&mut self, content: &ContentReference) -> TreeIndex<'_> {
+        TreeIndex(self.map_content(content))
+    }
+}
 
 impl RegularFile {
     /// Returns the first piece from `offset` on that is not known to be a hole.
@@ -133,7 +139,8 @@ fn list_entries(
     content: &mut ContentFiles,
     max_count: usize,
 ) -> Option<Vec<Entry>> {
-    let written_entries = Some(process.list_written_files()).filter(|it| it.len() <= max_count)?;
+    let written_entries =
+        Some(process.list_written_files(content)).filter(|it| it.len() <= max_count)?;
     let written_paths: BTreeSet<&[u8]> = written_entries.iter().map(|it| &it.path[..]).collect();
     let mut entries = Vec::new();
     for WrittenEntry { path, permissions, modified, kind } in &written_entries {
@@ -145,7 +152,7 @@ fn list_entries(
                 Some(RegularFile { source: Source::Written(handle), size }),
             ),
             WrittenKind::Declared { index, relative_path } => {
-                let index = TreeIndex(content.map_content(index));
+                let index = content.map_index(index);
                 let Some(root) = index.find_entry(relative_path) else { continue };
                 let Some((entry, file)) = convert_declared_entry(Vec::new(), &root) else {
                     continue;

@@ -172,6 +172,29 @@ fn freeze_does_not_use_up_the_time_for_the_last_updates() {
 }
 
 #[test]
+fn new_primary_waits_for_a_player_that_has_answered_its_predecessor() {
+    let outage = Fault::Network(Remote::Players, Direction::Both, Impairment::PARTITION);
+    let faults = [
+        plan_fault(START + 12_000, Backup, outage, 3_000),
+        plan_fault(START + 12_000, Primary, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(4, &faults, |scenario| {
+        // The updates of 5 s exceed the window of the player that does not read.
+        scenario.matches[0].padding_bytes = 3_000;
+        scenario.faults.push(plan_fault(START, Primary, Fault::StopReading, 0));
+        scenario.faults.push(plan_fault(START + 5_000, Primary, Fault::Terminate, 0));
+    });
+    assert_ended_within(&outcomes, 15_000..130_000);
+}
+
+#[test]
+fn members_without_processes_record_a_committed_exit() {
+    let mut faults = plan_player_outage(2, 4_000);
+    faults.extend([Primary, Backup].map(|it| plan_fault(START + 1_000, it, Fault::KillProcess, 0)));
+    assert_ended_within(&run_with_exit(2, &faults, START + 100), 1_000..4_000);
+}
+
+#[test]
 fn failovers_do_not_restart_the_wait_for_silent_players() {
     for target in [Primary, Backup] {
         let mut faults = plan_player_outage(4, 20_000);

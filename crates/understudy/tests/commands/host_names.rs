@@ -1,4 +1,4 @@
-//! A second agent with the name of a running host does not replace it.
+//! An agent with the name of a running host, or with another token, does not disturb the others.
 
 use std::fs;
 
@@ -33,6 +33,21 @@ fn an_agent_refuses_the_name_of_one_that_runs_or_pauses() {
     assert_eq!(duplicate.wait_for_exit().code(), Some(1));
     assert!(duplicate.read_log().contains("host names must be unique"));
     assert_eq!(cluster.list_items("host list")[0]["agent_id"], agent_id);
+}
+
+#[test]
+fn a_host_with_another_token_is_named_as_unavailable() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    let pid = cluster.read_agent_pid("host-3");
+    cluster.signal_host("host-3", Signal::KILL);
+    wait_until(|| !is_process_alive(pid), TIMEOUT);
+    let path = "cluster/hosts/host-3/agent.toml";
+    let config = AgentConfig::load_file(cluster.get_path(path)).unwrap();
+    let directory = cluster.get_path("cluster/hosts/host-3").join(config.credentials_directory);
+    fs::write(directory.join("operator.token"), "0".repeat(64)).unwrap();
+    let agent = ChildAgent::spawn_agent(&cluster, path);
+    agent.wait_for_log("agent is ready");
+    cluster.expect_failure("host replicas host-3", "its operator.token differs");
 }
 
 #[tokio::test]

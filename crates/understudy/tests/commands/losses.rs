@@ -75,6 +75,28 @@ fn a_member_without_a_process_records_the_loss_once_the_other_host_is_removed() 
 }
 
 #[test]
+fn the_host_of_a_spare_with_pages_keeps_the_output_of_a_match_whose_loss_is_not_recorded() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --retention 2s");
+    let matches_path = cluster.get_path("cluster/hosts/host-3/state/matches");
+    let wait_for_sweep = || {
+        let expired_path = matches_path.join("0123456789abcdef");
+        fs::create_dir_all(&expired_path).unwrap();
+        wait_until(|| !expired_path.exists(), TIMEOUT);
+    };
+    // The first sweep finds the names of all stored matches in a listing.
+    wait_for_sweep();
+    let details = cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare pages"));
+    let console_path = matches_path.join(get_text(&details["id"])).join("console");
+    let is_staged = || cluster.get_match("one")["spare"] == "host-3" && console_path.exists();
+    wait_until(is_staged, TIMEOUT);
+    kill_members(&cluster);
+    // Unused pages expire after 48 s.
+    wait_until(|| cluster.list_items("host replicas host-3").is_empty(), 2 * TIMEOUT);
+    wait_for_sweep();
+    assert!(console_path.exists());
+}
+
+#[test]
 fn keeps_the_output_of_a_lost_match_until_its_loss_is_recorded_and_has_expired() {
     let cluster = TestCluster::start_cluster("--hosts 3 --retention 2s");
     let id = get_text(&cluster.start_match("one", MEMBER_OPTIONS)["id"]).to_owned();
