@@ -143,7 +143,7 @@ fn get_role_name(role: ReplicaRole) -> &'static str {
 
 /// Drain a host.
 ///
-/// Cordons the host, moves every replica off it, and copies the results of its ended matches to other
+/// Cordons the host, moves every replica off it, and copies the results on its disk to other
 /// hosts. The drain continues if the client disconnects, until the host is uncordoned.
 #[utoipa::path(
     post, path = "/v1/hosts/{name}/drain", params(("name" = String, Path)),

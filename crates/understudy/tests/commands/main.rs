@@ -6,6 +6,7 @@ mod browser;
 mod classes;
 mod cluster;
 mod configuration;
+mod drains;
 mod host_names;
 mod hosts;
 mod late_starts;

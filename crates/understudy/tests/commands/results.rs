@@ -14,9 +14,9 @@ use crate::api::load_admin_config;
 use crate::matches::assert_complete_output;
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
-const MEMBER_OPTIONS: &str = "--record --primary-host host-1 --backup-host host-2";
+pub const MEMBER_OPTIONS: &str = "--record --primary-host host-1 --backup-host host-2";
 
-fn get_match_directory(cluster: &TestCluster, host: &str) -> PathBuf {
+pub fn get_match_directory(cluster: &TestCluster, host: &str) -> PathBuf {
     let details = cluster.get_match("one");
     cluster.get_path(format!("cluster/hosts/{host}/state/matches/{}", get_text(&details["id"])))
 }
@@ -39,7 +39,7 @@ fn wait_for_archive(cluster: &TestCluster, host: &str) -> PathBuf {
 }
 
 /// Makes every write of the results on `host` fail, and returns the file that does so.
-fn break_directory(cluster: &TestCluster, host: &str) -> PathBuf {
+pub fn break_directory(cluster: &TestCluster, host: &str) -> PathBuf {
     let directory = get_match_directory(cluster, host);
     let replace_directory = || {
         let _ = fs::remove_dir_all(&directory);
@@ -49,7 +49,7 @@ fn break_directory(cluster: &TestCluster, host: &str) -> PathBuf {
     directory
 }
 
-fn kill_hosts(cluster: &TestCluster, hosts: &[&str]) {
+pub fn kill_hosts(cluster: &TestCluster, hosts: &[&str]) {
     let pids: Vec<_> = hosts.iter().map(|host| cluster.read_agent_pid(host)).collect();
     for signal in [Signal::STOP, Signal::KILL] {
         hosts.iter().for_each(|host| cluster.signal_host(host, signal));

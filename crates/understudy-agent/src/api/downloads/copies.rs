@@ -1,4 +1,4 @@
-//! Keeps two whole copies of the results of an ended match when a host drains, and after an abort.
+//! Keeps two whole copies of the results of a match when a host drains, and after an abort.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -10,23 +10,28 @@ use axum::http::{Method, StatusCode};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::ListOptions;
+use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::ErrorCode;
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{HostRecord, MatchOutcome, MatchRecord};
-use utoipa::IntoParams;
+use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchRecord};
+use utoipa::{IntoParams, ToSchema};
 
 use super::chunks::wait_for_completion;
-use super::repairs::{MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_results, repair_ended_match};
+use super::repairs::{
+    MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_host_copy, fetch_results, repair_ended_match,
+};
 use super::sources::list_holders;
 use crate::api::error::{ApiResult, RequestError};
-use crate::api::extract::{PathName, UrlQuery};
+use crate::api::extract::{JsonBody, PathName, UrlQuery};
 use crate::api::forward::LONG_PROBE_TIMEOUT;
 use crate::api::host_table::{AgentCondition, HostTable};
 use crate::api::match_scan::MatchScan;
+use crate::api::records::MatchView;
 use crate::api::summary::rank_members;
 use crate::api::{ApiState, SharedState};
+use crate::disk::FILE_TIMEOUT;
 
 /// The number of other hosts that have the results of a match after a drain.
 const COPY_COUNT: usize = 2;
@@ -45,25 +50,43 @@ pub(in crate::api) struct CopyQuery {
     from_host: Option<String>,
 }
 
-/// Copy the results of an ended match to the host of this agent.
+/// It is a body, which earlier releases ignore, because they reject unknown fields in a query.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(in crate::api) struct CopyRequest {
+    /// The ends of the output and of the recording on `from_host`. Absent if it cannot read its disk.
+    stored_lengths: Option<[u64; 2]>,
+}
+
+/// Copy the results of a match to the host of this agent.
 ///
-/// A draining host sends this request to the hosts that replace it. A host that drains too refuses it.
+/// A draining host sends this request to the hosts that replace it. For an ended match, a host that
+/// drains too refuses it. For a running match, it needs `from_host` and a member on this host.
 #[utoipa::path(
     post, path = "/v1/matches/{name}/copy", params(("name" = String, Path), CopyQuery),
-    responses((status = NO_CONTENT, description = "The host has all that any host has")),
+    request_body = CopyRequest,
+    responses((status = NO_CONTENT, description = "The host has synced its copy")),
 )]
 pub(in crate::api) async fn copy_results(
     State(state): SharedState,
     PathName(name): PathName,
     UrlQuery(query): UrlQuery<CopyQuery>,
+    JsonBody(CopyRequest { stored_lengths }): JsonBody<CopyRequest>,
 ) -> ApiResult<StatusCode> {
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
     let (store, descriptor) = (state.node.get_store(), view.get_record().descriptor.clone());
     if view.get_record().end.is_none() {
-        return Err(RequestError::new(ErrorCode::Conflict, format!("match {name} is not over")));
+        let from_host = query.from_host.ok_or_else(|| {
+            RequestError::new(ErrorCode::Conflict, format!("match {name} is not over"))
+        })?;
+        copy_to_member(&state, &view, &from_host, stored_lengths).await?;
+        return Ok(StatusCode::NO_CONTENT);
     }
     refuse_during_drain(&state)?;
     wait_for_completion(&state, &view).await;
+    if let Some((from_host, lengths)) = query.from_host.as_ref().zip(stored_lengths) {
+        fetch_host_copy(&state, &view, from_host, lengths).await?;
+    }
     fetch_results(&state, &view, query.from_host.as_ref()).await?;
     let was_holder = list_holders(view.get_record()).any(|holder| *holder == state.host_name);
     while !list_holders(view.get_record()).any(|holder| *holder == state.host_name) {
@@ -83,6 +106,26 @@ pub(in crate::api) async fn copy_results(
         tokio::spawn(async move { repair_ended_match(&state, descriptor.id, &name).await });
     }
     result.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// Returns once the member on this host has synced what `from_host` has of the running match of `view`.
+async fn copy_to_member(
+    state: &ApiState,
+    view: &MatchView,
+    from_host: &str,
+    stored_lengths: Option<[u64; 2]>,
+) -> ApiResult<()> {
+    let record = view.get_record();
+    let read_committed_lengths = async || {
+        let lengths = state.node.read_artifact_lengths(record).await;
+        lengths
+            .ok_or_else(|| RequestError::new(ErrorCode::Conflict, "it has no member of the match"))
+    };
+    let committed_lengths = read_committed_lengths().await?;
+    fetch_host_copy(state, view, from_host, stored_lengths.unwrap_or(committed_lengths)).await?;
+    state.node.get_store().sync_results(record.descriptor.id).await?;
+    // A drain of this host reads its copy only after the member has left, and then includes these bytes.
+    read_committed_lengths().await.map(drop)
 }
 
 /// Fails if this host drains, since it may be retired together with its copy.
@@ -129,6 +172,12 @@ pub struct HandOverError {
     pub is_transient: bool,
 }
 
+impl HandOverError {
+    fn new(record: &MatchRecord, reason: &dyn Display, is_transient: bool) -> Self {
+        Self { message: format!("match {}: {reason}", record.descriptor.name), is_transient }
+    }
+}
+
 /// Returns whether a host other than `own_name` accepts results, or will after a pause.
 fn has_target(hosts: &HostTable, own_name: &str) -> bool {
     hosts.0.iter().any(|(name, host)| {
@@ -139,18 +188,26 @@ fn has_target(hosts: &HostTable, own_name: &str) -> bool {
 }
 
 impl ApiState {
-    /// Copies the results of the ended and lost matches on this host to other hosts. It fails if those
-    /// of some match have reached none.
+    /// Copies the results on this host, which has no replica, to other hosts. It fails if those of some
+    /// match have reached none.
     pub async fn hand_over_results(self: &Arc<Self>) -> Result<(), HandOverError> {
-        let stored_ids = self.node.get_store().list_matches().await.map(HashSet::from_iter);
-        let stored_ids: Option<HashSet<MatchId>> = stored_ids.ok();
+        let store = self.node.get_store();
+        let list_stored_ids = async {
+            // A queued write can create a directory.
+            store.wait_for_writes(FILE_TIMEOUT).await?;
+            anyhow::Ok(HashSet::<MatchId>::from_iter(store.list_matches().await?))
+        };
+        let stored_ids = list_stored_ids.await;
         let hand_over = async {
             let mut errors = Vec::new();
             let mut scan = MatchScan::start_scan(self.clone(), ListOptions::default()).await?;
             while let Some(batch) = scan.read_batch().await? {
                 let hand_overs: Vec<_> = (batch.matches.iter().map(|stored| &stored.record.value))
                     .filter(|record| {
-                        self.needs_hand_over(record, &batch.hosts, stored_ids.as_ref())
+                        (record.end.is_some() && self.is_listed_holder(record))
+                            || stored_ids
+                                .as_ref()
+                                .is_ok_and(|it| it.contains(&record.descriptor.id))
                     })
                     .map(|record| self.hand_over_match(record, &batch.hosts, COPY_COUNT))
                     .collect();
@@ -162,39 +219,45 @@ impl ApiState {
         };
         let errors = match hand_over.await {
             Ok(errors) => errors,
-            Err(_) if stored_ids.as_ref().is_some_and(HashSet::is_empty) => return Ok(()),
+            Err(_) if stored_ids.as_ref().is_ok_and(HashSet::is_empty) => return Ok(()),
             Err(RequestError(error)) => {
                 let message =
-                    format!("cannot find the ended matches of host {}: {error}", self.host_name);
+                    format!("cannot find the stored matches of host {}: {error}", self.host_name);
                 return Err(HandOverError { message, is_transient: true });
             }
         };
-        let Some(first) = errors.first() else { return Ok(()) };
+        let Some(first) = errors.first() else {
+            return stored_ids.map(drop).map_err(|error| HandOverError {
+                message: format!(
+                    "host {} has no replica left, but cannot list the results on its disk, which \
+                     may have the only copy of some output: {error:#}",
+                    self.host_name
+                ),
+                is_transient: true,
+            });
+        };
         let message = format!(
-            "host {} has no replica left, but the results of {} ended matches could not be \
-             copied from it; {first}",
+            "host {} has no replica left, but the results of {} matches could not be copied \
+             from it; {first}",
             self.host_name,
             errors.len()
         );
         Err(HandOverError { message, is_transient: errors.iter().any(|it| it.is_transient) })
     }
 
-    /// Returns whether this host may have results of `record` that no running member keeps. `stored_ids`
-    /// is absent if the disk cannot be read.
-    fn needs_hand_over(
-        &self,
-        record: &MatchRecord,
-        hosts: &HostTable,
-        stored_ids: Option<&HashSet<MatchId>>,
-    ) -> bool {
-        let is_holder = list_holders(record).any(|holder| *holder == self.host_name);
-        let is_stored = stored_ids.map_or(is_holder, |ids| ids.contains(&record.descriptor.id));
-        match record.end.as_ref().map(|end| &end.outcome) {
-            Some(MatchOutcome::Ended(_)) => is_holder,
-            // The spare or a former member can have the longest copy.
-            Some(MatchOutcome::Lost) => is_holder || is_stored,
-            None => is_stored && rank_members(record, hosts)[0] != AgentCondition::Live,
+    fn is_listed_holder(&self, record: &MatchRecord) -> bool {
+        list_holders(record).any(|holder| *holder == self.host_name)
+    }
+
+    /// Returns the end of each artifact on the disk of this host.
+    async fn read_stored_lengths(&self, id: MatchId) -> anyhow::Result<[u64; 2]> {
+        let (store, mut lengths) = (self.node.get_store(), [0; 2]);
+        anyhow::ensure!(!store.is_stalled(), "the disk is hung");
+        for kind in ArtifactKind::ALL {
+            let segments = store.list_segments(store.get_artifact_path(id, kind)).await?;
+            lengths[kind as usize] = segments.get_end();
         }
+        Ok(lengths)
     }
 
     /// Copies the results of the aborted match of `record` to one other host, if only a member on this
@@ -227,26 +290,93 @@ impl ApiState {
         hosts: &HostTable,
         max_copy_count: usize,
     ) -> Result<(), HandOverError> {
-        let name = &record.descriptor.name;
-        let create_error = |reason: &dyn Display, is_transient| HandOverError {
-            message: format!("match {name}: {reason}"),
-            is_transient,
-        };
-        // Only a recorded end can name the hosts of further copies.
-        if record.end.is_none() {
+        let MatchDescriptor { id, name, .. } = &record.descriptor;
+        let stored_lengths = self.read_stored_lengths(*id).await.ok();
+        // A spare or a former member can have bytes that all holders lack, but has no files.
+        if stored_lengths == Some([0; 2]) && !self.is_listed_holder(record) {
+            return Ok(());
+        }
+        let path = format_match_path(name, "/copy")
+            .map_err(|error| HandOverError::new(record, &error, false))?;
+        let query = CopyQuery { id: Some(id.to_string()), from_host: Some(self.host_name.clone()) };
+        let request = (ApiRequest::new(Method::POST, path).set_query(&query))
+            .set_body(&CopyRequest { stored_lengths });
+        let (mut record, mut hosts) = (Cow::Borrowed(record), Cow::Borrowed(hosts));
+        loop {
+            let result = match record.end {
+                None => self.hand_over_to_members(&record, &hosts, &request).await,
+                Some(_) => {
+                    self.hand_over_to_holders(&record, &hosts, &request, max_copy_count).await
+                }
+            };
+            let Err(error) = result else { return Ok(()) };
+            // The match may have moved, ended or been removed since the listing.
+            match self.read_match(name, query.id.as_deref()).await {
+                Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
+                Ok(view) if record.end.is_none() && *view.get_record() != *record => {
+                    let Ok(current_hosts) = self.read_all_hosts().await else { return Err(error) };
+                    (record, hosts) =
+                        (Cow::Owned(view.stored.record.value), Cow::Owned(current_hosts));
+                }
+                _ => return Err(error),
+            }
+        }
+    }
+
+    /// Sends `request` to the members of a running match, of which one must succeed. Only a recorded end
+    /// can name the hosts of further copies.
+    async fn hand_over_to_members(
+        &self,
+        record: &MatchRecord,
+        hosts: &HostTable,
+        request: &ApiRequest,
+    ) -> Result<(), HandOverError> {
+        let mut targets: Vec<_> = ([&record.primary.host, &record.backup.host].into_iter())
+            .filter(|host| hosts.get_condition(host) == AgentCondition::Live)
+            .map(|host| &hosts.0[&host.name].record.value)
+            .collect();
+        if targets.is_empty() {
             let reason = format!(
                 "no host of a member answers, and its loss is not recorded yet; restore one, or \
-                 run `understudy match stop {name}`"
+                 run `understudy match stop {}`",
+                record.descriptor.name
             );
             let may_be_paused = rank_members(record, hosts)[0] == AgentCondition::Silent;
-            return Err(create_error(&reason, may_be_paused));
+            return Err(HandOverError::new(record, &reason, may_be_paused));
         }
-        let path = format_match_path(name, "/copy").map_err(|error| create_error(&error, false))?;
-        let query = CopyQuery {
-            id: Some(record.descriptor.id.to_string()),
-            from_host: Some(self.host_name.clone()),
-        };
-        let request = ApiRequest::new(Method::POST, path).set_query(&query);
+        targets.sort_by_key(|host| host.fault.is_some());
+        let (mut has_copy, mut reasons) = (false, Vec::new());
+        for target in &targets {
+            // A hung disk would delay each match by its timeout.
+            if has_copy && target.fault.is_some() {
+                break;
+            }
+            match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
+                Ok(_) => has_copy = true,
+                Err(error) => reasons.push(format!("host {}: {}", target.identity.name, error.0)),
+            }
+        }
+        if has_copy {
+            return Ok(());
+        }
+        let own_class = self.node.get_membership().get_local_record().compatibility_class;
+        let is_same_class = targets[0].compatibility_class == own_class;
+        if !is_same_class {
+            reasons.push("members of an earlier release take a copy only after the end".into());
+        }
+        Err(HandOverError::new(record, &reasons.join("; "), is_same_class))
+    }
+
+    /// Sends `request` for an ended match to other hosts until `max_copy_count` have succeeded. One must.
+    async fn hand_over_to_holders(
+        &self,
+        record: &MatchRecord,
+        hosts: &HostTable,
+        request: &ApiRequest,
+        max_copy_count: usize,
+    ) -> Result<(), HandOverError> {
+        let create_error =
+            |reason: &dyn Display, is_transient| HandOverError::new(record, reason, is_transient);
         let mut hosts = Cow::Borrowed(hosts);
         let (copy_count, reason) = loop {
             let (mut copy_count, mut reason) = (0, "no other host is up".to_owned());
@@ -276,11 +406,7 @@ impl ApiState {
                 break (copy_count, reason);
             }
         };
-        let is_removed = async || {
-            let result = self.read_match(name, query.id.as_deref()).await;
-            result.is_err_and(|error| error.has_code(ErrorCode::NotFound))
-        };
-        if copy_count > 0 || is_removed().await {
+        if copy_count > 0 {
             Ok(())
         } else {
             Err(create_error(&reason, has_target(&hosts, &self.host_name)))

@@ -1,8 +1,9 @@
 //! Completes the copies on this host from those of other hosts, while a match runs and after its end.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -12,7 +13,7 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::MatchRecord;
 
 use super::archives::store_archive;
-use super::chunks::ChunkRequest;
+use super::chunks::{ChunkRequest, read_remote_chunk};
 use super::sources::{Sources, is_holder, list_holders};
 use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
@@ -22,7 +23,8 @@ use crate::match_store::StoredFiles;
 use crate::node::ReplicaArtifacts;
 
 pub(super) const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between two attempts for an ended match doubles up to this, unless the local disk fails.
+/// The interval between two attempts doubles up to this, and further if the match has ended and the local
+/// disk fails.
 pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of running matches, and of ended ones, whose copies are repaired at once.
 const REPAIR_CONCURRENCY: usize = 4;
@@ -57,6 +59,36 @@ async fn fill_gaps(
             Err((error, None)) => return Err(error),
         };
         offset = segments.find_missing_offset(next_offset);
+    }
+    Ok(())
+}
+
+/// Fetches what the host `source_name` has below `lengths` and this host lacks. Unlike a search, it does
+/// not depend on the status of the match, which names only the latest former members.
+pub(super) async fn fetch_host_copy(
+    state: &ApiState,
+    view: &MatchView,
+    source_name: &str,
+    lengths: [u64; 2],
+) -> ApiResult<()> {
+    let (store, source) =
+        (state.node.get_store(), state.read_host(source_name).await?.record.value);
+    store.wait_for_writes(FILE_TIMEOUT).await?;
+    for (kind, length) in ArtifactKind::ALL.into_iter().zip(lengths) {
+        let path = store.get_artifact_path(view.get_record().descriptor.id, kind);
+        let segments = store.list_segments(path.clone()).await?;
+        let mut offset = segments.find_missing_offset(0);
+        while offset < length {
+            let request = ChunkRequest { kind, offset, should_wait: false };
+            let chunk = read_remote_chunk(state, view, &source, request).await?;
+            let next_offset = chunk.stored_offset.max(offset + chunk.bytes.len() as u64);
+            if !chunk.bytes.is_empty() {
+                store.write_checked(path.clone(), offset, chunk.bytes.into()).await?;
+            } else if next_offset == offset {
+                break;
+            }
+            offset = segments.find_missing_offset(next_offset);
+        }
     }
     Ok(())
 }
@@ -184,33 +216,65 @@ async fn resume_repairs(state: Arc<ApiState>) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns whether the copy is complete afterwards.
 async fn repair_artifact(
     state: &Arc<ApiState>,
     replica: &ReplicaArtifacts,
     kind: ArtifactKind,
-) -> ApiResult<()> {
+) -> ApiResult<bool> {
     let store = state.node.get_store();
     store.wait_for_writes(FILE_TIMEOUT).await?;
     let path = store.get_artifact_path(replica.id, kind);
-    if store.list_segments(path).await?.find_missing_offset(0) >= replica.lengths[kind as usize] {
-        return Ok(());
+    let is_complete = async || {
+        let segments = store.list_segments(path.clone()).await?;
+        ApiResult::Ok(segments.find_missing_offset(0) >= replica.lengths[kind as usize])
+    };
+    if is_complete().await? {
+        return Ok(true);
     }
     let view = state.read_match(&replica.name, Some(&replica.id.to_string())).await?;
-    fill_gaps(state, &view, Sources::new(state.clone(), view.clone()), kind).await
+    fill_gaps(state, &view, Sources::new(state.clone(), view.clone()), kind).await?;
+    is_complete().await
+}
+
+/// The copies with a gap that no available host could fill. A former member may return with the bytes.
+/// Each has the time of its next repair, and the interval before that.
+#[derive(Default)]
+struct RetrySchedule(HashMap<PathBuf, (Instant, Duration)>);
+
+impl RetrySchedule {
+    fn list_due_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let now = Instant::now();
+        self.0.iter().filter(move |(_, (due_at, _))| *due_at <= now).map(|(path, _)| path.clone())
+    }
+
+    fn record_result(&mut self, path: PathBuf, is_complete: bool) {
+        let interval = self.0.remove(&path).map_or(REPAIR_INTERVAL, |(_, interval)| interval * 2);
+        if !is_complete {
+            let interval = interval.min(MAX_RETRY_INTERVAL);
+            self.0.insert(path, (Instant::now() + interval, interval));
+        }
+    }
 }
 
 /// Fills the gaps in the copies of the replicas on this host. It checks a copy after a write has
-/// failed, and once for each replica and epoch, since a transfer may have omitted bytes.
+/// failed, once for each replica and epoch, since a transfer may have omitted bytes, and until it is complete.
 async fn repair_running_matches(state: Arc<ApiState>) {
     let store = state.node.get_store();
-    let mut checked_epochs = HashSet::new();
+    let (mut checked_epochs, mut retries) = (HashSet::new(), RetrySchedule::default());
     loop {
         let _ = tokio::time::timeout(REPAIR_INTERVAL, store.wait_for_repair_request()).await;
         if store.is_stalled() && store.wait_for_writes(FILE_TIMEOUT).await.is_err() {
             continue;
         }
-        let paths = store.take_paths_with_gaps();
+        let mut paths = store.take_paths_with_gaps();
         let replicas = state.node.list_replica_artifacts().await;
+        if !retries.0.is_empty() {
+            let directories: HashSet<_> =
+                replicas.iter().map(|replica| store.get_directory(replica.id)).collect();
+            retries.0.retain(|path, _| path.parent().is_some_and(|it| directories.contains(it)));
+            paths.extend(retries.list_due_paths());
+        }
         let mut repairs = Vec::new();
         for replica in &replicas {
             let is_checked = checked_epochs.contains(&(replica.replica, replica.epoch));
@@ -220,16 +284,21 @@ async fn repair_running_matches(state: Arc<ApiState>) {
             for kind in ArtifactKind::ALL.into_iter().filter(|_| !is_checked || !paths.is_empty()) {
                 let (path, state) = (store.get_artifact_path(replica.id, kind), &state);
                 if !is_checked || paths.contains(&path) {
-                    repairs.push(async move {
-                        if let Err(error) = repair_artifact(state, replica, kind).await {
-                            tracing::debug!(path = %path.display(), error = %error.0, "cannot fill a gap");
-                            store.report_gap(path);
-                        }
-                    });
+                    repairs
+                        .push(async move { (path, repair_artifact(state, replica, kind).await) });
                 }
             }
         }
-        stream::iter(repairs).buffer_unordered(REPAIR_CONCURRENCY).count().await;
+        let results = stream::iter(repairs).buffer_unordered(REPAIR_CONCURRENCY);
+        for (path, result) in results.collect::<Vec<_>>().await {
+            match result {
+                Ok(is_complete) => retries.record_result(path, is_complete),
+                Err(error) => {
+                    tracing::debug!(path = %path.display(), error = %error.0, "cannot fill a gap");
+                    store.report_gap(path);
+                }
+            }
+        }
         checked_epochs = replicas.iter().map(|replica| (replica.replica, replica.epoch)).collect();
     }
 }
