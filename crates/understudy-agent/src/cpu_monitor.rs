@@ -59,6 +59,7 @@ fn sample_shard(slots: &mut dyn Iterator<Item = SlotView<'_>>) -> ShardSample {
             process_id: slot.get_process_id()?,
             cpu_time: Duration::ZERO,
             player_count: if is_primary { slot.replica.get_player_count() } else { 0 },
+            is_second_spare: slot.replica.is_second_spare(),
         })
     };
     ShardSample {
@@ -81,7 +82,8 @@ fn complete_sample(host: &Host, mut shards: Vec<ShardSample>) -> CpuSample {
     CpuSample {
         sampled_at: read_host_time(),
         agent_or_idle_time: agent_or_idle_time.flatten(),
-        idle_spare_count: host.spares.list_spares().len() as u32,
+        idle_spare_count: host.spares.list_spares().iter().filter(|it| !it.is_second_spare).count()
+            as u32,
         shards,
     }
 }

@@ -1,10 +1,17 @@
 //! Counts the replicas and spares of this host against its capacity, and holds their measured CPU.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use understudy_core::placement::{CpuMeter, CpuSample, ReplicaCpu};
+use procfs::{Current, Meminfo};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use understudy_core::placement::{
+    CpuCost, CpuMeter, CpuSample, ReplicaCpu, SecondSpareLimit, SecondSpareLoad,
+};
+use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{CpuLoad, HostLoad};
 
 use crate::membership::Membership;
@@ -16,6 +23,27 @@ pub(crate) enum Usage {
     Primary,
     Backup,
     Spare,
+    /// It is in no published load, and no other reservation waits for it.
+    SecondSpare(MatchId),
+}
+
+/// What the process of a match uses on its host, and would probably use on another.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ProcessLoad {
+    pub private_bytes: u64,
+    /// Its CPU, once that is measured.
+    pub millicores: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct SecondSpare {
+    match_id: MatchId,
+    memory_bytes: u64,
+    process_id: Option<u32>,
+    /// What it counts as until it is measured.
+    estimated_cost: CpuCost,
+    /// The memory that its copy fills. It counts in addition to the used memory until it is measured.
+    estimated_bytes: u64,
 }
 
 pub(crate) struct LoadTracker {
@@ -25,6 +53,12 @@ pub(crate) struct LoadTracker {
     /// Whether all reservations are refused. It changes under the lock of `load`.
     is_closed: AtomicBool,
     cpu_meter: Mutex<CpuMeter>,
+    /// By the `id` of the reservation. It is locked after `cpu_meter` and `load`.
+    second_spares: Mutex<BTreeMap<u64, SecondSpare>>,
+    reservation_count: AtomicU64,
+    /// Notified whenever second spares may have become too many.
+    pub load_increase: Notify,
+    pub allows_second_spares: bool,
     replica_capacity: u32,
     memory_capacity_bytes: u64,
     membership: Membership,
@@ -34,8 +68,10 @@ pub(crate) struct LoadTracker {
 /// The share of one match process in the load. Dropping it frees the share.
 pub(crate) struct Reservation {
     tracker: Arc<LoadTracker>,
+    id: u64,
     usage: Usage,
     memory_bytes: u64,
+    process_id: Option<u32>,
 }
 
 /// A transfer that this host is receiving. Dropping it ends that.
@@ -47,18 +83,30 @@ impl Drop for IncomingTransferGuard<'_> {
     }
 }
 
-fn get_count(load: &mut HostLoad, usage: Usage) -> &mut u32 {
+/// Returns `None` for a usage that `load` omits.
+fn find_count(load: &mut HostLoad, usage: Usage) -> Option<&mut u32> {
     match usage {
-        Usage::Primary => &mut load.primary_count,
-        Usage::Backup => &mut load.backup_count,
-        Usage::Spare => &mut load.spare_count,
+        Usage::Primary => Some(&mut load.primary_count),
+        Usage::Backup => Some(&mut load.backup_count),
+        Usage::Spare => Some(&mut load.spare_count),
+        Usage::SecondSpare(_) => None,
     }
+}
+
+/// Returns whether the memory in use on this machine, with `added_bytes`, is within `limit`.
+fn has_available_memory(limit: SecondSpareLimit, added_bytes: u64) -> bool {
+    Meminfo::current().is_ok_and(|memory| {
+        let available_bytes = memory.mem_available.unwrap_or(memory.mem_free);
+        let used_bytes = memory.mem_total.saturating_sub(available_bytes);
+        limit.allows_used_memory(used_bytes.saturating_add(added_bytes), memory.mem_total)
+    })
 }
 
 impl LoadTracker {
     pub fn new(
         replica_capacity: u32,
         memory_capacity_bytes: u64,
+        allows_second_spares: bool,
         cpu_meter: CpuMeter,
         membership: Membership,
         metrics: Arc<Metrics>,
@@ -68,6 +116,10 @@ impl LoadTracker {
             admission_count: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
             cpu_meter: Mutex::new(cpu_meter),
+            second_spares: Mutex::default(),
+            reservation_count: AtomicU64::new(0),
+            load_increase: Notify::new(),
+            allows_second_spares,
             replica_capacity,
             memory_capacity_bytes,
             membership,
@@ -81,17 +133,90 @@ impl LoadTracker {
         usage: Usage,
         memory_bytes: u64,
     ) -> Option<Reservation> {
-        let has_room = self.update_load(|load| {
+        self.update_load(|load| {
             let has_room = !self.is_closed.load(Ordering::Relaxed)
                 && (usage == Usage::Spare || self.has_replica_room(load))
                 && load.memory_bytes.saturating_add(memory_bytes) <= self.memory_capacity_bytes;
-            if has_room {
-                self.add_share(load, usage);
-                load.memory_bytes += memory_bytes;
-            }
-            has_room
-        });
-        has_room.then(|| Reservation { tracker: self.clone(), usage, memory_bytes })
+            has_room.then(|| self.create_reservation(load, usage, memory_bytes))
+        })
+    }
+
+    /// Returns `None` unless the host has ample room. `process` is that of the primary.
+    pub fn reserve_second_spare(
+        self: &Arc<Self>,
+        match_id: MatchId,
+        memory_bytes: u64,
+        process: ProcessLoad,
+    ) -> Option<Reservation> {
+        if !has_available_memory(SecondSpareLimit::ADMISSION, self.sum_pending_bytes(process)) {
+            return None;
+        }
+        let meter = self.cpu_meter.lock();
+        let mut cpu = meter.compute_mean_cost();
+        cpu.process_millicores = process.millicores.map_or(cpu.process_millicores, f64::from);
+        self.update_load(|load| {
+            let total = self.sum_second_spares(&meter, SecondSpareLoad { memory_bytes, cpu });
+            let has_room = self.allows_second_spares
+                && !self.is_closed.load(Ordering::Relaxed)
+                && SecondSpareLimit::ADMISSION.allows_load(
+                    self.memory_capacity_bytes,
+                    *load,
+                    total,
+                );
+            let usage = Usage::SecondSpare(match_id);
+            let reservation =
+                has_room.then(|| self.create_reservation(load, usage, memory_bytes))?;
+            self.second_spares.lock().entry(reservation.id).and_modify(|it| {
+                (it.estimated_cost, it.estimated_bytes) = (cpu, process.private_bytes)
+            });
+            Some(reservation)
+        })
+    }
+
+    /// Returns the memory that a copy of `process` and the unmeasured second spares may still fill.
+    fn sum_pending_bytes(&self, process: ProcessLoad) -> u64 {
+        let meter = self.cpu_meter.lock();
+        (self.second_spares.lock().values())
+            .filter(|spare| spare.process_id.and_then(|id| meter.find_replica_cpu(id)).is_none())
+            .map(|spare| spare.estimated_bytes)
+            .fold(process.private_bytes, u64::saturating_add)
+    }
+
+    fn create_reservation(
+        self: &Arc<Self>,
+        load: &mut HostLoad,
+        usage: Usage,
+        memory_bytes: u64,
+    ) -> Reservation {
+        let id = self.reservation_count.fetch_add(1, Ordering::Relaxed);
+        let reservation =
+            Reservation { tracker: self.clone(), id, usage, memory_bytes, process_id: None };
+        reservation.add_share(load);
+        reservation
+    }
+
+    fn sum_second_spares(&self, meter: &CpuMeter, mut total: SecondSpareLoad) -> SecondSpareLoad {
+        for spare in self.second_spares.lock().values() {
+            let measured = spare.process_id.and_then(|id| meter.find_replica_cpu(id));
+            // The use of the busiest shard in the load includes the measured ones.
+            let cost = measured
+                .map_or(spare.estimated_cost, |it| CpuCost { shard_millicores: 0.0, ..it.cost });
+            total.memory_bytes = total.memory_bytes.saturating_add(spare.memory_bytes);
+            total.cpu = total.cpu + cost;
+        }
+        total
+    }
+
+    /// Returns the match of the newest second spare outside `skipped_ids`, if the host must end one.
+    pub fn find_excess_second_spare(&self, skipped_ids: &[MatchId]) -> Option<MatchId> {
+        let match_id = (self.second_spares.lock().values().map(|it| it.match_id))
+            .rfind(|id| !skipped_ids.contains(id))?;
+        let total = self.sum_second_spares(&self.cpu_meter.lock(), SecondSpareLoad::default());
+        let load = *self.load.lock();
+        let has_room = self.allows_second_spares
+            && SecondSpareLimit::EVICTION.allows_load(self.memory_capacity_bytes, load, total)
+            && has_available_memory(SecondSpareLimit::EVICTION, 0);
+        (!has_room).then_some(match_id)
     }
 
     /// Returns a number that grows whenever a process becomes a primary or a backup.
@@ -103,6 +228,7 @@ impl LoadTracker {
     pub fn try_close(&self, expected_admission_count: u64) -> bool {
         let load = self.load.lock();
         let is_unused = load.primary_count + load.backup_count + load.spare_count == 0
+            && self.second_spares.lock().is_empty()
             && self.get_admission_count() == expected_admission_count;
         self.is_closed.fetch_or(is_unused, Ordering::Relaxed);
         is_unused
@@ -122,6 +248,7 @@ impl LoadTracker {
         self.metrics.set_cpu(cpu, meter.list_shard_millicores());
         drop(meter);
         self.update_load(|load| load.cpu = cpu);
+        self.load_increase.notify_one();
         cpu
     }
 
@@ -135,11 +262,6 @@ impl LoadTracker {
         self.cpu_meter.lock().choose_shard()
     }
 
-    fn add_share(&self, load: &mut HostLoad, usage: Usage) {
-        *get_count(load, usage) += 1;
-        self.admission_count.fetch_add((usage != Usage::Spare).into(), Ordering::Relaxed);
-    }
-
     fn has_replica_room(&self, load: &HostLoad) -> bool {
         load.primary_count + load.backup_count < self.replica_capacity
     }
@@ -148,12 +270,25 @@ impl LoadTracker {
         let mut load = self.load.lock();
         let result = update(&mut load);
         self.membership.set_load(*load);
-        self.metrics.set_load(&load);
+        self.metrics.set_load(&load, self.second_spares.lock().len() as u32);
         result
     }
 }
 
 impl Reservation {
+    pub fn is_second_spare(&self) -> bool {
+        matches!(self.usage, Usage::SecondSpare(_))
+    }
+
+    pub fn set_process_id(&mut self, process_id: u32) {
+        self.process_id = Some(process_id);
+        self.tracker
+            .second_spares
+            .lock()
+            .entry(self.id)
+            .and_modify(|it| it.process_id = self.process_id);
+    }
+
     /// A spare that a claim has named counts as a member even on a full host.
     pub fn set_usage(&mut self, usage: Usage) {
         if usage != self.usage {
@@ -164,7 +299,8 @@ impl Reservation {
     /// Counts a spare as a backup. Returns false, and changes nothing, if the host is full.
     pub fn try_become_member(&mut self) -> bool {
         self.tracker.clone().update_load(|load| {
-            let has_room = self.usage != Usage::Spare || self.tracker.has_replica_room(load);
+            let has_room = matches!(self.usage, Usage::Primary | Usage::Backup)
+                || self.tracker.has_replica_room(load);
             if has_room {
                 self.move_share(load, Usage::Backup);
             }
@@ -173,16 +309,41 @@ impl Reservation {
     }
 
     fn move_share(&mut self, load: &mut HostLoad, usage: Usage) {
-        *get_count(load, std::mem::replace(&mut self.usage, usage)) -= 1;
-        self.tracker.add_share(load, usage);
+        self.remove_share(load);
+        self.usage = usage;
+        self.add_share(load);
+    }
+
+    fn add_share(&self, load: &mut HostLoad) {
+        let Self { ref tracker, id, usage, memory_bytes, process_id } = *self;
+        if let Usage::SecondSpare(match_id) = usage {
+            let spare = SecondSpare {
+                match_id,
+                memory_bytes,
+                process_id,
+                estimated_cost: CpuCost::default(),
+                estimated_bytes: 0,
+            };
+            tracker.second_spares.lock().insert(id, spare);
+        } else if let Some(count) = find_count(load, usage) {
+            *count += 1;
+            load.memory_bytes += memory_bytes;
+            tracker.admission_count.fetch_add((usage != Usage::Spare).into(), Ordering::Relaxed);
+        }
+        tracker.load_increase.notify_one();
+    }
+
+    fn remove_share(&self, load: &mut HostLoad) {
+        self.tracker.second_spares.lock().remove(&self.id);
+        if let Some(count) = find_count(load, self.usage) {
+            *count -= 1;
+            load.memory_bytes -= self.memory_bytes;
+        }
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.tracker.update_load(|load| {
-            *get_count(load, self.usage) -= 1;
-            load.memory_bytes -= self.memory_bytes;
-        });
+        self.tracker.update_load(|load| self.remove_share(load));
     }
 }

@@ -37,8 +37,15 @@ pub(crate) struct HostedProcess {
 }
 
 impl HostedProcess {
-    pub fn new(process: MatchProcess, reservation: Reservation) -> Self {
+    pub fn new(process: MatchProcess, mut reservation: Reservation) -> Self {
+        reservation.set_process_id(process.steps.get_process_id());
         Self { process, reservation }
+    }
+
+    fn end_membership(&mut self) {
+        if !self.reservation.is_second_spare() {
+            self.reservation.set_usage(Usage::Spare);
+        }
     }
 }
 
@@ -56,6 +63,7 @@ pub(crate) struct SpareSummary {
     pub name: String,
     pub epoch: Epoch,
     pub process_id: u32,
+    pub is_second_spare: bool,
 }
 
 /// Clones share the processes.
@@ -70,7 +78,7 @@ impl SparePool {
         epoch: Epoch,
         mut hosted: HostedProcess,
     ) {
-        hosted.reservation.set_usage(Usage::Spare);
+        hosted.end_membership();
         let name = descriptor.name.clone();
         let process =
             PooledProcess { hosted, name, contents: Arc::default(), call_lock: Arc::default() };
@@ -86,6 +94,11 @@ impl SparePool {
         let _process = self.0.lock().drop_pages(match_id, epoch);
     }
 
+    pub fn evict_second_spare(&self, match_id: MatchId) {
+        let _process =
+            self.0.lock().evict_process(match_id, |it| it.hosted.reservation.is_second_spare());
+    }
+
     pub fn remove_expired(&self, is_draining: bool) {
         let _processes = self.0.lock().remove_expired(read_host_time(), is_draining);
     }
@@ -96,6 +109,7 @@ impl SparePool {
             name: pooled.name.clone(),
             epoch,
             process_id: pooled.hosted.process.steps.get_process_id(),
+            is_second_spare: pooled.hosted.reservation.is_second_spare(),
         };
         self.0.lock().iterate_processes().map(summarize).collect()
     }
@@ -119,6 +133,11 @@ impl SparePool {
         let hosted = &mut pooled.context("the process was removed")?.hosted;
         // The process of the sender chooses the pages.
         hosted.process.steps.set_memory_limit(memory_limit_bytes);
+        if transfer.kind == TransferKind::SecondSpare {
+            hosted.reservation.set_usage(Usage::SecondSpare(transfer.match_id));
+        } else if hosted.reservation.is_second_spare() {
+            hosted.reservation.set_usage(Usage::Spare);
+        }
         let has_room =
             transfer.kind != TransferKind::Start || hosted.reservation.try_become_member();
         let process_id = hosted.process.steps.get_process_id();
@@ -243,7 +262,7 @@ impl Drop for SpareWriter {
         if let Some(pooled) =
             pool.0.lock().release_process(read_host_time(), transfer, self.is_pass_complete)
         {
-            pooled.hosted.reservation.set_usage(Usage::Spare);
+            pooled.hosted.end_membership();
         }
     }
 }

@@ -91,6 +91,8 @@ pub struct HostLimits {
     pub memory_capacity: Option<ByteSize>,
     /// The cores that the matches may use. The default is all that the agent may run on.
     pub cpu_capacity: Option<CpuCapacity>,
+    /// Whether the host holds second spares, and keeps them for its primaries. The default is true.
+    pub second_spares: Option<bool>,
     /// The least silence after which a peer counts as failed. The default is 50 ms.
     #[serde(default, with = "humantime_serde")]
     pub failure_timeout: Option<Duration>,
@@ -119,6 +121,7 @@ impl HostLimits {
             replica_capacity: self.replica_capacity.or(defaults.replica_capacity),
             memory_capacity: self.memory_capacity.or(defaults.memory_capacity),
             cpu_capacity: self.cpu_capacity.or(defaults.cpu_capacity),
+            second_spares: self.second_spares.or(defaults.second_spares),
             failure_timeout: self.failure_timeout.or(defaults.failure_timeout),
             retention: self.retention.or(defaults.retention),
             drain_timeout: self.drain_timeout.or(defaults.drain_timeout),
@@ -144,6 +147,11 @@ impl HostLimits {
     pub fn get_cpu_capacity_millicores(&self) -> u32 {
         let millicores = count_cores() as u32 * MILLICORES_PER_CORE;
         self.cpu_capacity.map_or(millicores, |capacity| capacity.get_millicores().min(millicores))
+    }
+
+    /// Returns `second_spares` or its default.
+    pub fn allows_second_spares(&self) -> bool {
+        self.second_spares.unwrap_or(true)
     }
 
     /// Returns `failure_timeout` or its default.

@@ -141,6 +141,8 @@ pub enum AppendUrgency {
 pub enum FollowerRole {
     /// It does not count for commit.
     Spare,
+    /// The same, and the leader prefers another spare. The host may end the receiver to make room.
+    SecondSpare,
     /// The leader may name the receiver in a claim. The receiver must therefore stay until it learns
     /// of a later epoch, or gets a later [`Self::Spare`] or [`PeerBody::Release`] from that leader.
     Candidate,
@@ -189,6 +191,8 @@ pub struct Configuration {
     pub preemption_count: u32,
     /// The best spare.
     pub spare: Option<SpareLocation>,
+    /// The spare for a takeover that cannot use `spare`.
+    pub second_spare: Option<Box<SpareLocation>>,
 }
 
 /// An interval in which a follower promises not to send to players.

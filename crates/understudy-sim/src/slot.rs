@@ -94,9 +94,11 @@ impl World {
         self.schedule_advance(self.slots.len() - 1);
     }
 
-    fn insert_slot(&mut self, host: usize, replica: Box<Replica>, process: Process) {
+    fn insert_slot(&mut self, host: usize, mut replica: Box<Replica>, process: Process) {
         let (slot, match_index) = (self.slots.len(), replica.get_descriptor().id.0 as usize);
         trace_event!(self, "slot {slot} on host {host} is replica {}", replica.get_id());
+        // `Auto` stands for all defaults, and the other modes for hosts with `second_spares = false`.
+        replica.set_second_spare_enabled(self.matches[match_index].plan.spare_mode.is_auto());
         self.slots_by_replica.insert(replica.get_id(), slot);
         self.slots.push(Slot {
             host,

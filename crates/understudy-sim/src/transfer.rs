@@ -142,6 +142,8 @@ impl World {
     }
 
     pub fn start_transfer(&mut self, slot: usize, request: TransferRequest) {
+        let memory_bytes = self.matches[self.slots[slot].match_index].plan.memory_bytes;
+        let priority = TransferPriority::from_request(&request, memory_bytes);
         let TransferRequest { replica: id, target, kind, replaced, is_incremental, prerequisites } =
             request;
         let (host, match_index) = (self.slots[slot].host, self.slots[slot].match_index);
@@ -161,8 +163,6 @@ impl World {
         };
         assert!(self.slots[slot].transfer.replace(task).is_none(), "a replica runs two transfers");
         if kind.is_queued() {
-            let priority =
-                TransferPriority::new(is_incremental, self.matches[match_index].plan.memory_bytes);
             self.get_agent_mut(host).transfers.queue.push_transfer(id, priority, transfer);
             self.start_queued_transfers(host);
         } else {
@@ -409,7 +409,7 @@ impl World {
                 transfer.remaining_bytes = plan.memory_bytes - process.copied_bytes
                     + process.copied_bytes.min(plan.changing_bytes);
                 // A new spare that holds all pages gets the changed ones only with its snapshot.
-                if request.kind == TransferKind::Background
+                if matches!(request.kind, TransferKind::Background | TransferKind::SecondSpare)
                     && process.copied_bytes == plan.memory_bytes
                 {
                     transfer.remaining_bytes = 0;

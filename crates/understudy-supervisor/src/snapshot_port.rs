@@ -141,6 +141,11 @@ impl SnapshotPort {
         Ok(step)
     }
 
+    /// Returns the identifier of the process.
+    pub fn get_process_id(&self) -> u32 {
+        self.child.get_raw_id()
+    }
+
     /// Returns the private memory of the process, or 0 if it has ended.
     pub fn read_private_bytes(&self) -> u64 {
         read_private_bytes(self.child.get_raw_id()).unwrap_or(0) as u64

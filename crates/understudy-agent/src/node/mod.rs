@@ -3,6 +3,7 @@
 mod commands;
 mod drain_report;
 mod errors;
+mod eviction;
 mod migration;
 mod rebalancer;
 mod results;

@@ -130,6 +130,7 @@ impl Node {
         let load = LoadTracker::new(
             limits.get_replica_capacity(),
             limits.get_memory_capacity_bytes(),
+            limits.allows_second_spares(),
             CpuMeter::new(limits.get_cpu_capacity_millicores(), shard_count),
             membership.clone(),
             metrics.clone(),
@@ -197,6 +198,7 @@ impl Node {
         tokio::spawn(async move { checked_host.checker.run_periodic_checks().await });
         let node = Self { host };
         tokio::spawn(node.clone().run_rebalancer());
+        tokio::spawn(node.clone().evict_second_spares());
         tokio::spawn(node.clone().verify_records_after_removal());
         tokio::spawn(node.clone().watch_peers_of_failed_members());
         Ok(node)

@@ -330,7 +330,7 @@ impl Shard {
         while let Ok(command) = self.resources.commands.try_recv() {
             match command {
                 Command::AddReplica { replica, hosted, start_reply } => {
-                    self.add_slot(Slot::new(replica, *hosted, start_reply))
+                    self.add_slot(Slot::new(&self.host, replica, *hosted, start_reply))
                 }
                 Command::Event(replica, event) => {
                     if let Some((_, slot)) = self.table.schedule_replica(replica) {

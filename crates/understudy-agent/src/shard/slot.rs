@@ -88,10 +88,12 @@ pub(super) struct Slot {
 
 impl Slot {
     pub(super) fn new(
-        replica: Box<Replica>,
+        host: &Host,
+        mut replica: Box<Replica>,
         hosted: HostedProcess,
         start_reply: Option<StartReply>,
     ) -> Self {
+        replica.set_second_spare_enabled(host.load.allows_second_spares);
         hosted.process.steps.set_memory_limit(replica.get_program().memory_limit_bytes);
         Self {
             replica,
@@ -284,6 +286,9 @@ impl Slot {
         if let Some(hosted) = &mut self.hosted {
             hosted.reservation.set_usage(match self.replica.get_role() {
                 Role::Primary => Usage::Primary,
+                Role::Spare if self.replica.is_second_spare() => {
+                    Usage::SecondSpare(self.replica.get_descriptor().id)
+                }
                 // The first backup of a match was admitted as a member.
                 Role::Spare if self.replica.get_epoch() > Epoch(0) => Usage::Spare,
                 Role::Backup | Role::Spare => Usage::Backup,
@@ -352,7 +357,7 @@ impl Slot {
                     if self.replica.can_become_spare() {
                         let context = host.create_replica_context();
                         let spare = self.replica.into_spare(read_host_time(), &context)?;
-                        return Some(Self::new(spare, hosted, None));
+                        return Some(Self::new(host, spare, hosted, None));
                     }
                     host.spares.insert_process(&descriptor, epoch, hosted);
                 }

@@ -9,6 +9,7 @@ use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::{ContentHash, Epoch, MatchId};
 use understudy_protocol::records::{HostIdentity, MatchDescriptor};
 
+use crate::load::ProcessLoad;
 use crate::metrics::TrafficClass;
 
 /// The largest frame of an artifact.
@@ -40,6 +41,8 @@ pub(super) enum Request {
         transfer: IncomingTransfer,
         descriptor: MatchDescriptor,
         memory_limit_bytes: u64,
+        /// What the process of the sender uses.
+        process_load: ProcessLoad,
         runtime: Box<RuntimeSource>,
     },
     /// Asks for the frames of this content.

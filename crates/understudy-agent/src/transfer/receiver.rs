@@ -21,7 +21,7 @@ use super::messages::{
 use super::runtime::send_runtime;
 use crate::clock::read_host_time;
 use crate::host::{Host, run_blocking};
-use crate::load::Usage;
+use crate::load::{ProcessLoad, Usage};
 use crate::metrics::Traffic;
 use crate::shard::Command;
 use crate::spare_pool::{HostedProcess, SpareWriter};
@@ -42,9 +42,16 @@ pub(crate) async fn accept_links(host: Arc<Host>, mut listener: LinkListener) {
 async fn serve_link(host: Arc<Host>, mut link: Link) {
     while let Ok(request) = link.receive_message().await {
         match request {
-            Request::Transfer { transfer, descriptor, memory_limit_bytes, runtime } => {
+            Request::Transfer {
+                transfer,
+                descriptor,
+                memory_limit_bytes,
+                process_load,
+                runtime,
+            } => {
                 let _guard = host.load.count_incoming_transfer();
-                let receiver = Receiver { host: host.clone(), link, transfer, descriptor };
+                let receiver =
+                    Receiver { host: host.clone(), link, transfer, descriptor, process_load };
                 let Some(idle_link) = receiver.serve_transfer(&runtime, memory_limit_bytes).await
                 else {
                     return;
@@ -88,6 +95,7 @@ async fn acquire_process(
     descriptor: &MatchDescriptor,
     runtime: &RuntimeSource,
     memory_limit_bytes: u64,
+    process_load: ProcessLoad,
 ) -> anyhow::Result<SpareWriter> {
     let (match_id, is_draining) = (transfer.match_id, host.is_draining());
     ensure!(match_id == descriptor.id, "the transfer and its descriptor name different matches");
@@ -109,9 +117,15 @@ async fn acquire_process(
         let _ = removal.await;
     }
     if !host.spares.has_process(match_id) {
-        let reservation =
-            (host.load.reserve_process(Usage::Spare, descriptor.memory_request_bytes))
-                .context("the host has no memory left")?;
+        let memory_bytes = descriptor.memory_request_bytes;
+        let reservation = match transfer.kind {
+            TransferKind::SecondSpare => {
+                (host.load.reserve_second_spare(match_id, memory_bytes, process_load))
+                    .ok_or(Refusal::NoRoom)?
+            }
+            _ => (host.load.reserve_process(Usage::Spare, memory_bytes))
+                .context("the host has no memory left")?,
+        };
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);
         host.spares.insert_process(descriptor, transfer.epoch, hosted);
     }
@@ -123,6 +137,7 @@ struct Receiver {
     link: Link,
     transfer: IncomingTransfer,
     descriptor: MatchDescriptor,
+    process_load: ProcessLoad,
 }
 
 impl Receiver {
@@ -138,6 +153,7 @@ impl Receiver {
             &self.descriptor,
             runtime,
             memory_limit_bytes,
+            self.process_load,
         );
         let spare = match run_with_keepalives(&mut self.link, acquisition)
             .await
@@ -151,7 +167,8 @@ impl Receiver {
             Err(Err(error)) => return self.finish_exchange(Err(error)).await,
         };
         // The start of a match waits for its first spare.
-        let can_wait = self.transfer.kind.is_queued() && self.transfer.epoch > Epoch(1);
+        let can_wait = self.transfer.kind == TransferKind::SecondSpare
+            || (self.transfer.kind.is_queued() && self.transfer.epoch > Epoch(1));
         let work = async move {
             let result = self.receive_items(spare).await;
             Ok(self.finish_exchange(result).await)
@@ -261,7 +278,7 @@ impl Receiver {
             Replica::from_snapshot(read_host_time(), &host.create_replica_context(), &state)
                 .map(Box::new)
         });
-        let (step, replica) =
+        let (step, mut replica) =
             run_with_keepalives(&mut self.link, async { tokio::try_join!(verification, decoding) })
                 .await?;
         let state_step = replica.get_executed_step();
@@ -270,6 +287,9 @@ impl Receiver {
             "the pages are of step {step}, and the state of step {state_step}"
         );
         ensure!(*replica.get_descriptor() == self.descriptor, "the state belongs to another match");
+        if self.transfer.kind == TransferKind::SecondSpare {
+            replica.mark_as_second_spare();
+        }
         let lengths = replica.get_prerequisites().artifact_lengths;
         let hosted = Box::new(spare.take_process()?);
         let mailbox = self.host.get_mailbox(self.descriptor.id);

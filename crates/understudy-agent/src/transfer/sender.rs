@@ -31,6 +31,7 @@ use super::messages::{
 use super::pacer::StagingPacer;
 use super::source::Source;
 use crate::host::{Host, run_blocking};
+use crate::load::ProcessLoad;
 use crate::metrics::Traffic;
 
 /// The longest wait for a reply to an offer of content.
@@ -111,7 +112,7 @@ pub(crate) async fn send_transfer(
     if !request.kind.is_queued() {
         return transfer.await;
     }
-    let priority = TransferPriority::new(request.is_incremental, match_bytes);
+    let priority = TransferPriority::from_request(request, match_bytes);
     source.host.scheduler.run_queued(request.replica, priority, transfer).await
 }
 
@@ -169,11 +170,13 @@ impl Transfer {
         self.receive_inventory().await?;
         let mut manifest = self.receive_manifest().await?;
         self.send_artifacts(&request.prerequisites).await?;
-        let is_background = self.kind == TransferKind::Background;
+        let is_background =
+            matches!(self.kind, TransferKind::Background | TransferKind::SecondSpare);
         if self.kind == TransferKind::Staging
             || (is_background && needs_staging_pass(&self.source, &manifest)?)
         {
-            let is_new_match = self.source.epoch == Epoch(1);
+            let is_new_match =
+                self.source.epoch == Epoch(1) && self.kind != TransferKind::SecondSpare;
             let pass = async move { self.send_staging_pass(&manifest).await.map(|()| self) };
             // The start of a match waits for its first spare.
             self = if is_new_match { pass.await? } else { run_at_idle_priority(pass).await? };
@@ -224,6 +227,11 @@ impl Transfer {
                 },
                 descriptor: descriptor.clone(),
                 memory_limit_bytes: *memory_limit_bytes,
+                process_load: ProcessLoad {
+                    private_bytes: snapshots.read_private_bytes(),
+                    millicores: (host.load.find_replica_cpu(snapshots.get_process_id()))
+                        .map(|cpu| cpu.cost.process_millicores as u32),
+                },
                 runtime: Box::new(RuntimeSource::new(host, snapshots)),
             })
             .await?;

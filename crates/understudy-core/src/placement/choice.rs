@@ -14,7 +14,8 @@ use super::cpu::refuses_new_match;
 use super::cpu_admission::{CpuShortage, find_cpu_shortage};
 use super::host::Host;
 use super::release::retain_preferred_release;
-use super::sampling::{sample_for_balance, sample_for_burst};
+use super::sampling::{sample_by_capacity, sample_for_balance, sample_for_burst};
+use super::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::PeerHealth;
 
 /// What a host is chosen for.
@@ -40,6 +41,8 @@ pub enum Purpose {
     Backup,
     /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
     Spare,
+    /// A second spare. It is never on a cordoned host, and no load counts it.
+    SecondSpare,
 }
 
 impl Purpose {
@@ -62,6 +65,17 @@ impl Purpose {
                     host.record.identity.agent == agent && !host.is_cordoned()
                 }
                 Self::MigratedBackup | Self::Spare => !host.is_draining(),
+                Self::SecondSpare => {
+                    let (capacity, load) =
+                        (host.record.memory_capacity_bytes, host.get_expected_load());
+                    !host.is_cordoned()
+                        && !host.is_draining()
+                        && SecondSpareLimit::ADMISSION.allows_load(
+                            capacity,
+                            load,
+                            SecondSpareLoad::default(),
+                        )
+                }
                 Self::Backup => true,
             }
     }
@@ -92,6 +106,10 @@ impl Placement {
         }
         let mut random = self.random.fork();
         let candidates = self.list_replica_candidates(now, request);
+        if request.purpose == Purpose::SecondSpare {
+            return sample_by_capacity(&mut random, &candidates)
+                .map(|it| it.record.identity.clone());
+        }
         let host = if now >= self.repairs_end_at {
             sample_for_balance(&mut random, &candidates, request.purpose)
         } else {
@@ -254,7 +272,7 @@ impl Placement {
     /// Returns whether the choice of `host` would put both members in one rack.
     fn shares_member_rack(&self, host: &Host, request: &PlacementRequest) -> bool {
         match request.purpose {
-            Purpose::Spare => false,
+            Purpose::Spare | Purpose::SecondSpare => false,
             Purpose::MigratedBackup => request.avoid_racks.contains(&host.record.identity.rack),
             _ => host.rack_key == self.get_local_host().rack_key,
         }

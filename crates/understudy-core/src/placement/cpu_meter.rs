@@ -27,6 +27,8 @@ pub struct ProcessSample {
     pub cpu_time: Duration,
     /// The number of players to which it sends, which is zero unless it is a primary.
     pub player_count: usize,
+    /// Whether it is a second spare, which the load omits.
+    pub is_second_spare: bool,
 }
 
 /// The counters of one shard.
@@ -121,6 +123,7 @@ struct ProcessState {
     shard_index: usize,
     /// Its part of the work of its shard, which mostly consists of the packets of players.
     weight: f64,
+    is_second_spare: bool,
 }
 
 /// The CPU use of this host.
@@ -165,20 +168,36 @@ impl CpuMeter {
                 cpu.record_cpu_time(sample.sampled_at, process.cpu_time);
                 let weight = 1.0 + process.player_count as f64;
                 shard.total_weight += weight;
-                self.processes
-                    .insert(process.process_id, ProcessState { cpu, shard_index, weight });
+                self.processes.insert(
+                    process.process_id,
+                    ProcessState {
+                        cpu,
+                        shard_index,
+                        weight,
+                        is_second_spare: process.is_second_spare,
+                    },
+                );
             }
         }
     }
 
-    /// Returns the load that other hosts should see.
+    /// Returns the load that other hosts should see. It omits second spares, except from the use of each shard.
     pub fn compute_load(&self) -> CpuLoad {
-        let rates = self.processes.values().filter_map(|it| it.cpu.find_rate(f64::min));
+        let rates = self
+            .processes
+            .values()
+            .filter(|it| !it.is_second_spare)
+            .filter_map(|it| it.cpu.find_rate(f64::min));
         let available_millicores = self.agent_or_idle.find_rate(f64::max).map(|rate| {
             let processes = self.processes.values();
             rate + processes.filter_map(|it| it.cpu.rates.front()).sum::<f64>()
         });
-        let shard_millicores: f64 = self.shards.iter().map(ShardState::get_used_millicores).sum();
+        let mut shard_millicores: f64 =
+            self.shards.iter().map(ShardState::get_used_millicores).sum();
+        for process in self.processes.values().filter(|it| it.is_second_spare) {
+            let shard = &self.shards[process.shard_index];
+            shard_millicores -= shard.get_used_millicores() * process.weight / shard.total_weight;
+        }
         CpuLoad {
             capacity_millicores: self.capacity_millicores,
             unavailable_millicores: available_millicores
@@ -197,6 +216,11 @@ impl CpuMeter {
         self.shards.iter().map(ShardState::get_load_millicores)
     }
 
+    /// Returns the mean cost of the measured processes in the load.
+    pub fn compute_mean_cost(&self) -> CpuCost {
+        CpuCost::compute_mean([self.compute_load()].into_iter())
+    }
+
     /// Returns the cost of the replica with this process, once it is measured.
     pub fn find_replica_cpu(&self, process_id: u32) -> Option<ReplicaCpu> {
         let process = self.processes.get(&process_id)?;
@@ -212,7 +236,7 @@ impl CpuMeter {
 
     /// Returns the index of the idlest shard, and counts a new primary of the mean size against it.
     pub fn choose_shard(&mut self) -> usize {
-        let mean_cost = CpuCost::compute_mean([self.compute_load()].into_iter());
+        let mean_cost = self.compute_mean_cost();
         let start_millicores = (mean_cost.shard_millicores * PROCESSES_PER_PRIMARY).max(1.0);
         let predict_millicores = |shard: &ShardState| {
             let start_count: u32 = shard.start_counts.iter().sum();

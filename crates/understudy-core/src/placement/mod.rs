@@ -18,6 +18,7 @@ mod rebalance_schedule;
 mod refusal;
 mod release;
 mod sampling;
+mod second_spares;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use self::imbalance::ImbalanceTracker;
 pub use self::rebalance::{MovableMember, RebalanceAdvice};
 use self::rebalance_schedule::RebalanceSchedule;
 pub use self::refusal::{RefusalReason, find_refusal_reason};
+pub use self::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::{Detector, PeerHealth, PeerReport};
 
 /// The interval at which an agent renews its liveness record, which bounds the age of its load.

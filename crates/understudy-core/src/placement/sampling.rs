@@ -82,3 +82,14 @@ pub(super) fn sample_for_burst<'a>(
     let best = samples.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
     best.map(|(.., host)| host)
 }
+
+/// Draws from `hosts` in proportion to their capacity, and returns the one with the less busy link. It
+/// suits a choice that no load reflects, since the least utilized host would stay the favourite.
+pub(super) fn sample_by_capacity<'a>(
+    random: &mut fastrand::Rng,
+    hosts: &[&'a Host],
+) -> Option<&'a Host> {
+    draw_hosts(random.fork(), hosts, |host| host.get_capacity() as u64)
+        .take(BURST_SAMPLE_COUNT)
+        .min_by_key(|host| get_link_level(host, Purpose::SecondSpare))
+}

@@ -46,7 +46,9 @@ impl Candidacy {
             return is_pinned;
         }
         match role {
-            FollowerRole::Spare => self.release_pin(leader, requested_at),
+            FollowerRole::Spare | FollowerRole::SecondSpare => {
+                self.release_pin(leader, requested_at)
+            }
             FollowerRole::Candidate if is_pinned => {
                 for pin in self.pins.iter_mut().filter(|pin| pin.leader == leader) {
                     pin.requested_at = pin.requested_at.max(requested_at);

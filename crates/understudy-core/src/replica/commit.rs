@@ -64,7 +64,7 @@ impl Replica {
             .fold(self.execution.metadata.committed_step, Step::min);
         let useful_step = match self.role.get_replay() {
             Some(replay) if self.stage.is_stable() => replay.retained_step,
-            None if matches!(&spares[..], [spare] if spare.is_available()) => needed_step,
+            None if !spares.is_empty() && spares.iter().all(Spare::is_available) => needed_step,
             _ => Step(0),
         };
         while let step = self.log.get_start().step
@@ -162,6 +162,7 @@ impl Replica {
                 drift_count: record.drift_count,
                 preemption_count: record.preemption_count,
                 spare: self.provisioning.published_spare.clone(),
+                second_spare: self.provisioning.published_second_spare.clone(),
             };
             channel
                 .send_body(context.environment, PeerBody::Configuration(Box::new(configuration)));
@@ -235,6 +236,12 @@ impl Replica {
                             },
                             role: FollowerRole::Nominee,
                             needs_answer: context.is_due(renew_at),
+                            ..leader
+                        }
+                    } else if spare.is_second {
+                        LeaderState {
+                            role: FollowerRole::SecondSpare,
+                            pacing: Pacing::Batched,
                             ..leader
                         }
                     } else {

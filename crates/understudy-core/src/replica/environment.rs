@@ -148,12 +148,14 @@ pub enum TransferKind {
     Background,
     /// Copies changed pages to a spare that runs nothing.
     Staging,
+    /// Like `Background`, for a second spare. It has the lowest priority, and its host may refuse it.
+    SecondSpare,
 }
 
 impl TransferKind {
     /// Returns whether the match plays during the transfer, which can therefore be queued.
     pub fn is_queued(self) -> bool {
-        matches!(self, Self::Background | Self::Staging)
+        matches!(self, Self::Background | Self::Staging | Self::SecondSpare)
     }
 }
 

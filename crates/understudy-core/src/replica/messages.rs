@@ -194,6 +194,8 @@ impl Replica {
         // A primary that suspects this replica may prepare its successor on this host. A takeover with
         // that spare would put both members on one host.
         state.spare = configuration.spare.filter(|it| it.host.name != self.identity.host.name);
+        state.second_spare =
+            configuration.second_spare.filter(|it| it.host.name != self.identity.host.name);
         if !self.stage.is_stable() {
             if !self.stage.is_sealed() && self.provisioning.transfer.is_none() {
                 let replica = state.spare.as_ref().and_then(|spare| spare.replica);

@@ -78,8 +78,10 @@ impl Replica {
     /// Returns the role of the member that can now leave, because its successor follows the log.
     pub(super) fn get_prepared_migration(&self) -> Option<Role> {
         let plan = self.migration_plan.as_ref().filter(|plan| self.is_memory_verified(plan))?;
-        (self.spares.spares.len() == 1 && !self.is_state_disputed())
-            .then(|| plan.get_leaving_role())
+        let agent = plan.target.as_ref()?.agent;
+        let is_only_candidate =
+            self.spares.spares.iter().all(|spare| spare.is_second != (spare.host.agent == agent));
+        (is_only_candidate && !self.is_state_disputed()).then(|| plan.get_leaving_role())
     }
 
     /// Returns the cause in the record of a planned move.

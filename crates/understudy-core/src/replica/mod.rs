@@ -574,6 +574,7 @@ impl Replica {
             0 => self.get_peer().or_else(|| self.role.find_leader()).map(|member| &member.host),
             1 => transfer.map(|transfer| &transfer.target.host),
             2 => spare_hosts.next().or_else(|| self.get_spare().map(|spare| &spare.host)),
+            3 => spare_hosts.next().or_else(|| self.get_second_host()),
             _ => spare_hosts.next(),
         })
     }

@@ -1,6 +1,8 @@
 //! Decides where a spare is created, and which spares are dropped. A spare is dropped only once its
 //! replacement is ready, so a host that returns from a pause first is simply used again.
 
+mod second_spare;
+
 use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, ReplicaId};
@@ -55,6 +57,11 @@ pub(super) struct Provisioning {
     pub partial_copy_host: Option<Box<HostIdentity>>,
     /// What the backup, the players and the status say about the spare.
     pub published_spare: Option<SpareLocation>,
+    /// What the backup is told about the second spare.
+    pub published_second_spare: Option<Box<SpareLocation>>,
+    pub is_second_spare_enabled: bool,
+    /// No copy for a second spare starts earlier.
+    pub next_search_at: HostTime,
 }
 
 impl Replica {
@@ -151,14 +158,46 @@ impl Replica {
                 && !context.environment.is_draining(spare.host.agent)
                 && !(separates_racks && spare.host.rack == self.identity.host.rack)
         };
+        let lasting_count = self.spares.spares.iter().filter(|spare| is_lasting(spare)).count();
         !context.environment.is_draining(host.agent)
             && self.execution.metadata.status.exit_status.is_none()
             && self.get_peer().is_some_and(|peer| peer.host.agent != host.agent)
-            && !self.spares.spares.iter().any(is_lasting)
+            && lasting_count <= usize::from(self.should_keep_second_spare())
             && (self.is_in_third_rack(host)
+                || self.should_keep_second_spare()
                 || self
                     .choose_spare_host(context)
                     .is_none_or(|other| !self.is_in_third_rack(&other)))
+    }
+
+    /// Sets the spares of a new epoch with its backup on `backup_host`, from the `unnamed_spares` of the
+    /// preceding one and the replaced member. Any other spare offers itself.
+    pub(super) fn inherit_spares(
+        &mut self,
+        now: HostTime,
+        unnamed_spares: &[Spare],
+        backup_host: &HostIdentity,
+    ) {
+        let keeps_two = self.should_keep_second_spare();
+        let Some(peer) = self.role.get_peer() else { return };
+        if keeps_two {
+            unnamed_spares.iter().for_each(|spare| self.spares.inherit_spare(now, spare));
+            if let RoleState::Backup(state) = &self.role
+                && let Some(location) =
+                    state.second_spare.as_ref().filter(|it| it.host.agent != backup_host.agent)
+            {
+                self.spares.add_location(now, location);
+                if let Some(spare) = self.spares.find_by_host(location.host.agent) {
+                    (spare.is_second, spare.was_placed_as_second) = (true, true);
+                }
+            }
+        }
+        // The replaced member offers itself once it has retired, but its pages outlast that replica.
+        let host = &peer.member.host;
+        let is_in_third_rack = ![&self.identity.host.rack, &backup_host.rack].contains(&&host.rack);
+        if !peer.is_gone && (is_in_third_rack || (keeps_two && host.name != backup_host.name)) {
+            self.spares.add_pages(host, true).is_second = !is_in_third_rack;
+        }
     }
 
     /// Lets the next spare continue the copy of a repair that was withdrawn.
@@ -211,11 +250,31 @@ impl Replica {
         let is_complete = |spare: &&Spare| {
             is_suitable(spare) && spare.is_ready && spare.is_replaying() == should_replay
         };
-        if let Some(agent) = self.spares.spares.iter().find(is_complete).map(|it| it.host.agent) {
-            return self.keep_only_spare(context, agent);
+        // A spare that returns is the first again, so that a pause does not shift the load of its host.
+        let first = self.spares.spares.iter().filter(is_complete).min_by_key(|spare| {
+            self.should_keep_second_spare().then(|| {
+                (!self.is_in_third_rack(&spare.host), spare.was_placed_as_second, spare.is_second)
+            })
+        });
+        match first.map(|spare| spare.host.agent) {
+            Some(agent) if self.should_keep_second_spare() => {
+                return self.maintain_second_spare(context, agent);
+            }
+            Some(agent) => return self.keep_only_spare(context, agent),
+            None => {}
+        }
+        for spare in self.spares.spares.iter_mut().filter(|it| it.is_replaying() && is_suitable(it))
+        {
+            spare.is_second = false;
         }
         let replaying = self.spares.spares.iter().find(|it| is_suitable(it) && it.is_replaying());
-        let reusable = replaying.or_else(|| self.spares.find_pages(is_suitable));
+        let reusable = replaying.or_else(|| {
+            self.spares.find_pages(|it| {
+                is_suitable(it) && (!it.is_second || self.is_in_third_rack(&it.host))
+            })
+        });
+        // Pages in the rack of a member serve the first spare only if no third rack has room.
+        let fallback_host = self.spares.find_pages(is_suitable).map(|spare| spare.host.clone());
         let is_catching_up = should_replay && replaying.is_some();
         if let Some(transfer) = &self.provisioning.transfer {
             let is_better_available =
@@ -228,8 +287,18 @@ impl Replica {
                 return;
             }
         }
-        let reusable_host = reusable.map(|spare| spare.host.clone());
-        self.cancel_transfer(context.environment);
+        let mut reusable_host = reusable.map(|spare| spare.host.clone());
+        let is_continued = |transfer: &Transfer| {
+            transfer.kind == TransferKind::SecondSpare
+                && transfer.has_started()
+                && reusable_host.is_none()
+                && is_allowed(transfer.target.host.agent)
+        };
+        let is_continued = self.provisioning.transfer.as_ref().is_some_and(is_continued);
+        // The copy for a second spare goes on with the priority of a first one.
+        if let Some(transfer) = self.cancel_transfer(context.environment).filter(|_| is_continued) {
+            reusable_host = Some(self.keep_partial_copy(&transfer).host.clone());
+        }
         if is_catching_up || !context.is_due(self.provisioning.next_attempt_at) {
             return;
         }
@@ -237,23 +306,29 @@ impl Replica {
         if known_host.is_none() && self.wait_for_paused_spare(context) {
             return;
         }
-        let host = known_host.or_else(|| self.choose_spare_host(context));
+        let host = known_host.or_else(|| match self.choose_spare_host(context) {
+            Some(host) if self.is_in_third_rack(&host) => Some(host),
+            host => fallback_host.or(host),
+        });
         if let Some(host) = host {
             self.provisioning.is_unplaceable = false;
             return self.start_transfer(context, host, kind);
         }
         // A drain must be able to finish, although the match then has no spare.
-        let draining_agents: Vec<_> = (self.spares.spares.iter().map(|spare| spare.host.agent))
-            .filter(|agent| context.environment.is_draining(*agent))
-            .collect();
-        let sender = self.get_sender();
-        self.spares.dismiss_spares(context.environment, sender, |it| {
-            draining_agents.contains(&it.host.agent)
-        });
+        self.dismiss_draining_spares(context.environment);
         self.spares.forgive_hosts(context.environment);
         self.provisioning.is_unplaceable = !self.spares.spares.iter().any(Spare::is_responsive);
         self.provisioning.next_attempt_at = context.now + SPARE_REPLACEMENT_DELAY;
         context.wake_at(self.provisioning.next_attempt_at);
+    }
+
+    fn dismiss_draining_spares(&mut self, environment: &mut impl Environment) {
+        let sender = self.get_sender();
+        while let Some(agent) = (self.spares.spares.iter().map(|spare| spare.host.agent))
+            .find(|agent| environment.is_draining(*agent))
+        {
+            self.spares.dismiss_spares(environment, sender, |spare| spare.host.agent == agent);
+        }
     }
 
     /// Returns whether the host of a spare is probably only paused. It would then be back before most
@@ -301,12 +376,13 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
         cause: ReconfigurationCause,
     ) {
-        let backlog = (self.spares.spares.iter())
-            .filter(|spare| spare.is_replaying() && spare.is_responsive())
-            .map(|spare| self.get_backlog(spare))
-            .min();
         let snapshot_time = self.estimate_snapshot_time();
-        let has_replica = backlog.is_some_and(|it| it <= snapshot_time.min(MAX_FAILOVER_BACKLOG));
+        let is_short = |backlog| backlog <= snapshot_time.min(MAX_FAILOVER_BACKLOG);
+        if !self.find_shortest_backlog().is_some_and(is_short) {
+            self.promote_second_spare(context.now);
+        }
+        let backlog = self.find_shortest_backlog();
+        let has_replica = backlog.is_some_and(is_short);
         if let Some(transfer) = &self.provisioning.transfer {
             let is_better_available = !transfer.has_most_pages
                 && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
@@ -340,6 +416,13 @@ impl Replica {
                 context.wake_at(self.provisioning.next_attempt_at);
             }
         }
+    }
+
+    fn find_shortest_backlog(&self) -> Option<Duration> {
+        (self.spares.spares.iter())
+            .filter(|spare| !spare.is_second && spare.is_replaying() && spare.is_responsive())
+            .map(|spare| self.get_backlog(spare))
+            .min()
     }
 
     /// Returns the time that `spare` needs for the steps that it has not run. It is zero once it has caught up.
@@ -405,6 +488,7 @@ impl Replica {
 
     /// Tells the backup, the players and the status of a primary when its best spare changes.
     pub(super) fn publish_spare(&mut self, now: HostTime) {
+        self.publish_second_spare(now);
         let RoleState::Primary(state) = &mut self.role else { return };
         let published = &self.provisioning.published_spare;
         let transfer_host = self.provisioning.transfer.as_ref().map(|it| &it.target.host);

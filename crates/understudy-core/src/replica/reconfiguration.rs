@@ -308,6 +308,7 @@ impl Replica {
         };
         let is_prepared = |spare: &Spare| {
             spare.is_responsive()
+                && !spare.is_second
                 && spare.get_progress().is_some_and(is_close)
                 && spare.has_caught_up()
                 && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
@@ -373,7 +374,7 @@ impl Replica {
         let now = context.now;
         let Stage::Sealed { timeline, step } = self.stage else { return };
         let find_backup = |spare: &Spare| {
-            let progress = spare.get_progress()?;
+            let progress = spare.get_progress().filter(|_| !spare.is_second)?;
             // The new backup may succeed this replica at once, so it must wait out the same leases.
             let knows_leases = self.granted_lease_expiry <= now.max(progress.lease_expiry);
             (progress.has_confirmed(step)
@@ -418,14 +419,13 @@ impl Replica {
         else {
             unreachable!("only a reconfiguration claims an epoch without ending the match");
         };
-        // Any other spare offers itself in the new epoch.
-        let mut spares = std::mem::take(&mut self.spares).spares.into_iter();
+        let mut spares = std::mem::take(&mut self.spares).spares;
         let Some(Spare {
             host,
             cost,
             holding: Holding::Following { mut progress, snapshot_step, .. },
             ..
-        }) = spares.find(|spare| spare.get_replica() == Some(backup))
+        }) = spares.extract_if(.., |spare| spare.get_replica() == Some(backup)).next()
         else {
             unreachable!("the spares do not change during a claim");
         };
@@ -463,6 +463,7 @@ impl Replica {
                 now
             },
             largest_pass_bytes: self.provisioning.largest_pass_bytes,
+            is_second_spare_enabled: self.provisioning.is_second_spare_enabled,
             ..Provisioning::default()
         };
         if self
@@ -484,12 +485,7 @@ impl Replica {
         self.epoch_started_at = now;
         self.observing_since = now;
         self.send_to_peer(context.environment, PeerBody::Dismissed);
-        // The replaced member offers itself once it has retired, but its pages outlast that replica.
-        if let Some(peer) = self.role.get_peer().filter(|peer| !peer.is_gone)
-            && ![&self.identity.host.rack, &host.rack].contains(&&peer.member.host.rack)
-        {
-            self.spares.set_holding(&peer.member.host, Holding::create_pages(true));
-        }
+        self.inherit_spares(now, &spares, &host);
         // A candidate of both members has dropped the records that it got during the claim.
         progress.request_retransmission(now);
         progress.request_answer();

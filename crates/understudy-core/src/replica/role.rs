@@ -74,6 +74,7 @@ pub(super) struct BackupState {
     pub configuration_version: u32,
     /// The spare in that `Configuration`.
     pub spare: Option<SpareLocation>,
+    pub second_spare: Option<Box<SpareLocation>>,
 }
 
 #[derive(Debug)]
@@ -82,6 +83,8 @@ pub(super) struct SpareState {
     pub leaders: Vec<Leader>,
     pub replay: Replay,
     pub candidacy: Candidacy,
+    /// Whether the latest append, or else the snapshot, was for a second spare.
+    pub is_second: bool,
     /// When a leader last sent records or asked for the position.
     pub heard_at: HostTime,
     pub next_offer_at: HostTime,
@@ -100,6 +103,7 @@ impl SpareState {
             leaders: members.into_iter().map(|member| Leader { member, upstream: None }).collect(),
             replay: Replay::new(position),
             candidacy: Candidacy::default(),
+            is_second: false,
             heard_at: now,
             next_offer_at: now,
             next_reminder_at: now,

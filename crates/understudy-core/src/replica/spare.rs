@@ -15,9 +15,9 @@ use super::retained_log::RetainedLog;
 use super::timeouts::{EXCLUSION_TIME, LOG_RETENTION, STALL_TIMEOUT};
 use crate::detector::PeerHealth;
 
-/// The bound on spares: the one in use, its replacement, and a host that has returned. On overflow
+/// The bound on spares: the two in use, a replacement, and a host that has returned. On overflow
 /// the oldest that is not ready is forgotten, and it then offers itself again.
-pub(super) const MAX_SPARE_COUNT: usize = 3;
+pub(super) const MAX_SPARE_COUNT: usize = 4;
 
 /// The bound on excluded hosts. The oldest is forgotten.
 const MAX_EXCLUDED_HOST_COUNT: usize = 16;
@@ -70,6 +70,10 @@ pub(super) struct Spare {
     pub has_stalled: bool,
     /// Until when its pages are not used, because their former member is about to offer itself.
     pub offer_deadline: Option<HostTime>,
+    /// Whether another spare is preferred. A reconfiguration then neither pins nor names this one.
+    pub is_second: bool,
+    /// Whether its host was chosen without regard to the balance of the published loads.
+    pub was_placed_as_second: bool,
     pub cost: TransferCost,
     failure_count: u32,
 }
@@ -186,7 +190,13 @@ impl SpareSet {
     /// Returns the spare that the other member should use in a takeover.
     pub fn find_best_spare(&self) -> Option<&Spare> {
         let rank_spare = |spare: &&Spare| {
-            (spare.is_available(), spare.is_ready, spare.is_responsive(), spare.has_most_pages())
+            (
+                spare.is_available(),
+                !spare.is_second,
+                spare.is_ready,
+                spare.is_responsive(),
+                spare.has_most_pages(),
+            )
         };
         self.spares.iter().max_by_key(rank_spare)
     }
@@ -201,7 +211,9 @@ impl SpareSet {
 
     /// Sets what the spare on `host` holds, and adds that spare if it is new.
     pub fn set_holding(&mut self, host: &HostIdentity, holding: Holding) -> &mut Spare {
-        let failure_count = self.find_by_host(host.agent).map_or(0, |spare| spare.failure_count);
+        let (failure_count, is_second, was_placed_as_second) = (self.find_by_host(host.agent))
+            .map(|spare| (spare.failure_count, spare.is_second, spare.was_placed_as_second))
+            .unwrap_or_default();
         self.spares.retain(|spare| spare.host.agent != host.agent);
         if self.spares.len() == MAX_SPARE_COUNT {
             self.spares.remove(self.spares.iter().position(|spare| !spare.is_ready).unwrap_or(0));
@@ -213,9 +225,27 @@ impl SpareSet {
             unresponsive_since: None,
             has_stalled: false,
             offer_deadline: None,
+            is_second,
+            was_placed_as_second,
             cost: TransferCost::default(),
             failure_count,
         })
+    }
+
+    /// Adds `spare` of the preceding epoch, as a second spare until it proves to be the best.
+    pub fn inherit_spare(&mut self, now: HostTime, spare: &Spare) {
+        let holding = match spare.holding {
+            Holding::Attaching { replica, .. } | Holding::Following { replica, .. } => {
+                Holding::create_attaching(now, replica)
+            }
+            Holding::Pages { replaced, has_most_pages, refresh_at } => {
+                Holding::Pages { replaced, has_most_pages, refresh_at }
+            }
+        };
+        let inherited = self.set_holding(&spare.host, holding);
+        inherited.is_second = true;
+        inherited.was_placed_as_second = spare.was_placed_as_second;
+        inherited.unresponsive_since = spare.unresponsive_since;
     }
 
     /// Notes that `host` holds pages, and returns its spare. A replica there is kept.

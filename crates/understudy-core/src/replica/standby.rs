@@ -150,6 +150,7 @@ impl Replica {
     pub(super) fn enter_epoch(&mut self, now: HostTime, epoch: Epoch, members: Vec<Member>) {
         let RoleState::Spare(state) = &mut self.role else { return };
         let previous = std::mem::replace(state, SpareState::new(now, self.log.get_end(), members));
+        state.is_second = previous.is_second;
         state.replay = previous.replay.restart_from(self.log.get_end());
         self.epoch = epoch;
         self.arbiter.forget_other_epochs(epoch);
@@ -168,6 +169,7 @@ impl Replica {
             preview: Preview::default(),
             configuration_version: 0,
             spare: None,
+            second_spare: None,
         });
         self.epoch = epoch;
         self.epoch_started_at = now;
@@ -226,6 +228,7 @@ impl Replica {
                 }
                 self.granted_lease_expiry = self.granted_lease_expiry.max(expiry);
                 state.heard_at = now;
+                state.is_second = append.role == FollowerRole::SecondSpare;
             }
             _ if is_later => self.arbiter.request_read(),
             (PeerBody::Release(time), _) => state.candidacy.release_pin(message.sender, *time),

@@ -119,6 +119,10 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
+    pub fn has_started(&self) -> bool {
+        self.phase != Phase::Queued
+    }
+
     pub fn is_suspending_process(&self) -> bool {
         matches!(self.phase, Phase::Quiescing | Phase::Listing(_) | Phase::Reading(_))
     }
@@ -208,8 +212,7 @@ impl Replica {
     pub(super) fn keep_partial_copy(&mut self, transfer: &Transfer) -> &mut Spare {
         let host = &transfer.target.host;
         let has_most_pages = transfer.has_most_pages
-            || (transfer.kind == TransferKind::Background
-                && transfer.get_snapshot_position().is_some());
+            || (transfer.kind.is_queued() && transfer.get_snapshot_position().is_some());
         self.spares.add_pages(host, has_most_pages)
     }
 
@@ -273,6 +276,11 @@ impl Replica {
             Refusal::Retiring => {
                 self.keep_partial_copy(transfer).offer_deadline = Some(now + STALL_TIMEOUT)
             }
+            // The host is not excluded, since it would make room for a repair.
+            Refusal::NoRoom => {
+                self.spares.spares.retain(|spare| spare.host.agent != host.agent);
+                self.delay_second_spare(now);
+            }
             Refusal::Draining => self.spares.exclude_host(now, host.agent),
             Refusal::StaleEpoch(_) => {
                 self.keep_partial_copy(transfer).record_failure();
@@ -297,8 +305,12 @@ impl Replica {
                 catch_up_step: self.execution.metadata.committed_step.max(position.step),
                 snapshot_step: Some(position.step),
             };
-            self.spares.set_holding(host, holding).cost =
-                TransferCost { byte_count, freeze: transfer.freeze };
+            let is_second = transfer.kind == TransferKind::SecondSpare;
+            let is_new_host = self.spares.find_by_host(host.agent).is_none();
+            let spare = self.spares.set_holding(host, holding);
+            spare.cost = TransferCost { byte_count, freeze: transfer.freeze };
+            spare.is_second = is_second;
+            spare.was_placed_as_second |= is_second && is_new_host;
             return;
         }
         // The first pass is the whole match, which says nothing about how fast it changes.

@@ -51,6 +51,9 @@ pub enum Refusal {
     /// The host has a spare that the sender does not know of, and can probably use without a copy.
     #[error("the host already has the spare {0}")]
     HasSpare(ReplicaId),
+    /// The host keeps no second spares, or lacks the memory or the CPU for one more.
+    #[error("the host has no room for a second spare")]
+    NoRoom,
 }
 
 /// Checks `transfer` against the `replicas` of its match on this host, and retires the one that it
@@ -204,6 +207,18 @@ impl<P> ProcessPool<P> {
     /// Removes the process at the request of the primary of `epoch`, unless another member relies on it.
     pub fn drop_pages(&mut self, match_id: MatchId, epoch: Epoch) -> Option<P> {
         self.entries.get(&match_id).filter(|it| it.epoch <= epoch && !it.has_urgent_writer())?;
+        self.entries.remove(&match_id).map(|entry| entry.process)
+    }
+
+    /// Removes the process of the match if it satisfies `is_evictable`, unless players wait for it.
+    pub fn evict_process(
+        &mut self,
+        match_id: MatchId,
+        is_evictable: impl FnOnce(&P) -> bool,
+    ) -> Option<P> {
+        self.entries
+            .get(&match_id)
+            .filter(|it| !it.has_urgent_writer() && is_evictable(&it.process))?;
         self.entries.remove(&match_id).map(|entry| entry.process)
     }
 

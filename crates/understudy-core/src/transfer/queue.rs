@@ -7,9 +7,14 @@ use std::time::Duration;
 use understudy_protocol::ids::ReplicaId;
 use understudy_protocol::time::HostTime;
 
+use crate::replica::{TransferKind, TransferRequest};
+
 /// The number of whole copies that a host sends at once, and also that of incremental ones, which thus
 /// never wait for a whole copy. More would only share the same link, and delay the largest matches.
 const MAX_RUNNING_COUNT: usize = 3;
+
+/// A whole copy for a second spare starts only while fewer transfers than this run, and none waits.
+const MAX_SECOND_SPARE_COUNT: usize = 2;
 
 /// Twice as many may run while most whole copies take this long. Such copies also wait for cores and
 /// round trips, and leave the link partly idle.
@@ -20,11 +25,21 @@ const SLOW_COPY_DURATION: Duration = Duration::from_secs(1);
 pub struct TransferPriority(u32);
 
 impl TransferPriority {
+    const SECOND_SPARE: Self = Self(0);
+
+    /// Returns the rank of `request`, for a match of `size_bytes`.
+    pub fn from_request(request: &TransferRequest, size_bytes: u64) -> Self {
+        match request.kind {
+            TransferKind::SecondSpare if !request.is_incremental => Self::SECOND_SPARE,
+            _ => Self::new(request.is_incremental, size_bytes),
+        }
+    }
+
     /// An incremental transfer is quick, so it comes first. Then the largest matches need a spare most,
     /// since a whole snapshot of them takes longest. Sizes are rounded, or a stream of starts would
     /// starve a match that is a few pages smaller than the rest.
     pub fn new(is_incremental: bool, size_bytes: u64) -> Self {
-        Self(if is_incremental { u32::MAX } else { size_bytes.checked_ilog2().unwrap_or(0) })
+        Self(if is_incremental { u32::MAX } else { size_bytes.checked_ilog2().unwrap_or(0) + 1 })
     }
 
     fn is_incremental(self) -> bool {
@@ -74,14 +89,18 @@ impl<T> TransferQueue<T> {
         let incremental_count = self.running.iter().filter(|it| it.1.is_incremental()).count();
         let are_copies_slow = self.slow_copy_count > 2 * MAX_RUNNING_COUNT;
         let max_count = if are_copies_slow { 2 * MAX_RUNNING_COUNT } else { MAX_RUNNING_COUNT };
-        // One whole copy always runs, or a series of incremental ones would starve them all.
-        let can_start_whole_copy =
-            self.running.len() < max_count || self.running.len() == incremental_count;
+        let other_count =
+            self.running.iter().filter(|it| it.1 != TransferPriority::SECOND_SPARE).count();
+        let can_start_whole_copy = |priority| match priority {
+            TransferPriority::SECOND_SPARE => self.running.len() < MAX_SECOND_SPARE_COUNT,
+            // One whole copy always runs, or a series of incremental ones would starve them all.
+            _ => other_count < max_count || other_count == incremental_count,
+        };
         let first_incremental_key = (TransferPriority::new(true, 0), Reverse(u64::MAX));
         let incremental = self.waiting.range(first_incremental_key..).next_back();
         let whole_copy = self.waiting.range(..first_incremental_key).next_back();
         let (&key, _) = (incremental.filter(|_| incremental_count < max_count))
-            .or(whole_copy.filter(|_| can_start_whole_copy))?;
+            .or(whole_copy.filter(|(key, _)| can_start_whole_copy(key.0)))?;
         let (id, value) = self.waiting.remove(&key)?;
         self.running.push((id, key.0, now));
         Some(value)
@@ -130,6 +149,19 @@ mod tests {
             ids.len()
         });
         assert_eq!(counts, [3, 3, 3, 6, 6, 3]);
+    }
+
+    #[test]
+    fn copies_for_second_spares_keep_no_other_copy_waiting() {
+        let mut queue = TransferQueue::default();
+        let cases = [
+            (TransferPriority::SECOND_SPARE, 0..4, 0..2),
+            (TransferPriority::new(false, 0), 4..8, 4..7),
+        ];
+        for (priority, indexes, expected) in cases {
+            indexes.for_each(|index| queue.push_transfer(ReplicaId(index), priority, index));
+            assert!(std::iter::from_fn(|| queue.poll_start(HostTime(0))).eq(expected));
+        }
     }
 
     #[test]

@@ -36,6 +36,7 @@ impl Host {
         let create_shard =
             |processes| ShardSample { sampled_at, cpu_time, dropped_count: 0, processes };
         let processes = [(1, 9), (2, 0)].map(|(process_id, player_count)| ProcessSample {
+            is_second_spare: false,
             process_id,
             cpu_time,
             player_count,

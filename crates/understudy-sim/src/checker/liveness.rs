@@ -220,7 +220,15 @@ impl World {
             "the members of match {match_index} have different memory"
         );
         let spare_slot = spare.and_then(|spare| spare.replica).map(|id| self.slots_by_replica[&id]);
-        let expected_slots = || members.into_iter().chain(spare_slot);
+        let host_count = self.hosts.iter().flat_map(|host| &host.agent).count();
+        check!(
+            host_count < 4 || !self.slots[members[0]].get_replica().lacks_second_spare(),
+            Recovery,
+            "match {match_index} has no second spare"
+        );
+        let second_slot = (state.slots.iter().copied())
+            .find(|slot| self.slots[*slot].get_replica().is_second_spare());
+        let expected_slots = || members.into_iter().chain(spare_slot).chain(second_slot);
         check!(
             state.slots.iter().all(|slot| expected_slots().any(|expected| expected == *slot)),
             NoLeak,

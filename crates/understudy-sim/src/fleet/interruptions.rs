@@ -110,6 +110,14 @@ impl Interruptions {
         world.note_disturbance(world.now);
     }
 
+    /// Returns by how much the pauses of `host` in `period` exceed the length of one pause.
+    pub fn measure_repeated_pauses(&self, host: usize, period: Range<Time>) -> Time {
+        (self.logs[host].pauses.iter())
+            .map(|pause| pause.end.min(period.end).saturating_sub(pause.start.max(period.start)))
+            .sum::<Time>()
+            .saturating_sub(PAUSE_DURATION)
+    }
+
     pub fn get_host(&self, agent: AgentId) -> usize {
         self.hosts_by_agent[&agent]
     }

@@ -18,7 +18,7 @@ use self::interruptions::Interruptions;
 use crate::checker::{PlayerHistory, Property, Violation};
 use crate::network::get_address_index;
 use crate::program::{START_TICKS_SIGNAL, STOP_TICKS_SIGNAL};
-use crate::scenario::{Cluster, MEBIBYTE, MatchPlan, Scenario};
+use crate::scenario::{Cluster, MEBIBYTE, MatchPlan, Scenario, SpareMode};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::world::World;
 
@@ -102,6 +102,9 @@ pub struct LossReport {
     pub affected_freezes: Vec<Time>,
     /// The same for a sample of the other matches, which includes those on paused hosts.
     pub unaffected_freezes: Vec<Time>,
+    /// The longest of all these freezes. If the only surviving member of a match is paused several
+    /// times in a row, only one pause counts, since no replica can run the match meanwhile.
+    pub longest_promised_freeze: Time,
     /// The time from the failure until each match had had a ready spare on a live host. It is absent
     /// if the next loss came first.
     pub restaging_time: Option<Time>,
@@ -209,6 +212,12 @@ impl Fleet<'_> {
         let (affected, unaffected): (Vec<_>, Vec<_>) =
             measured.iter().partition(|index| is_affected(&self.world, **index));
         let failed_at = self.world.now;
+        let find_only_survivor = |index: &usize| {
+            let hosts = get_members(&self.world, *index).map(|slot| self.world.slots[slot].host);
+            let survivor = hosts.into_iter().find(|host| host % rack_count != rack);
+            survivor.filter(|_| is_affected(&self.world, *index))
+        };
+        let survivors: Vec<_> = measured.iter().map(find_only_survivor).collect();
         measured.iter().for_each(|index| {
             let player = get_player(&self.world, *index);
             self.world.players[player].history.longest_gap = 0;
@@ -229,6 +238,13 @@ impl Fleet<'_> {
             freezes.sort_unstable();
             freezes
         });
+        let measure_freeze = |(index, survivor): (&usize, Option<usize>)| {
+            let freeze = get_player_history(&self.world, *index).longest_gap;
+            let period = failed_at..failed_at + freeze;
+            freeze - survivor.map_or(0, |it| self.interruptions.measure_repeated_pauses(it, period))
+        };
+        let longest_promised_freeze =
+            measured.iter().zip(survivors).map(measure_freeze).max().unwrap_or(0);
         tracing::info!("rack {rack}: freeze {}", format_freezes(&affected_freezes));
         measured.iter().for_each(|index| self.world.close_player(get_player(&self.world, *index)));
         self.wait_for_matches(measured, |world, index| request_ticks(world, index, false))?;
@@ -240,7 +256,12 @@ impl Fleet<'_> {
             world.now >= next_loss_at || has_spare(world, index)
         })?;
         let restaging_time = (self.world.now < next_loss_at).then(|| self.world.now - failed_at);
-        Ok(LossReport { affected_freezes, unaffected_freezes, restaging_time })
+        Ok(LossReport {
+            affected_freezes,
+            unaffected_freezes,
+            longest_promised_freeze,
+            restaging_time,
+        })
     }
 
     /// Runs until `condition` has held for each of `matches`.
@@ -295,6 +316,7 @@ fn create_scenario(options: &FleetOptions) -> Scenario {
         step_duration,
         memory_bytes: memory_mebibytes * MEBIBYTE,
         changing_bytes: changing_mebibytes * MEBIBYTE,
+        spare_mode: SpareMode::Auto,
         ..MatchPlan::default()
     };
     let cluster = Cluster {

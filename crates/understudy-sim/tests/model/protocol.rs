@@ -439,6 +439,21 @@ impl Model for Protocol {
                 "both members claim with one spare",
                 |_, state| matches!(&*state.claims, [left, right] if left.backup == right.backup),
             ),
+            Property::<Self>::sometimes(
+                "the members claim with different spares",
+                |_, state| matches!(&*state.claims, [left, right] if left.backup != right.backup),
+            ),
+            Property::<Self>::sometimes(
+                "a pinned spare outlasts a claim that omits it",
+                |_, state| {
+                    (0..).zip(&state.replicas).any(|(id, spare): (Id, _)| {
+                        spare.role == Role::Spare
+                            && spare.confirmed_members != 0
+                            && spare.epoch < state.record.epoch
+                            && id != state.record.backup
+                    })
+                },
+            ),
             Property::<Self>::sometimes("a deposed primary is the backup again", |model, state| {
                 state.record.backup == 0 && state.released.len() == model.max_step_count
             }),

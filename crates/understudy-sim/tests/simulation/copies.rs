@@ -5,7 +5,7 @@ use understudy_sim::scenario::{Fault, MEBIBYTE, MatchPlan, Scenario, SpareMode};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::plan_fault;
-use crate::variants::{assert_each, assert_reconfigurations, run_variants};
+use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
 
 const MEMORY_BYTES: u64 = 32 * MEBIBYTE;
 
@@ -44,4 +44,69 @@ fn repairs_of_one_host_complete_one_after_another() {
     assert_each(&outcomes, |it| {
         it.records[MATCH_COUNT].stored_at < (FAULT_TIME + 1_200) * MILLISECOND
     });
+}
+
+/// A time at which the match of `configure_second_spare` has both spares.
+const SETTLED_TIME: u64 = 7_010;
+
+fn configure_second_spare(scenario: &mut Scenario) {
+    configure_slow_link(scenario);
+    scenario.matches[0].spare_mode = SpareMode::Auto;
+}
+
+#[test]
+fn second_spare_serves_a_failover_that_cannot_use_the_first() {
+    for target in [Primary, Backup] {
+        for (fault, delay) in [
+            (Fault::Pause, 0),
+            (Fault::Crash, 500),
+            (Fault::StopProcess, 0),
+            (Fault::KillProcess, 0),
+        ] {
+            let faults = [
+                plan_fault(SETTLED_TIME, Spare, fault, 2_000),
+                plan_fault(SETTLED_TIME + delay, target, Fault::Crash, 0),
+            ];
+            let outcomes = run_variants(6, &faults, configure_second_spare);
+            assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+            assert_freeze(&outcomes, 300);
+        }
+    }
+}
+
+#[test]
+fn second_spare_serves_a_failover_that_follows_another() {
+    for (first, second) in
+        [(Primary, Primary), (Primary, Backup), (Backup, Primary), (Backup, Backup)]
+    {
+        let faults = [
+            plan_fault(SETTLED_TIME, first, Fault::Crash, 0),
+            plan_fault(SETTLED_TIME + 150, second, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(6, &faults, configure_second_spare);
+        assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+        assert_freeze(&outcomes, 300);
+    }
+}
+
+#[test]
+fn pause_or_change_of_roles_needs_no_new_second_spare() {
+    for rack_count in [3, 6] {
+        for target in [Primary, Backup, Spare] {
+            for (fault, duration) in
+                [(Fault::Pause, 250), (Fault::Migrate { destination: None }, 1_000)]
+            {
+                let outcomes = run_variants(
+                    6,
+                    &[plan_fault(SETTLED_TIME, target, fault, duration)],
+                    |scenario| {
+                        configure_second_spare(scenario);
+                        scenario.cluster.rack_count = rack_count;
+                    },
+                );
+                assert_reconfigurations(&outcomes, (target != Spare).into());
+                assert_each(&outcomes, |it| it.page_bytes.since_first_fault <= MEBIBYTE);
+            }
+        }
+    }
 }

@@ -35,16 +35,21 @@ fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
 
 /// Checks the freeze of every measured match against P5, for each of `seeds`.
 fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
-    for seed in seeds {
-        let losses = simulate_fleet(&format!("{arguments} --loss-count 2 --seed {seed}")).losses;
-        let freezes =
-            losses.iter().flat_map(|it| it.affected_freezes.iter().chain(&it.unaffected_freezes));
-        let longest_freeze = *freezes.max().unwrap();
-        assert!(
-            longest_freeze <= 3 * SECOND,
-            "seed {seed}: a freeze of {longest_freeze} ns exceeds 3 s"
-        );
-    }
+    const THREAD_COUNT: usize = 8;
+    let list_late_seeds = |thread_index: usize| -> Vec<_> {
+        let measure_freeze = |seed| {
+            let report = simulate_fleet(&format!("{arguments} --loss-count 2 --seed {seed}"));
+            (seed, report.losses.iter().map(|loss| loss.longest_promised_freeze).max().unwrap())
+        };
+        let seeds = seeds.clone().skip(thread_index).step_by(THREAD_COUNT);
+        seeds.map(measure_freeze).filter(|(_, freeze)| *freeze > 3 * SECOND).collect()
+    };
+    let late_seeds: Vec<_> = std::thread::scope(|scope| {
+        let threads: [_; THREAD_COUNT] =
+            std::array::from_fn(|index| scope.spawn(move || list_late_seeds(index)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert_eq!(late_seeds, [], "each of these seeds has a freeze in ns that exceeds 3 s");
 }
 
 #[test]
@@ -52,9 +57,7 @@ fn stalls_elections_and_two_rack_losses_freeze_no_match_for_3_s() {
     check_all_freezes("--stall-interval-seconds 2 --loses-arbiter-leader", 0..3);
 }
 
-/// A known failure; see `journal/bugs/C2-K9-fleet-freezes.md`.
 #[test]
-#[should_panic(expected = "exceeds 3 s")]
 fn pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s() {
     check_all_freezes("--pauses --stall-interval-seconds 2 --arbiter-shard-count 4", 0..64);
 }

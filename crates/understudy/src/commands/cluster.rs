@@ -101,6 +101,9 @@ struct LimitArguments {
     /// The cores that matches may use, such as 1.5
     #[arg(long, value_name = "CORES")]
     cpu_capacity: Option<CpuCapacity>,
+    /// Whether matches keep a second spare where there is room
+    #[arg(long, value_name = "BOOL")]
+    second_spares: Option<bool>,
     /// The least silence after which a peer counts as failed, such as 100ms
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     failure_timeout: Option<Duration>,
@@ -119,6 +122,7 @@ impl From<LimitArguments> for HostLimits {
             replica_capacity: arguments.replica_capacity,
             memory_capacity: arguments.memory_capacity,
             cpu_capacity: arguments.cpu_capacity,
+            second_spares: arguments.second_spares,
             failure_timeout: arguments.failure_timeout,
             retention: arguments.retention,
             drain_timeout: arguments.drain_timeout,

@@ -52,8 +52,19 @@ impl TestContext {
 
     /// Starts `host_count` hosts in racks of their own, on the built-in arbiter.
     pub async fn start_testbed(&self, host_count: usize) -> Testbed {
+        self.start_cluster(LocalClusterOptions::new(host_count)).await
+    }
+
+    /// Like [`Self::start_testbed`], but each match has at most one spare.
+    pub async fn start_without_second_spares(&self, host_count: usize) -> Testbed {
+        let mut cluster = LocalClusterOptions::new(host_count);
+        cluster.limits.second_spares = Some(false);
+        self.start_cluster(cluster).await
+    }
+
+    async fn start_cluster(&self, cluster: LocalClusterOptions) -> Testbed {
         let options = TestbedOptions {
-            cluster: LocalClusterOptions::new(host_count),
+            cluster,
             log_directory: self.environment.log_directory.clone(),
             ..TestbedOptions::default()
         };

@@ -14,6 +14,7 @@ mod losses;
 mod matches;
 mod placement;
 mod results;
+mod second_spares;
 mod shards;
 mod shutdown;
 mod signals;

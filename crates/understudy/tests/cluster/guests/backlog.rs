@@ -21,7 +21,7 @@ impl Backlog {
     async fn create_backlog(test_name: &str) -> Self {
         let context = TestContext::acquire_context(test_name);
         let program = build_tcp_server(&context, "command_server.c");
-        let testbed = context.start_testbed(5).await;
+        let testbed = context.start_without_second_spares(5).await;
         let server = ProxiedMatch::start_on_testbed(context, testbed, &program).await;
         let mut clients = Vec::new();
         for _ in 0..CLIENT_COUNT {
