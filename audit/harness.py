@@ -50,6 +50,10 @@ class Harness:
         self.start_options += ["--connect", f"127.0.0.1:{BACKEND_PORT}"]
         self.start_options += ["--env", f"GAME_BACKEND_PORT={BACKEND_PORT}"]
 
+    def disable_second_spares(self) -> None:
+        """Precedes `start_fleet` in a scenario whose faults need a host without a copy of the match."""
+        self.cluster.options += ["--second-spares", "false"]
+
     def start_fleet(
         self, host_count: int, rack_count: int = 0, match_count: int = 6, has_etcd: bool = False
     ) -> Cluster:

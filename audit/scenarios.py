@@ -580,6 +580,7 @@ def mix_random_faults_with_deaths(harness: Harness) -> None:
 @register_scenario
 def fail_hosts_while_seeding(harness: Harness) -> None:
     """Matches of 128 MiB have no spare left, so a second fault hits a full transfer."""
+    harness.disable_second_spares()
     cluster = harness.start_fleet(4, match_count=0)
     names = ["large-0", "large-1"]
     for name in names:
@@ -1013,6 +1014,7 @@ def fail_hosts_under_load(harness: Harness) -> None:
 @register_scenario
 def fail_hosts_during_precopies(harness: Harness) -> None:
     """A host fails while 128 MiB migrate to a host that is not the spare."""
+    harness.disable_second_spares()
     cluster = harness.start_fleet(4, match_count=0)
     cluster.run_command(*harness.build_start_command("large", 0)[:-2], "128", "0")
     harness.connect_matches(["large"])
@@ -1128,6 +1130,7 @@ def kill_claimants(harness: Harness) -> None:
 @register_scenario
 def return_spares_during_failovers(harness: Harness) -> None:
     """The spare's host is briefly silent, and a whole snapshot on the only other host takes 12 s."""
+    harness.disable_second_spares()
     cluster = harness.start_fleet(4, match_count=0)
     cluster.run_command(*harness.build_start_command("large", 0)[:-2], "128", "0")
     harness.connect_matches(["large"])

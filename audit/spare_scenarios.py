@@ -139,6 +139,7 @@ def fail_members_with_spares_that_lack_files(harness: Harness) -> None:
         ["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", "/usr/local/share"], check=True
     )
     create_game_files(harness, directory := Path("/usr/local/share/audit"))
+    harness.disable_second_spares()
     cluster = harness.start_fleet(4, match_count=1)
     for offset, role, is_healed in product((0.05, 0.3), ("primary", "backup"), (True, False)):
         hosts = get_hosts(harness)

@@ -65,6 +65,9 @@ pub struct ClusterArguments {
     /// The least silence after which a peer counts as failed [default: that of the agent]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub failure_timeout: Option<Duration>,
+    /// Whether matches keep a second spare where there is room [default: that of the agent]
+    #[arg(long, value_name = "BOOL")]
+    pub second_spares: Option<bool>,
     /// The `understudy` command that runs the agents, the arbiter and the proxy [default: this one]
     #[arg(long = "understudy", value_name = "PATH")]
     pub understudy_path: Option<PathBuf>,
@@ -90,6 +93,7 @@ impl ClusterArguments {
         cluster.rack_count = self.rack_count;
         cluster.limits.shard_count = self.shard_count;
         cluster.limits.failure_timeout = self.failure_timeout;
+        cluster.limits.second_spares = self.second_spares;
         Ok(TestbedOptions {
             cluster,
             arbiter: self.arbiter.unwrap_or(default_arbiter),

@@ -20,8 +20,6 @@ use crate::testbed::child::ChildProcess;
 use crate::testbed::traffic::TrafficMeter;
 use crate::testbed::usage::{CpuMeter, measure_footprint};
 
-/// The primary, the backup and the spare.
-const COPY_COUNT: f64 = 3.0;
 /// The primary and the backup.
 const REPLICA_COUNT: f64 = 2.0;
 /// A full host runs as many replicas as this number of matches has.
@@ -153,6 +151,7 @@ async fn measure_pair(
     let [agent_mib, process_mib] =
         [0, 1].map(|index| footprints[index].memory_mib - idle_footprints[index].memory_mib);
     let replica_count = REPLICA_COUNT * plans.len() as f64;
+    let copy_count = experiment.testbed.list_processes()?[1].len() as f64 / plans.len() as f64;
     ensure!(protected_input_rate > 0.0, "the measurement of CPU has no input; raise --duration");
     report.check_recording(&experiment.load.finish_load(Ok(())).await?);
 
@@ -167,7 +166,7 @@ async fn measure_pair(
         unprotected_input_rate,
         protected_input_rate,
         game_mib: games_mib / plans.len() as f64,
-        overhead_mib_per_replica: (agent_mib + process_mib - COPY_COUNT * games_mib)
+        overhead_mib_per_replica: (agent_mib + process_mib - copy_count * games_mib)
             / replica_count,
         agent_mib_per_replica: agent_mib / replica_count,
         spare_cores: spare_cores?,

@@ -104,9 +104,12 @@ fn a_corrupt_replaying_spare_is_replaced_at_most_once() {
 #[test]
 fn promises_hold_with_a_stopped_or_dead_spare() {
     let context = TestContext::acquire_context("spare-faults");
-    let report = context
-        .run_benchmark("faults --hosts 4 --matches 3 --seed 1 --kinds stale-spare,dead-spare");
-    assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 2);
+    for has_second_spares in [false, true] {
+        let report = context.run_benchmark(&format!(
+            "faults --hosts 4 --matches 3 --seed 1 --kinds stale-spare,dead-spare --second-spares {has_second_spares}"
+        ));
+        assert_eq!(report["freeze"]["failures"].as_array().unwrap().len(), 2);
+    }
 }
 
 #[test]
@@ -122,14 +125,15 @@ fn promises_hold_when_a_host_dies_while_the_transfers_to_a_spare_stall() {
 #[test]
 fn promises_hold_when_a_match_without_a_spare_first_tries_a_host_that_drops_tcp() {
     let report = TestContext::acquire_context("stalled-target").run_benchmark(
-        "faults --hosts 5 --matches 1 --profile small --seed 1 --kinds stalled-target",
+        "faults --hosts 5 --matches 1 --profile small --seed 1 --kinds stalled-target --second-spares false",
     );
     assert_eq!(report["freeze"]["by_kind"]["hang"]["affected"]["count"], 1);
 }
 
+/// A second spare would serve the failover without the copy that the hang is to obstruct.
 fn fail_host_during_hang(kind: &str) {
     let report = TestContext::acquire_context(kind).run_benchmark(&format!(
-        "faults --hosts 5 --matches 4 --profile small --seed 1 --kinds {kind}"
+        "faults --hosts 5 --matches 4 --profile small --seed 1 --kinds {kind} --second-spares false"
     ));
     // The hang and the death each count.
     assert_eq!(report["freeze"]["by_kind"]["hang"]["failure_count"], 2);
