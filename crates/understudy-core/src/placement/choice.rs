@@ -41,7 +41,7 @@ pub enum Purpose {
     Backup,
     /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
     Spare,
-    /// A second spare. It is never on a cordoned host, and no load counts it.
+    /// A second spare. It is in the cell of this host, never on a cordoned one, and no load counts it.
     SecondSpare,
 }
 
@@ -222,7 +222,9 @@ impl Placement {
     /// Searches the whole fleet only if no partner is ideal, so a repair costs the same at any size.
     fn list_replica_candidates(&self, now: HostTime, request: &PlacementRequest) -> Vec<&Host> {
         let partners = self.select_replica_hosts(now, request, self.list_partner_hosts());
-        if partners.first().is_some_and(|host| self.is_ideal_host(host, request)) {
+        if request.purpose == Purpose::SecondSpare
+            || partners.first().is_some_and(|host| self.is_ideal_host(host, request))
+        {
             return partners;
         }
         self.select_replica_hosts(now, request, self.list_compatible_hosts())

@@ -62,6 +62,8 @@ pub(super) struct Provisioning {
     pub is_second_spare_enabled: bool,
     /// No copy for a second spare starts earlier.
     pub next_search_at: HostTime,
+    /// No search for a second spare readmits a host that has failed earlier than this.
+    pub next_forgiveness_at: HostTime,
 }
 
 impl Replica {

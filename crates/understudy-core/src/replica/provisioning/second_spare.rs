@@ -18,8 +18,11 @@ use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::SPARE_REPLACEMENT_DELAY;
 
-/// The mean interval at which a primary looks for a host with room for its second spare.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+/// The mean interval at which a primary looks for a host of its cell with room for its second spare.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The mean time until the next attempt after a refusal, and between attempts on hosts that have failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// Sets whether this replica keeps a second spare while it is the primary. At first it does not.
@@ -57,7 +60,7 @@ impl Replica {
     }
 
     pub(in crate::replica) fn delay_second_spare(&mut self, now: HostTime) {
-        self.provisioning.next_search_at = now + SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
+        self.provisioning.next_search_at = now + RETRY_INTERVAL.mul_f32(0.5 + self.random.f32());
     }
 
     /// Lets a reconfiguration name the second spare too.
@@ -148,8 +151,12 @@ impl Replica {
         }
         let Some(host) = reusable_host.or_else(|| self.choose_second_host(context, first_agent))
         else {
-            self.spares.forgive_hosts(context.environment);
-            self.delay_second_spare(context.now);
+            if context.now >= self.provisioning.next_forgiveness_at {
+                self.spares.forgive_hosts(context.environment);
+                self.provisioning.next_forgiveness_at = context.now + RETRY_INTERVAL;
+            }
+            self.provisioning.next_search_at =
+                context.now + SEARCH_INTERVAL.mul_f32(0.5 + self.random.f32());
             return context.wake_at(self.provisioning.next_search_at);
         };
         let kind = self.choose_copy_kind(first_agent, &host);
