@@ -142,10 +142,9 @@ impl RepairSchedule {
     /// Returns the time after which a queued transfer, whose chunk has been ready since `ready_at`,
     /// asks again, or `None` if it continues now.
     pub fn get_yield_time(&self, now: HostTime, ready_at: HostTime) -> Option<Duration> {
-        let mut times =
-            self.outgoing.iter().map(|it| &it.requested_at).chain(self.incoming.values());
-        (now - ready_at < MAX_YIELD_TIME && times.any(|time| now - *time < YIELD_TIME))
-            .then_some(POLL_INTERVAL)
+        let times = self.outgoing.iter().map(|it| &it.requested_at).chain(self.incoming.values());
+        let resume_at = (*times.max()? + YIELD_TIME).min(ready_at + MAX_YIELD_TIME);
+        (now < resume_at).then(|| (resume_at - now).min(POLL_INTERVAL))
     }
 }
 
@@ -205,15 +204,28 @@ mod tests {
 
     #[test]
     fn yields_only_to_a_repair_that_advances_and_only_for_a_bounded_time() {
-        let (mut schedule, start, id) = (RepairSchedule::default(), HostTime(0), ReplicaId(1));
-        assert_eq!(schedule.get_yield_time(start, start), None);
-        schedule.record_received_chunk(start, id);
-        assert_eq!(schedule.get_yield_time(start + YIELD_TIME / 2, start), Some(POLL_INTERVAL));
-        assert_eq!(schedule.get_yield_time(start + YIELD_TIME, start), None);
-        let now = start + MAX_YIELD_TIME;
-        schedule.record_received_chunk(now, id);
-        assert_eq!(schedule.get_yield_time(now, start), None);
-        schedule.remove_repair(id);
-        assert_eq!(schedule.get_yield_time(now, now), None);
+        let record_functions: [fn(&mut RepairSchedule, HostTime); 2] = [
+            |schedule, now| schedule.record_received_chunk(now, ReplicaId(1)),
+            |schedule, now| assert_eq!(schedule.request_send(now, create_chunk(1, 32)), None),
+        ];
+        let nanosecond = Duration::from_nanos(1);
+        for record_progress in record_functions {
+            let (mut schedule, start) = (RepairSchedule::default(), HostTime(0));
+            let get_yield_time = |schedule: &RepairSchedule, elapsed| {
+                schedule.get_yield_time(start + elapsed, start)
+            };
+            assert_eq!(get_yield_time(&schedule, Duration::ZERO), None);
+            record_progress(&mut schedule, start);
+            assert_eq!(get_yield_time(&schedule, Duration::ZERO), Some(POLL_INTERVAL));
+            assert_eq!(get_yield_time(&schedule, YIELD_TIME - nanosecond), Some(nanosecond));
+            assert_eq!(get_yield_time(&schedule, YIELD_TIME), None);
+            record_progress(&mut schedule, start + YIELD_TIME);
+            assert_eq!(get_yield_time(&schedule, MAX_YIELD_TIME - nanosecond), Some(nanosecond));
+            record_progress(&mut schedule, start + MAX_YIELD_TIME);
+            assert_eq!(get_yield_time(&schedule, MAX_YIELD_TIME), None);
+            schedule.remove_repair(ReplicaId(1));
+            let now = start + MAX_YIELD_TIME;
+            assert_eq!(schedule.get_yield_time(now, now), None);
+        }
     }
 }

@@ -359,7 +359,10 @@ impl World {
             .map(|slot| &self.slots[slot].process.program)
             .map(|program| (program.noise_hash, program.damage_hash));
         let is_in_one_rack = |it: &MatchRecord| it.primary.host.rack == it.backup.host.rack;
-        let separates_racks = is_in_one_rack(previous)
+        let separates_racks = !matches!(
+            previous.cause,
+            ReconfigurationCause::Start | ReconfigurationCause::Migration
+        ) && is_in_one_rack(previous)
             && !is_in_one_rack(record)
             && record.cause == ReconfigurationCause::Migration;
         let state = &mut self.matches[match_index];

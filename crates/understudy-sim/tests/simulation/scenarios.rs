@@ -391,15 +391,22 @@ fn reordered_log_fragments_cause_no_retransmission_storm() {
 #[test]
 fn sealed_member_without_a_candidate_retires_when_it_is_omitted() {
     let partition = Fault::Network(Remote::Hosts, Direction::Both, Impairment::PARTITION);
-    let faults = [
-        plan_fault(START, Primary, Fault::Migrate { destination: None }, 400),
-        aim_fault(Stage::Sealed, Candidate, Fault::Crash, 0),
-        aim_fault(Stage::Sealed, Seeder, partition, 4_000),
-    ];
-    // The long steps keep the candidate from confirming the sealed step before it crashes.
-    let outcomes =
-        run_variants(6, &faults, |scenario| scenario.matches[0].step_duration = 25 * MILLISECOND);
-    assert!(outcomes.iter().all(|it| it.longest_retirement_delay < SECOND), "{outcomes:?}");
+    let migration = Fault::Migrate { destination: None };
+    for withdrawal_delay in [0, 25, 50, 75, 100] {
+        // The comparison of memory takes several steps before the seal. The second request sets the
+        // end of the first.
+        let faults = [
+            plan_fault(START, Primary, migration, 250),
+            aim_fault(Stage::Sealed, Seeder, migration, withdrawal_delay),
+            aim_fault(Stage::Sealed, Candidate, Fault::Crash, 0),
+            aim_fault(Stage::Sealed, Seeder, partition, 4_000),
+        ];
+        // The long steps keep the candidate from confirming the sealed step before it crashes.
+        let outcomes = run_variants(6, &faults, |scenario| {
+            scenario.matches[0].step_duration = 25 * MILLISECOND
+        });
+        assert!(outcomes.iter().all(|it| it.longest_retirement_delay < SECOND), "{outcomes:?}");
+    }
 }
 
 #[test]
