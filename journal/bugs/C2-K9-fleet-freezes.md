@@ -1,8 +1,20 @@
-# C2 and K9: freezes of the simulated fleet that no check reports
+# C2 and K9: freezes in the simulator that no check reports
 
-**Found by** an audit of the tests, run by a model. The fleet test bounded only the median freeze, with one seed.
+**Found by** an audit of the tests, run by a model. The fleet test bounded only the median freeze, with one seed. In generated scenarios, any impaired path
+suspended P5 for all matches, and any fault restarted the 3 s of all.
 
-**Change.** Two tests check every freeze against 3 s. With stalls, elections and two rack losses, all three seeds pass.
+**The fleet.** Two tests check every freeze against 3 s. With pauses and one spare, seeds 0, 3, 4 and 12 of the first 16 had freezes of 4.4, 4.8, 3.04 and 3.04 s at `2dc5325`.
+With [a second spare](K2-K3-second-spare.md), all 64 seeds pass. If the only surviving member is paused several times in a row, the test counts one pause, since P5 needs a running member.
 
-**Still open.** With pauses too, seeds 0, 3, 4 and 12 of the first 16 had freezes of 4.4, 4.8, 3.04 and 3.04 s at `2dc5325`. They were not traced.
-`pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s` is expected to fail. The check of P5 in generated scenarios still exempts every match during any impaired path, and counts from the latest fault of any match.
+**Generated scenarios.** A fault restarts the 3 s only for its match, or for the matches that use its host. An impaired path suspends P5 only if the match uses both ends: the arbiter,
+the players, and the hosts of its replicas and transfers. The stricter check found no violation in 50,000 seeds.
+
+**Test.** `pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s`, `detects_a_late_resumption_during_faults_of_an_unused_host`.
+
+**Three checks had lost strictness during other fixes.**
+
+| Check | Loss | Now |
+|---|---|---|
+| `yields_only_to_a_repair_that_advances_and_only_for_a_bounded_time` | It covered only received chunks, and half of the yield time | Both directions, and both bounds to the nanosecond. A wait no longer exceeds them by a poll interval. The bounds stay at 700 ms and 1 s, since 20 ms caused [F6](F6-K2-order-of-copies.md) |
+| `NoFalseReconfiguration` | It excused a separation of racks after a start or a migration | The original condition |
+| `sealed_member_without_a_candidate_retires_when_it_is_omitted` | Its migration lasted 400 ms instead of 100 ms, so it was withdrawn long after the seal | It is withdrawn 0 to 100 ms after the seal, in five variants. The seal must come within 250 ms: the [comparison of memory](K10-hand-over-to-different-memory.md) runs steps of 25 ms on three replicas in turn, so 100 ms never reach it |

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
 
 use crate::arbiter::Call;
+use crate::checker::ImpairedPaths;
 use crate::host::Disk;
 use crate::network::{Node, Rule, Selector, get_address_index};
 use crate::program::TERMINATION_SIGNAL;
@@ -35,12 +36,10 @@ pub(crate) struct Disturbances {
     /// The faults that are queued.
     queued_count: usize,
     pub injected_count: usize,
-    /// The start of the latest fault.
-    pub injected_at: Time,
     /// The time at which all faults so far are over.
     pub ends_at: Option<Time>,
-    /// The time until which a condition of P5 may not hold for any host.
-    pub excused_until: Time,
+    /// All impairments so far, except those that cut a host off entirely.
+    pub impaired_paths: Vec<ImpairedPaths>,
     /// The sum of the times for which paths to or from players and gateways are impaired.
     pub player_impairment_time: Time,
 }
@@ -92,7 +91,6 @@ impl World {
 
     /// Notes a fault that starts now and ends at `ends_at`.
     pub fn note_disturbance(&mut self, ends_at: Time) {
-        self.disturbances.injected_at = self.now;
         self.disturbances.ends_at = self.disturbances.ends_at.max(Some(ends_at));
     }
 
@@ -118,6 +116,24 @@ impl World {
         trace_event!(self, "FAULT {fault:?} on host {host}, slot {slot:?}, for {duration} ns");
         let (now, ends_at) = (self.now, self.now + duration);
         let mut is_lasting = true;
+        match fault {
+            Fault::Crash
+            | Fault::Restart { .. }
+            | Fault::Pause
+            | Fault::StallTransfers
+            | Fault::DropMessages
+            | Fault::Cordon
+            | Fault::Network(..) => self.excuse_matches_on_host(host),
+            Fault::GlobalNetwork(_) | Fault::ArbiterOutage | Fault::ArbiterWriteOutage => {
+                (0..self.matches.len()).for_each(|index| self.excuse_match(index))
+            }
+            Fault::Terminate
+            | Fault::Join
+            | Fault::Leave
+            | Fault::StopReading
+            | Fault::StartMatch => {}
+            _ => self.excuse_match(match_index),
+        }
         match (fault, slot) {
             (Fault::Crash, _) if self.hosts.iter().flat_map(|host| &host.agent).count() > 2 => {
                 self.crash_host(host);
@@ -154,7 +170,6 @@ impl World {
             ),
             (Fault::ArbiterWriteOutage, _) => {
                 self.arbiter.read_only_until = self.arbiter.read_only_until.max(ends_at);
-                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
             }
             (Fault::Drift, Some(slot)) => {
                 self.slots[slot].process.program.perturb_state(self.random.u64(..));
@@ -174,7 +189,6 @@ impl World {
             (Fault::PersistentDrift, _) => {
                 let drifts_until = &mut self.matches[match_index].drifts_until;
                 *drifts_until = ends_at.max(*drifts_until);
-                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
             }
             (Fault::DamageSpare(damage), _) => {
                 self.damage_spare(match_index, host, damage);
@@ -187,7 +201,6 @@ impl World {
             (Fault::DropMessages, _) => {
                 let drops_until = &mut self.hosts[host].drops_messages_until;
                 *drops_until = ends_at.max(*drops_until);
-                self.disturbances.excused_until = self.disturbances.excused_until.max(ends_at);
             }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
@@ -299,8 +312,8 @@ impl World {
                 None => return,
             },
         };
-        let (local_node, excused_until) =
-            (Selector::One(Node::Host(host)), self.disturbances.excused_until);
+        let local_node = Selector::One(Node::Host(host));
+        let impairment_count = self.disturbances.impaired_paths.len();
         if direction != Direction::Inbound {
             self.add_rule(local_node, remote_nodes, impairment, ends_at);
         }
@@ -310,7 +323,7 @@ impl World {
         // A host that is cut off entirely is as good as dead, so P5 holds for the other member.
         if (remote, direction, impairment) == (Remote::All, Direction::Both, Impairment::PARTITION)
         {
-            self.disturbances.excused_until = excused_until;
+            self.disturbances.impaired_paths.truncate(impairment_count);
             let agent = self.get_agent_mut(host);
             agent.isolated_until = agent.isolated_until.max(ends_at);
         }
@@ -328,7 +341,7 @@ impl World {
         if source.contains_node(Node::Players) || destination.contains_node(Node::Players) {
             self.disturbances.player_impairment_time += drained_at - self.now;
         }
-        self.disturbances.excused_until = self.disturbances.excused_until.max(drained_at);
+        self.disturbances.impaired_paths.push(ImpairedPaths { source, destination, drained_at });
         self.note_disturbance(drained_at);
     }
 

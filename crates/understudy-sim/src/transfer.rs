@@ -98,7 +98,7 @@ pub(crate) struct Task {
     is_incremental: bool,
     /// The next periodic report.
     progress: TransferProgress,
-    target: (usize, AgentId),
+    pub target: (usize, AgentId),
     /// The transfer, while it waits for `Action::SendSnapshot`.
     waiting: Option<Box<Transfer>>,
     /// Absent while the transfer is queued.
@@ -451,6 +451,7 @@ impl World {
         if is_corrupt {
             program.perturb_state(self.random.u64(..));
             self.note_disturbance(self.now);
+            self.excuse_match(transfer.match_index);
         }
         let host = transfer.target.0;
         let now = self.get_agent(host).clock.get_host_time(self.now);

@@ -105,7 +105,10 @@ impl World {
                 |host: usize| self.hosts[host].transfers_stalled_until <= self.now;
             accepts_transfers(own_host)
                 && (0..self.hosts.len()).any(|host| {
-                    host != own_host && self.is_host_usable(host) && accepts_transfers(host)
+                    host != own_host
+                        && self.is_host_usable(host)
+                        && accepts_transfers(host)
+                        && !self.has_impaired_path(&[own_host, host])
                 })
         };
         // The primary comes first: while it runs, it is the one that replaces the other member.
@@ -114,9 +117,11 @@ impl World {
                 && slot.process.stopped_until <= self.now
                 && self.is_host_usable(slot.host)
         });
-        let history = &self.matches[match_index].history;
+        let state = &self.matches[match_index];
+        let history = &state.history;
         record.end.is_none()
-            && self.disturbances.excused_until <= self.now
+            && self.arbiter.read_only_until.max(state.drifts_until) <= self.now
+            && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
             && survivor.is_some_and(|slot| {
@@ -124,16 +129,16 @@ impl World {
             })
     }
 
-    /// Checks P5 for a match. The 3 s count from the latest fault.
+    /// Checks P5 for a match. The 3 s count from the latest fault that has touched it.
     pub fn check_resumption(&mut self, match_index: usize) -> Result<(), Violation> {
         if self.has_primary_crashed(match_index) {
             self.matches[match_index].history.lag_tolerated_until = 0;
         }
         if !self.is_resumption_promised(match_index) {
-            self.matches[match_index].history.excused_at = self.now;
+            self.excuse_match(match_index);
         }
         let state = &self.matches[match_index];
-        let promised_since = state.history.excused_at.max(self.disturbances.injected_at);
+        let promised_since = state.history.excused_at;
         let is_timely = |time: Time| self.now - time.max(promised_since) <= RESUMPTION_LIMIT;
         check!(
             !state.plan.is_ticking || is_timely(state.history.committed_at),

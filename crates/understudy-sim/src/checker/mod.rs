@@ -1,12 +1,14 @@
 //! The checks. They read the packets, the records of the arbiter and the state of the match
 //! processes, and trust no replica's own account of what is committed.
 
+mod exemptions;
 mod liveness;
 mod safety;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
 use understudy_protocol::time::GuestTime;
 
+pub(crate) use self::exemptions::ImpairedPaths;
 use crate::time::Time;
 
 /// What a check establishes.
@@ -83,7 +85,7 @@ pub(crate) struct MatchHistory {
     latest_sender: Option<(Epoch, usize)>,
     committed_step: Step,
     committed_at: Time,
-    /// The latest time at which the conditions of P5 did not hold.
+    /// The latest time at which a fault touched the match, or the conditions of P5 did not hold.
     excused_at: Time,
     /// When the latest slow tick ends.
     pub slow_until: Time,

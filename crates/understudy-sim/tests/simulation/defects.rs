@@ -48,6 +48,30 @@ fn detects_a_late_resumption() {
 }
 
 #[test]
+fn detects_a_late_resumption_during_faults_of_an_unused_host() {
+    // The match starts on three hosts, and its repair uses the spare.
+    let find_violation = |seed, host, fault| {
+        let mut faults = vec![plan_fault(START, Target::Primary, Fault::Crash, 0)];
+        faults.extend(
+            (0..3).map(|it| plan_fault(START + it * 2_000, Target::Host(host), fault, 2_000)),
+        );
+        let scenario = Scenario::new(seed, 4, faults);
+        run_scenario(Scenario { defect: Some(Defect::SlowArbiter), ..scenario }).err()
+    };
+    let loss = Impairment { loss: 0.3, ..Impairment::default() };
+    for fault in
+        [Fault::Network(Remote::All, Direction::Both, loss), Fault::DropMessages, Fault::Pause]
+    {
+        for seed in 0..5 {
+            let is_detected = (0..4)
+                .filter_map(|host| find_violation(seed, host, fault))
+                .any(|it| it.property == Property::P5 && it.time < (START + 3_200) * MILLISECOND);
+            assert!(is_detected, "seed {seed} with {fault:?}");
+        }
+    }
+}
+
+#[test]
 fn detects_an_epoch_that_is_stored_twice() {
     let delay = Impairment { delay: 500 * MILLISECOND, ..Impairment::default() };
     let slow_replies = Fault::Network(Remote::Arbiter, Direction::Inbound, delay);
