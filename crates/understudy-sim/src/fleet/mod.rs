@@ -211,6 +211,11 @@ impl Fleet<'_> {
         // A pause may have moved a member since the players joined.
         let (affected, unaffected): (Vec<_>, Vec<_>) =
             measured.iter().partition(|index| is_affected(&self.world, **index));
+        // It may even have moved all. The loss then waits for members, since it would measure nothing.
+        if affected.is_empty() {
+            self.stop_playing(measured)?;
+            return self.measure_loss(rack);
+        }
         let failed_at = self.world.now;
         let find_only_survivor = |index: &usize| {
             let hosts = get_members(&self.world, *index).map(|slot| self.world.slots[slot].host);
@@ -246,8 +251,7 @@ impl Fleet<'_> {
         let longest_promised_freeze =
             measured.iter().zip(survivors).map(measure_freeze).max().unwrap_or(0);
         tracing::info!("rack {rack}: freeze {}", format_freezes(&affected_freezes));
-        measured.iter().for_each(|index| self.world.close_player(get_player(&self.world, *index)));
-        self.wait_for_matches(measured, |world, index| request_ticks(world, index, false))?;
+        self.stop_playing(measured)?;
 
         let next_loss_at = (self.options.max_loss_interval_seconds)
             .filter(|_| rack + 1 < self.options.loss_count.into())
@@ -262,6 +266,11 @@ impl Fleet<'_> {
             longest_promised_freeze,
             restaging_time,
         })
+    }
+
+    fn stop_playing(&mut self, matches: Vec<usize>) -> Result<(), Violation> {
+        matches.iter().for_each(|index| self.world.close_player(get_player(&self.world, *index)));
+        self.wait_for_matches(matches, |world, index| request_ticks(world, index, false))
     }
 
     /// Runs until `condition` has held for each of `matches`.
