@@ -60,6 +60,8 @@ pub(crate) struct UdpListener {
     pub(crate) batch: SendBatch,
     /// The key of the session of each source. The session limit of the token bounds it.
     pub(crate) sessions: HashMap<SocketAddr, usize>,
+    /// The sum of the paced updates of its sessions. A session is removed only once it has none.
+    pub(crate) queued_update_bytes: usize,
     pub(crate) next_eviction_at: HostTime,
     pub(crate) input_schedule: InputSchedule,
     /// The time of the next read, while datagrams do not wake the worker.
@@ -119,6 +121,7 @@ impl Listener {
                     next_read_at: None,
                     socket,
                     sessions: HashMap::default(),
+                    queued_update_bytes: 0,
                     next_eviction_at: HostTime(0),
                 };
                 (listener.socket.local_addr()?, ListenerSocket::Udp(Box::new(listener)))

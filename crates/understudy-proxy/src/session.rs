@@ -117,22 +117,22 @@ impl Session {
                 if let Some(sample) = connection.take_timing_sample() {
                     listener.input_schedule.record_sample(now, sample);
                 }
-                while peer.pacer.allows_update(now)
-                    && let Some(event) = connection.poll_event()
-                {
+                let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
+                let UdpListener { batch, queued_update_bytes, .. } = listener;
+                let mut send_update = |payload: &[u8]| batch.send_on_path(path, payload);
+                while let Some(event) = connection.poll_event() {
                     if let Event::Update(payload) = event {
-                        peer.pacer.record_update(now, payload.len());
-                        let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
-                        listener.batch.send_on_path(path, payload);
+                        peer.pacer.push_update(now, payload, queued_update_bytes, &mut send_update);
                     }
                 }
+                let is_drained = peer.pacer.flush_queue(now, queued_update_bytes, send_update);
                 // The keep-alive timer of the connection makes this run at least once a second.
                 if now - peer.last_input_at.max(peer.pacer.get_last_update_time())
                     >= udp_idle_timeout
                 {
                     connection.close(now);
                 }
-                peer.pacer.allows_update(now)
+                is_drained
             }
             (Peer::Tcp(peer), _) => {
                 peer.forward_data(now, connection, buffer).unwrap_or_else(|error| {
@@ -180,5 +180,82 @@ impl Drop for Session {
         {
             tracing::debug!(client = %self.source, %error, "cannot reset the local connection");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_client::MAX_PACKET_BYTES;
+    use understudy_protocol::ids::Epoch;
+    use understudy_protocol::player::message::DataFlags;
+    use understudy_protocol::player::packet::{
+        PacketBuilder, PacketHeader, PacketType, SessionKey,
+    };
+    use understudy_protocol::player::stream::{Frame, StreamBuffer};
+
+    use super::*;
+    use crate::listener::Listener;
+    use crate::table::SessionTable;
+    use crate::tokens::tests::{UDP_PORT, create_token};
+    use crate::{Forwarding, SharedToken};
+
+    /// Gives `connection`, whose key is `key`, one packet with `update_count` updates of one byte.
+    fn receive_updates(
+        now: HostTime,
+        connection: &mut Connection,
+        key: &SessionKey,
+        update_count: usize,
+    ) {
+        let mut updates = StreamBuffer::new(0);
+        (0..update_count).for_each(|_| updates.push_frame(Frame::Message(&[0])));
+        let header = PacketHeader {
+            packet_type: PacketType::ServerData,
+            match_id: None,
+            session_id: key.get_session_id(),
+            epoch: Epoch(1),
+            packet_number: 1,
+            identity: None,
+        };
+        let mut packet = [0; MAX_PACKET_BYTES];
+        let mut builder = PacketBuilder::new(&mut packet, &header);
+        builder.write_announcement(None);
+        builder.write_acknowledgement(0, 0, 0, &[]);
+        builder.write_stream_data(
+            DataFlags::default(),
+            0,
+            updates.get_bytes(0..updates.get_end_offset()),
+        );
+        let length = builder.seal_packet(key);
+        connection.handle_packet(now, ([127, 0, 0, 1], 9).into(), &mut packet[..length]);
+    }
+
+    #[test]
+    fn updates_that_wait_for_the_pacer_are_read_from_the_session() {
+        let client = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (token, salt, start) = (create_token(1, 1, 1), [0; 16], HostTime(0));
+        let key = SessionKey::derive_key(&token.secret, &salt);
+        let forwarding = Forwarding {
+            listen_address: ([127, 0, 0, 1], 0).into(),
+            port: UDP_PORT,
+            token: SharedToken::new(token.clone()),
+        };
+        let mut listener = Listener::bind_socket(forwarding).unwrap().0;
+        let mut table = SessionTable::default();
+        let source = client.local_addr().unwrap();
+        let session = table.find_udp_session(start, (0, &mut listener), source).unwrap();
+        let options =
+            understudy_client::ConnectOptions { port: Some(UDP_PORT), ..Default::default() };
+        session.connection = Connection::new(start, token, &options, salt).unwrap();
+
+        let now = start + Duration::from_secs(2);
+        receive_updates(now, &mut session.connection, &key, 80);
+        let mut forward_data = |session: &mut Session, now| {
+            let buffer = &mut [0; SEGMENT_BYTES];
+            session.forward_data(now, listener.get_udp_listener(), Duration::MAX, buffer)
+        };
+        assert!(!forward_data(session, now));
+        assert!(session.connection.poll_event().is_none());
+        assert!(forward_data(session, now + crate::catch_up::PACING_INTERVAL));
+        assert_eq!(listener.get_udp_listener().unwrap().queued_update_bytes, 0);
     }
 }
