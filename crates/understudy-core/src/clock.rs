@@ -26,6 +26,8 @@ pub struct MatchClock {
     anchor: HostTime,
     /// It is `latest.time` or later. A match can have been idle for longer than the host has run.
     anchor_time: GuestTime,
+    /// The host time from which the clocks stand still.
+    stops_at: HostTime,
 }
 
 impl MatchClock {
@@ -39,12 +41,12 @@ impl MatchClock {
 
     /// Creates clocks that continue from the record `latest`, which another replica appended.
     pub fn resume_from_header(now: HostTime, latest: RecordHeader) -> Self {
-        Self { latest, anchor: now, anchor_time: latest.time }
+        Self { latest, anchor: now, anchor_time: latest.time, stops_at: HostTime(u64::MAX) }
     }
 
     /// Returns the monotonic time at `now`, which never passes `next_timer`.
     pub fn get_time(&self, now: HostTime, next_timer: Option<GuestTime>) -> GuestTime {
-        let unlimited_time = self.anchor_time + (now - self.anchor);
+        let unlimited_time = self.anchor_time + (now.min(self.stops_at) - self.anchor);
         next_timer.map_or(unlimited_time, |timer| timer.clamp(self.latest.time, unlimited_time))
     }
 
@@ -55,7 +57,30 @@ impl MatchClock {
         }
     }
 
-    /// Returns the host time at which `timer` is due.
+    /// Sets the clocks back, if necessary, so that they had not passed `time` at `reached_at`.
+    pub fn rewind_to_time(&mut self, reached_at: HostTime, time: GuestTime) {
+        if time >= self.latest.time && self.get_due_time(time) < reached_at {
+            (self.anchor, self.anchor_time) = (reached_at, time);
+        }
+    }
+
+    /// Returns the host time from which the clocks stand still.
+    pub fn get_stop_time(&self) -> HostTime {
+        self.stops_at
+    }
+
+    /// Lets the clocks run from `now` until `stops_at`. They do not make up the time since an earlier stop.
+    pub fn set_stop_time(&mut self, now: HostTime, stops_at: HostTime) {
+        self.anchor = self.anchor + (now - self.stops_at.max(self.anchor));
+        self.stops_at = stops_at.max(now);
+    }
+
+    /// Returns the host time at which `timer` is due, unless the clocks stop before.
+    pub fn find_due_time(&self, timer: GuestTime) -> Option<HostTime> {
+        Some(self.get_due_time(timer)).filter(|&due_at| due_at <= self.stops_at)
+    }
+
+    /// Returns the host time at which `timer` is due if the clocks do not stop.
     pub fn get_due_time(&self, timer: GuestTime) -> HostTime {
         let overdue_nanoseconds = self.anchor_time.0.saturating_sub(timer.max(self.latest.time).0);
         HostTime(self.anchor.0.saturating_sub(overdue_nanoseconds)) + (timer - self.anchor_time)
@@ -73,6 +98,7 @@ impl MatchClock {
         wall_time: WallTime,
         next_timer: Option<GuestTime>,
     ) -> RecordHeader {
+        self.set_stop_time(now, self.stops_at);
         let time = self.get_time(now, next_timer);
         let elapsed = time - self.latest.time;
         let lateness = self.get_time(now, None) - time;
@@ -138,6 +164,21 @@ mod tests {
         let header = clock.sample_header(now, WALL_START + idle_time, None);
         assert_eq!(header.time, INITIAL_TIME + idle_time);
         assert_eq!(header.wall_time, WALL_START + idle_time);
+    }
+
+    #[test]
+    fn omits_the_time_after_a_stop_although_no_timer_is_due() {
+        let (start, freeze) = (HostTime(0), Duration::from_secs(5));
+        let timer = INITIAL_TIME + Duration::from_secs(1);
+        let mut clock = MatchClock::new(start, WALL_START);
+        clock.set_stop_time(start, start + TICK);
+        assert_eq!(clock.find_due_time(timer), None);
+        assert_eq!(sample_at(&mut clock, freeze, timer).time, INITIAL_TIME + TICK);
+        clock.set_stop_time(start + 2 * freeze, start + 3 * freeze);
+        assert_eq!(clock.find_due_time(INITIAL_TIME + 2 * TICK), Some(start + 2 * freeze + TICK));
+        let header = sample_at(&mut clock, 2 * freeze + TICK, timer);
+        assert_eq!(header.time, INITIAL_TIME + 2 * TICK);
+        assert!(header.wall_time - WALL_START <= 2 * TICK + 2 * TICK / 50);
     }
 
     #[test]

@@ -180,6 +180,8 @@ pub(super) struct Execution {
     /// The part of the running step in which the process or its host was stopped, up to `observed_at`.
     blocked_duration: Duration,
     observed_at: HostTime,
+    /// Whether the process was blocked in the running step at `observed_at`.
+    pub is_blocked: bool,
     /// Consecutive steps up to the latest executed one; never empty. It starts where the retained log does.
     history: VecDeque<ExecutedStep>,
     /// The latest values of the running memory digest, with their steps.
@@ -204,6 +206,7 @@ impl Execution {
             started_at: now,
             blocked_duration: Duration::ZERO,
             observed_at: now,
+            is_blocked: false,
             history: VecDeque::from([latest]),
             memory_digests: VecDeque::new(),
         }
@@ -324,6 +327,7 @@ impl Execution {
         metadata.status = output.status;
         metadata.digest = digest;
         metadata.recent_checks[step.0 as usize % RECENT_CHECK_COUNT] = digest.0[0];
+        self.is_blocked = false;
         let excess =
             std::mem::take(&mut self.blocked_duration).saturating_sub(MAX_BLOCKED_ALLOWANCE);
         self.history.push_back(ExecutedStep {
@@ -353,7 +357,8 @@ impl Execution {
     ) {
         let since = self.observed_at.max(self.started_at);
         if !self.is_idle() && now - since >= BLOCKED_STEP_TIMEOUT {
-            let blocked_until = if environment.is_process_blocked() { now } else { running_since };
+            self.is_blocked = environment.is_process_blocked();
+            let blocked_until = if self.is_blocked { now } else { running_since };
             self.blocked_duration += blocked_until - since;
             self.observed_at = now;
         }

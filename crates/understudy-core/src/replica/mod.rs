@@ -450,6 +450,7 @@ impl Replica {
         if self.is_sealed_by_abort() {
             return;
         }
+        self.update_clock_stop_time(context.now);
         self.enforce_listen_timeout(context);
         let needs_lease = self.release_output(context);
         self.append_record(context);

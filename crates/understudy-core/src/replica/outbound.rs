@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, Epoch};
+use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
 use super::lifecycle::LISTEN_TIMEOUT;
@@ -40,8 +41,9 @@ impl Replica {
             return;
         }
         // Guest time continues across failovers, but can fall behind while the program computes.
-        let guest_deadline = self.clock.get_due_time(INITIAL_TIME + LISTEN_TIMEOUT);
-        if context.is_due(guest_deadline.min(self.epoch_started_at + LISTEN_TIMEOUT)) {
+        let guest_deadline = self.clock.find_due_time(INITIAL_TIME + LISTEN_TIMEOUT);
+        let host_deadline = self.epoch_started_at + LISTEN_TIMEOUT;
+        if context.is_due(guest_deadline.into_iter().fold(host_deadline, HostTime::min)) {
             self.request_signal(context.now, SignalCommand::KILL);
         }
     }

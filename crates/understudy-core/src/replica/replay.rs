@@ -18,7 +18,9 @@ use super::environment::{Action, Environment};
 use super::execution::ExecutionError;
 use super::log_stream::LogReceiver;
 use super::role::{RoleState, Upstream};
-use super::timeouts::{BLOCKED_STEP_TIMEOUT, MAX_GRANT_DURATION};
+use super::timeouts::{
+    BLOCKED_STEP_TIMEOUT, CLOCK_PAUSE_TIMEOUT, CLOCK_SILENCE_TIMEOUT, MAX_GRANT_DURATION,
+};
 use crate::clock::MatchClock;
 
 /// A grant lasts longer than its lease by one part in this many, which covers unequal clock rates.
@@ -153,7 +155,10 @@ impl Replica {
         }
         // The latest record or the snapshot may have arrived long after its clock sample.
         if let Some((reached_at, time)) = self.role.get_replay().and_then(|it| it.leader_time) {
+            self.clock.set_stop_time(reached_at, reached_at + CLOCK_SILENCE_TIMEOUT);
             self.clock.advance_to_time(reached_at, time);
+            // The clocks of the leader may stand still.
+            self.clock.rewind_to_time(reached_at, time + CLOCK_PAUSE_TIMEOUT);
         }
         Ok(())
     }

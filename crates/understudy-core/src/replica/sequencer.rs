@@ -13,6 +13,7 @@ use super::execution::{ReplicatedMetadata, StepSummary};
 use super::file_lookup::FileLookup;
 use super::signals::SignalQueue;
 use super::tick_phase::{TickAligner, TickPhase};
+use super::timeouts::{CLOCK_PAUSE_TIMEOUT, CLOCK_SILENCE_TIMEOUT};
 use super::{Replica, Role};
 use crate::clock::MatchClock;
 use crate::overload::OverloadMonitor;
@@ -190,6 +191,11 @@ impl Replica {
             _ => None,
         };
         let Some(trigger) = trigger else { return };
+        if self.get_role() == Role::Backup {
+            // The claim must not delay the tick after the takeover step.
+            let stops_at = self.clock.get_stop_time().max(context.now + CLOCK_PAUSE_TIMEOUT);
+            self.clock.set_stop_time(context.now, stops_at);
+        }
 
         let is_signal_deferred = self.is_signal_deferred();
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
@@ -311,7 +317,23 @@ impl Replica {
         self.stage.get_nominee().is_some()
             && self.stage.get_sealed_step() == Some(self.execution.submitted_step)
             && status.file_request.is_none()
-            && status.next_timer.is_some_and(|it| context.is_due(self.clock.get_due_time(it)))
+            && (status.next_timer.and_then(|timer| self.clock.find_due_time(timer)))
+                .is_some_and(|due_at| context.is_due(due_at))
+    }
+
+    /// Lets the clocks of a primary run only while it can serve its players. A distant timer would otherwise
+    /// let them run through a freeze.
+    pub(super) fn update_clock_stop_time(&mut self, now: HostTime) {
+        if self.get_role() != Role::Primary {
+            return;
+        }
+        let stops_at = if self.is_paused(now) || self.execution.is_blocked {
+            self.clock.get_stop_time().min(now + CLOCK_PAUSE_TIMEOUT)
+        } else {
+            let backup = self.role.get_peer();
+            backup.map_or(HostTime(u64::MAX), |backup| backup.heard_at + CLOCK_SILENCE_TIMEOUT)
+        };
+        self.clock.set_stop_time(now, stops_at);
     }
 
     fn is_paused(&self, now: HostTime) -> bool {
@@ -342,7 +364,9 @@ impl Replica {
             return sequencer.files.poll_result(context, metadata).then_some(Trigger::Other);
         }
         let timer_due_at = metadata.status.next_timer.map(|timer| self.clock.get_due_time(timer));
-        if timer_due_at.is_some_and(|due_at| context.is_due(due_at)) {
+        if (metadata.status.next_timer.and_then(|timer| self.clock.find_due_time(timer)))
+            .is_some_and(|due_at| context.is_due(due_at))
+        {
             return Some(Trigger::Timer);
         }
         if sequencer.start_seed.is_some()

@@ -49,6 +49,13 @@ pub(super) const MAX_REPLAY_PERMIT_TIME: Duration = from_milliseconds(200);
 /// The longest silence towards a follower.
 pub(super) const KEEPALIVE_INTERVAL: Duration = from_milliseconds(250);
 
+/// The clocks of a replica stop this long after the latest message of its leader or its backup.
+pub(super) const CLOCK_SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(2);
+
+/// The clocks of a primary stop this long after it has paused, and those of a follower this far ahead of
+/// its leader. The next tick is then overdue, and runs as soon as the match resumes.
+pub(super) const CLOCK_PAUSE_TIMEOUT: Duration = from_milliseconds(100);
+
 /// The bounds of the time after which an unanswered request to a follower is repeated.
 pub(super) const MIN_PROBE_TIMEOUT: Duration = from_milliseconds(2);
 pub(super) const MAX_PROBE_TIMEOUT: Duration = from_milliseconds(32);
@@ -194,6 +201,7 @@ const _: () = {
     assert!(is_shorter(SPARE_LAG, KEEPALIVE_INTERVAL));
     assert!(is_shorter(KEEPALIVE_INTERVAL, LEADER_TIMEOUT));
     assert!(is_shorter(KEEPALIVE_INTERVAL.saturating_mul(4), SILENCE_TIMEOUT));
+    assert!(is_shorter(TICK_INTERVAL, CLOCK_PAUSE_TIMEOUT));
     // Several requests or reports must be lost before a timeout.
     assert!(is_shorter(MAX_PROBE_TIMEOUT.saturating_mul(8), STALL_TIMEOUT));
     assert!(is_shorter(SPARE_LAG.saturating_mul(3), STALL_TIMEOUT));

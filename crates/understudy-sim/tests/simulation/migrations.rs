@@ -184,3 +184,29 @@ fn copy_of_an_idle_match_keeps_its_clock() {
         }
     }
 }
+
+#[test]
+fn clocks_of_an_idle_match_stand_still_during_a_freeze() {
+    const FREEZE: u64 = 5_000;
+    for (target, fault) in [
+        (Primary, Fault::Crash),
+        (Primary, Fault::Pause),
+        (Primary, Fault::StopProcess),
+        (Backup, Fault::Pause),
+        (Backup, Fault::StopProcess),
+    ] {
+        let faults = [
+            plan_fault(2_900, Primary, Fault::ArbiterOutage, FREEZE + 200),
+            plan_fault(3_000, target, fault, FREEZE),
+            plan_fault(11_000, Primary, Fault::Pause, 1),
+        ];
+        for seed in 0..SEED_COUNT {
+            let mut scenario = Scenario::new(seed, 6, faults.to_vec());
+            let plan = &mut scenario.matches[0];
+            (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 2);
+            let clock_lag = run_scenario(scenario).unwrap().clock_lag;
+            let expected_lag = (FREEZE - 650) * MILLISECOND..(FREEZE + 1_000) * MILLISECOND;
+            assert!(expected_lag.contains(&clock_lag), "{target:?} {fault:?} {seed}: {clock_lag}");
+        }
+    }
+}
