@@ -67,7 +67,7 @@ pub struct ProgramSpec {
     pub ports: Vec<Port>,
     /// The limit on the private memory and written files of the match.
     pub memory_limit_bytes: u64,
-    /// The CPU time after which a single step counts as hung.
+    /// The CPU time after which a thread without a syscall counts as hung.
     pub hang_timeout_seconds: u32,
 }
 

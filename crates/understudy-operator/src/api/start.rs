@@ -57,7 +57,7 @@ pub struct StartMatchRequest {
     pub memory_request_bytes: u64,
     /// The limit on private memory and written files. The default is 4 GiB.
     pub memory_limit_bytes: Option<u64>,
-    /// The CPU time after which one step counts as hung. The default is 60.
+    /// The CPU time after which a thread without a syscall counts as hung. The default is 60.
     pub hang_timeout_seconds: Option<u32>,
     /// Whether to keep a recording for `understudy replay`.
     #[serde(default)]

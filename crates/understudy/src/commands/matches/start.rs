@@ -38,7 +38,7 @@ pub struct StartArguments {
     /// The limit on private memory and written files [default: 4GiB]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
-    /// The CPU time after which one step counts as hung [default: 60s]
+    /// The CPU time after which a thread without a syscall counts as hung [default: 60s]
     #[arg(long, value_name = "DURATION")]
     hang_timeout: Option<humantime::Duration>,
     /// Keep a recording for `understudy replay`
