@@ -20,7 +20,14 @@
 
 **Test.** `returns_to_the_leader_after_a_presumed_election_that_did_not_happen`.
 
-## Open: elections keep the liveness record of a dead host
+## Elections kept the liveness record of a dead host
 
-Each new etcd leader restarts all leases, so `lost` needs 10 s without an election. Counting a record as expired once its revision is 10 s old was
-rejected: a live host cannot renew during an outage of etcd either, so one agent that is cut off from it could end its matches.
+**Cause.** Each new etcd leader restarts all leases, so `lost` needed 10 s without an election.
+
+**Fix.** The client omits a record with a lease that is older than one of its own renewals, if that renewal is 10 s old and four more have succeeded.
+Age alone was rejected: a live host cannot renew during an outage of etcd either. A filter in the agent was rejected, since it cannot see which records have a lease, and gateways have the same fault.
+A revision that decreases, as after a restore of etcd, resets the rule.
+
+**Test.** `expires_a_record_whose_lease_is_restarted`, `needs_the_time_to_live_and_renewals_after_an_outage`, `expires_nothing_after_a_restore_to_an_earlier_revision`.
+
+**Cost.** None without elections. With them, a record lasts 12 to 18 s, and longer for an agent that has just started.

@@ -136,6 +136,7 @@ impl Arbiter {
 
     /// Stores `record` for at least `time_to_live`. It is removed once this client has stored no
     /// expiring record for that long. etcd rounds the time up to seconds, and to its minimum.
+    /// Other clients may find it absent after their own `time_to_live`, so all must use the same.
     pub async fn put_expiring_record<T: StoredRecord>(
         &self,
         name: &str,

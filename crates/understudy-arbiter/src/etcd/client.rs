@@ -1,11 +1,12 @@
 //! The translation of batches and scans to etcd requests.
 
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use understudy_protocol::ids::Revision;
 
 use super::cluster::{Cluster, Target};
+use super::expiry::{Expiry, RenewalHistory};
 use super::member::create_members;
 use super::messages::{
     COMPARE_RESULT_EQUAL, COMPARE_RESULT_LESS, COMPARE_TARGET_MOD, Compare, DeleteRangeRequest,
@@ -22,13 +23,14 @@ use crate::request::{
 const MAX_KEY_PREFIX_BYTES: usize = 256;
 
 /// The lease of a key that does not expire.
-const NO_LEASE: i64 = 0;
+pub(super) const NO_LEASE: i64 = 0;
 
 pub(crate) struct EtcdClient {
     cluster: Cluster,
     key_prefix: String,
     /// The lease that holds this client's expiring records.
     lease: Mutex<Option<Lease>>,
+    renewals: Mutex<RenewalHistory>,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +53,12 @@ impl EtcdClient {
         }
         let check_key = format!("{key_prefix}probe").into_bytes();
         let cluster = Cluster::start_probes(create_members(endpoints, tls).await?, check_key);
-        Ok(Self { cluster, key_prefix: key_prefix.to_owned(), lease: Mutex::default() })
+        Ok(Self {
+            cluster,
+            key_prefix: key_prefix.to_owned(),
+            lease: Mutex::default(),
+            renewals: Mutex::default(),
+        })
     }
 
     pub(crate) fn describe_endpoints(&self) -> String {
@@ -71,21 +78,26 @@ impl EtcdClient {
             Some(time_to_live) => self.renew_lease(time_to_live).await?,
             None => NO_LEASE,
         };
+        let expiry = self.renewals.lock().unwrap().get_expiry();
         let transactions = batch.transactions.iter();
         let success = transactions.map(|transaction| self.encode_transaction(transaction, lease));
         let request = TxnRequest { success: success.collect(), ..Default::default() };
         let response = self.cluster.send_hedged(Target::Leader, request).await?;
         self.cluster.record_term(response.header.raft_term);
         let revision = Revision(response.header.revision as u64);
-        let outcomes = response.responses.into_iter();
-        let outcomes: Vec<_> =
-            outcomes.filter_map(|response| self.decode_outcome(response, revision)).collect();
+        let decode_outcome = |response| self.decode_outcome(response, revision, expiry);
+        let outcomes: Vec<_> = response.responses.into_iter().filter_map(decode_outcome).collect();
         if outcomes.len() != batch.transactions.len() {
             return Err(Rejection(format!(
                 "etcd returned {} results for {} transactions",
                 outcomes.len(),
                 batch.transactions.len()
             )));
+        }
+        if let Some(time_to_live) = batch.time_to_live
+            && outcomes.iter().any(|outcome| matches!(outcome, Outcome::Written(_)))
+        {
+            self.renewals.lock().unwrap().record_renewal(Instant::now(), revision, time_to_live);
         }
         Ok(BatchResult { outcomes, revision })
     }
@@ -106,12 +118,18 @@ impl EtcdClient {
                 }
             }
         }
-        let response = self.cluster.send_hedged(Target::Follower, request).await?;
+        let expiry = self.renewals.lock().unwrap().get_expiry();
+        let mut response = self.cluster.send_hedged(Target::Follower, request).await?;
+        // The next page starts after the last entry of this one.
+        let last_entry = response.kvs.pop_if(|_| response.more);
+        let revision = Revision(response.header.revision as u64);
+        response.kvs.retain(|entry| !expiry.is_expired(entry, revision));
+        response.kvs.extend(last_entry);
         Ok(ScanResult {
             entries: response.kvs.into_iter().map(|entry| self.decode_entry(entry)).collect(),
             has_more: response.more,
             key_count: response.count as u64,
-            revision: Revision(response.header.revision as u64),
+            revision,
         })
     }
 
@@ -180,13 +198,19 @@ impl EtcdClient {
     }
 
     /// Returns `None` if `response` has a shape that no request of this client produces.
-    fn decode_outcome(&self, response: ResponseOp, revision: Revision) -> Option<Outcome> {
+    fn decode_outcome(
+        &self,
+        response: ResponseOp,
+        revision: Revision,
+        expiry: Expiry,
+    ) -> Option<Outcome> {
         let range = match response.txn {
             Some(nested) if nested.succeeded => return Some(Outcome::Written(revision)),
             Some(nested) => nested.responses.into_iter().next()?.range?,
             None => response.range?,
         };
-        Some(Outcome::Read(range.kvs.into_iter().next().map(|entry| self.decode_entry(entry))))
+        let entry = range.kvs.into_iter().find(|entry| !expiry.is_expired(entry, revision));
+        Some(Outcome::Read(entry.map(|entry| self.decode_entry(entry))))
     }
 
     fn decode_entry(&self, entry: KeyValue) -> Entry {

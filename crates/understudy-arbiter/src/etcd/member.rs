@@ -82,10 +82,12 @@ pub async fn create_members(
     urls.iter().map(create_member).collect()
 }
 
-async fn read_pem(path: &Path) -> Result<Vec<u8>, ArbiterError> {
-    tokio::fs::read(path).await.map_err(|error| {
+/// A byte order mark selects the encoding, as for the other files of an agent.
+async fn read_pem(path: &Path) -> Result<String, ArbiterError> {
+    let bytes = tokio::fs::read(path).await.map_err(|error| {
         ArbiterError::InvalidConfig(format!("cannot read TLS file {}: {error}", path.display()))
-    })
+    })?;
+    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
 }
 
 /// Connects to the first address of the member at `uri` that answers. It fails if the lost connection

@@ -3,6 +3,7 @@
 mod client;
 mod cluster;
 mod congestion;
+mod expiry;
 mod identity;
 mod loss;
 mod member;

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::AsyncReadExt;
 use understudy_arbiter::{Arbiter, ArbiterConfig, ArbiterError, CALL_TIMEOUT, TlsFiles};
@@ -111,6 +111,22 @@ async fn authenticates_both_sides_with_tls() {
     );
     assert!(server_error.contains("invalid peer certificate"), "{server_error}");
     assert!(client_error.contains(&etcd.get_endpoints()[0]), "{client_error}");
+}
+
+#[tokio::test]
+async fn reads_tls_files_with_a_byte_order_mark() {
+    let options = LocalEtcdOptions { member_count: 1, use_tls: true, ..Default::default() };
+    let etcd = LocalEtcd::start_cluster(options).await.unwrap();
+    let (mut files, directory) = (get_tls_files(&etcd), tempfile::tempdir().unwrap());
+    let paths = [&mut files.ca_path, &mut files.certificate_path, &mut files.key_path];
+    for (index, path) in paths.into_iter().enumerate() {
+        let text = format!("\u{feff}{}", std::fs::read_to_string(&path).unwrap());
+        let utf16_bytes = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        *path = directory.path().join(index.to_string());
+        std::fs::write(path, if index == 0 { utf16_bytes } else { text.into_bytes() }).unwrap();
+    }
+    let arbiter = connect_client(&create_config(etcd.get_endpoints(), "", Some(files))).await;
+    assert!(read_claim(&arbiter, "m").await.is_none());
 }
 
 #[tokio::test]
@@ -305,4 +321,47 @@ async fn reports_whether_a_quorum_answers() {
 
     etcd.continue_member(follower_indexes[0]).unwrap();
     wait_until_async(async || arbiter.is_answering(0), TIMEOUT).await;
+}
+
+/// A further record of the same client keeps the lease, as each election does.
+#[tokio::test]
+async fn expires_a_record_whose_lease_is_restarted() {
+    let (etcd, time_to_live) = (start_etcd().await, Duration::from_secs(3));
+    let (owner, reader) =
+        (connect_client(&etcd.get_config()).await, connect_client(&etcd.get_config()).await);
+    let claim = create_claim(1, "a");
+    let renew_record = async |arbiter: &Arbiter, name: &str| {
+        retry_call(|| arbiter.put_expiring_record(name, &claim, time_to_live)).await
+    };
+    put_claim(&owner, "permanent", &claim).await;
+    let started_at = Instant::now();
+    renew_record(&owner, "stale").await;
+    let is_expired = async || {
+        renew_record(&owner, "renewed").await;
+        renew_record(&reader, "reader").await;
+        read_claim(&reader, "stale").await.is_none()
+    };
+    wait_until_async(is_expired, TIMEOUT).await;
+    assert!(started_at.elapsed() >= time_to_live);
+    let has_other_records = async || {
+        assert!(is_expired().await);
+        let list = retry_call(|| reader.list_records::<Claim>(Default::default())).await;
+        list.records.iter().map(|(name, _)| name).eq(["permanent", "reader", "renewed"])
+    };
+    wait_until_async(has_other_records, TIMEOUT).await;
+}
+
+/// The silent endpoint may be the only one that still belongs to the cluster of the fleet.
+#[tokio::test]
+async fn refuses_half_of_the_endpoints_if_their_cluster_does_not_list_the_others() {
+    let etcd = start_etcd().await;
+    let silent_member = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_url = format!("http://{}", silent_member.local_addr().unwrap());
+    let endpoints = vec![etcd.get_endpoints()[0].clone(), silent_url];
+    let arbiter = connect_client(&create_config(endpoints, "", None)).await;
+    let names_cause = async || {
+        let error = arbiter.get_record::<Claim>("m").await.unwrap_err();
+        error.to_string().contains("more than half of the endpoints")
+    };
+    wait_until_async(names_cause, TIMEOUT).await;
 }

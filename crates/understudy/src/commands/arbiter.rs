@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use understudy_operator::daemon::raise_descriptor_limit;
 
 use crate::logging::{LogFormat, initialize_logging};
 
@@ -18,6 +19,7 @@ pub struct ArbiterArguments {
 
 pub async fn run_command(arguments: ArbiterArguments) -> Result<()> {
     let _log_guard = initialize_logging(LogFormat::Text);
+    raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     understudy_arbiter::serve_builtin(&arguments.socket, &arguments.database).await?;
     Ok(())
 }
