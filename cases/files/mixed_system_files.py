@@ -14,7 +14,11 @@ from harness import IS_CONTROL, run_case, run_shell
 
 HOOKS = r"""
 static void handle_start(char **arguments) { printf("%c\n", fgetc(fopen("/usr/local/share/first", "r"))); }
-__attribute__((destructor)) static void read_second(void) { printf("%c\n", fgetc(fopen("/usr/local/share/second", "r"))); }
+__attribute__((destructor)) static void read_second(void) {
+    FILE *file = fopen("/usr/local/share/second", "r");
+    if (file) printf("%c\n", fgetc(file));
+    else puts(errno == ESTALE ? "ESTALE" : "other error");
+}
 """
 
 
@@ -32,8 +36,10 @@ def run_scenario(cluster):
     install_package("a" if IS_CONTROL else "b")
     cluster.run_command("match", "stop", "duel")
     lines = cluster.run_command("match", "logs", "duel").stdout.splitlines()
-    versions = [line for line in lines if line in ["a", "b"]]
-    return versions != ["a", "a"], f"the match has read the versions {versions}"
+    versions = [line for line in lines if line in ["a", "b", "ESTALE"]]
+    is_reported = bool(cluster.find_log_lines("a system file differs"))
+    expected = (["a", "a"], False) if IS_CONTROL else (["a", "ESTALE"], True)
+    return (versions, is_reported) != expected, f"the match has read the versions {versions}"
 
 
 run_case(run_scenario)

@@ -12,7 +12,7 @@ use understudy_network::udp::get_shard_index;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::HostIdentity;
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
-use understudy_supervisor::{ContentCache, Launcher, MatchProcess};
+use understudy_supervisor::{ContentCache, Launcher, MatchProcess, SystemScanner};
 
 use crate::claim_collector::ClaimCollector;
 use crate::gateway_directory::GatewayDirectory;
@@ -42,6 +42,7 @@ pub(crate) struct Host {
     pub launcher: Launcher,
     pub checker: HostChecker,
     pub content_cache: Arc<ContentCache>,
+    pub system_scanner: Arc<SystemScanner>,
     pub content_acquisitions: ContentAcquisitions,
     pub store: MatchStore,
     pub load: Arc<LoadTracker>,

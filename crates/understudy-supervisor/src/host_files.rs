@@ -1,5 +1,9 @@
 //! Answering the file requests of one match.
 
+mod comparison;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
@@ -21,6 +25,8 @@ use understudy_protocol::files::{
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
 
+use self::comparison::{Comparison, SystemBaseline};
+use crate::system_index::ListingHash;
 use crate::tree_capture::capture_tree;
 use crate::visibility::{Access, CaptureScope, Visibility};
 use crate::{ContentCache, Progress};
@@ -56,6 +62,7 @@ pub struct HostFiles {
     visibility: Visibility,
     cache: Arc<ContentCache>,
     system_file_bytes: AtomicU64,
+    baseline: Option<SystemBaseline>,
 }
 
 impl HostFiles {
@@ -70,7 +77,14 @@ impl HostFiles {
             visibility: Visibility::new(program, hidden_paths),
             cache,
             system_file_bytes: AtomicU64::new(0),
+            baseline: None,
         }
+    }
+
+    /// Restricts the system files to those that agree with the `index` of the first primary, which is in the
+    /// cache. Each difference is logged with `match_name`.
+    pub fn set_system_index(&mut self, index: ContentReference, match_name: String) {
+        self.baseline = Some(SystemBaseline { index, match_name });
     }
 
     /// Returns the result that answers the very first request of the match.
@@ -170,15 +184,23 @@ impl HostFiles {
         request: &FileRequest,
         progress: &Progress,
     ) -> io::Result<FileResult> {
+        let comparison =
+            self.baseline.as_ref().map(|baseline| Comparison::new(self, baseline)).transpose()?;
+        let list_after =
+            |path, name| self.list_directory(path, name, comparison.as_ref(), progress);
         let result = match request {
             FileRequest::Metadata(path) => {
                 self.open_path(path).map(|(_, metadata)| FileResult::Metadata(metadata))
             }
-            FileRequest::Listing(path) => self.list_directory(path, b"", progress),
-            FileRequest::ListingAfter(path, name) => self.list_directory(path, name, progress),
+            FileRequest::Listing(path) => list_after(path, b""),
+            FileRequest::ListingAfter(path, name) => list_after(path, name),
             FileRequest::Content(path) => self.import_within_quota(path, progress),
         };
-        result.or_else(|error| get_path_errno(error).map(FileResult::Error))
+        let result = result.or_else(|error| get_path_errno(error).map(FileResult::Error))?;
+        match comparison {
+            Some(comparison) => comparison.check_result(request, result),
+            None => Ok(result),
+        }
     }
 
     /// Opens a visible path.
@@ -202,6 +224,7 @@ impl HostFiles {
         &self,
         path: &[u8],
         previous_name: &[u8],
+        comparison: Option<&Comparison<'_>>,
         progress: &Progress,
     ) -> io::Result<FileResult> {
         let (handle, metadata) = self.open_path(path)?;
@@ -210,20 +233,28 @@ impl HostFiles {
         }
         let (mut entries, mut encoded_bytes) = (BTreeMap::new(), 0);
         let mut first_omitted_name: Option<Vec<u8>> = None;
+        let mut listing_hash = ListingHash::default();
         read_directory(&handle, progress, |entry, metadata| {
+            let entry_path = convert_path(path).join(entry.file_name());
+            if comparison.is_some_and(|comparison| comparison.index.contains_path(&entry_path)) {
+                listing_hash.add_name(&entry.file_name());
+            }
             let name = entry.file_name().into_vec();
             if name.as_slice() <= previous_name
                 || first_omitted_name.as_ref().is_some_and(|omitted| name >= *omitted)
             {
                 return Ok(());
             }
-            let access = self.visibility.get_access(&convert_path(path).join(entry.file_name()));
+            let access = self.visibility.get_access(&entry_path);
             let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
             let Ok(mut metadata) = convert_metadata(&metadata, access, read_target) else {
                 return Ok(());
             };
             if access == Access::Full {
                 mark_unreadable_directory(&entry.path(), &mut metadata);
+            }
+            if comparison.is_some_and(|it| !it.check_metadata(&entry_path, &mut metadata)) {
+                return Ok(());
             }
             let entry = DirectoryEntry { name: name.clone(), metadata };
             encoded_bytes += encode_value(&entry).len();
@@ -236,6 +267,9 @@ impl HostFiles {
             }
             Ok(())
         })?;
+        if comparison.is_some_and(|it| it.lacks_entries(path, &metadata, &listing_hash)) {
+            return Ok(FileResult::Error(libc::ESTALE));
+        }
         let entries = entries.into_values().collect();
         Ok(match first_omitted_name {
             Some(_) => FileResult::ListingPart(entries),
@@ -374,5 +408,5 @@ fn convert_inode_metadata(metadata: &Metadata) -> InodeMetadata {
             count: metadata.nlink() as u32,
         }
     });
-    InodeMetadata { change_delay_nanoseconds, hard_links }
+    InodeMetadata { change_delay_nanoseconds, hard_links, is_stale: false }
 }

@@ -24,6 +24,7 @@ mod services;
 mod snapshot;
 mod snapshot_port;
 mod step_channel;
+mod system_index;
 mod tree_capture;
 mod visibility;
 
@@ -42,5 +43,6 @@ pub use scheduling::{read_cpu_time, use_idle_priority};
 pub use snapshot::{Snapshot, StagingPass};
 pub use snapshot_port::SnapshotPort;
 pub use step_channel::StepChannel;
+pub use system_index::SystemScanner;
 pub use understudy_channel::control::MAX_CHUNK_PAGES;
 pub use understudy_channel::manifest::MAX_MANIFEST_BYTES;

@@ -99,7 +99,11 @@ pub(crate) enum CaptureScope {
 }
 
 impl Visibility {
-    pub fn new<'a>(program: &ProgramSpec, hidden_paths: impl Iterator<Item = &'a Path>) -> Self {
+    /// Returns what every program may see. `system_paths` replaces the system paths of this host.
+    pub fn for_system<'a>(
+        system_paths: Option<&[PathBuf]>,
+        hidden_paths: impl Iterator<Item = &'a Path>,
+    ) -> Self {
         let mut visibility = Self::default();
         visibility.traversed_paths.insert("/".into());
         for path in hidden_paths {
@@ -114,13 +118,19 @@ impl Visibility {
                     .iter()
                     .any(|prefix| name.as_bytes().starts_with(prefix.as_bytes()))
             });
-        let system_paths = SYSTEM_PATHS.iter().map(PathBuf::from);
-        for path in system_paths.chain(runtime_configurations.map(|entry| entry.path())) {
+        let host_paths = SYSTEM_PATHS.iter().map(PathBuf::from);
+        let host_paths = host_paths.chain(runtime_configurations.map(|entry| entry.path()));
+        for path in system_paths.map_or_else(|| host_paths.collect(), <[_]>::to_vec) {
             let target = visibility.traverse_path(&path).pop();
             visibility.system_trees.extend(target);
         }
         visibility.system_paths =
             std::mem::replace(&mut visibility.traversed_paths, ["/".into()].into());
+        visibility
+    }
+
+    pub fn new<'a>(program: &ProgramSpec, hidden_paths: impl Iterator<Item = &'a Path>) -> Self {
+        let mut visibility = Self::for_system(None, hidden_paths);
         for path in &program.read_paths {
             let aliases = visibility.declare_path(Path::new(path), Access::Full);
             visibility.owned_paths.extend(aliases);
@@ -149,6 +159,25 @@ impl Visibility {
         } else {
             Access::Hidden
         }
+    }
+
+    pub fn is_hidden_tree(&self, path: &Path) -> bool {
+        self.hidden_trees.contains(path)
+    }
+
+    pub fn is_in_system_tree(&self, path: &Path) -> bool {
+        path.ancestors().any(|tree| self.system_trees.contains(tree))
+    }
+
+    /// Returns whether `path` is in a system tree or on the way to one.
+    pub fn is_system_path(&self, path: &Path) -> bool {
+        self.system_paths.contains(path) || self.is_in_system_tree(path)
+    }
+
+    /// Returns the outermost system trees, and the paths on the way to them.
+    pub fn iterate_system_roots(&self) -> impl Iterator<Item = &Path> {
+        let paths = self.system_paths.iter().map(PathBuf::as_path);
+        paths.filter(|path| !path.parent().is_some_and(|parent| self.is_in_system_tree(parent)))
     }
 
     /// Like [`Self::get_access`] for a `path` whose parent has `parent_access`.

@@ -16,7 +16,9 @@ use understudy_operator::credentials::{HostCredentials, SECRET_FILES};
 use understudy_protocol::ids::AgentId;
 use understudy_protocol::records::{HostIdentity, HostRecord};
 use understudy_protocol::token::{ClusterKey, generate_random_bytes};
-use understudy_supervisor::{ContentCache, ContentPolicy, Launcher, get_compatibility_class};
+use understudy_supervisor::{
+    ContentCache, ContentPolicy, Launcher, SystemScanner, get_compatibility_class,
+};
 
 use super::Node;
 use crate::claim_collector::ClaimCollector;
@@ -135,6 +137,8 @@ impl Node {
             membership.clone(),
             metrics.clone(),
         );
+        let system_scanner = Arc::new(SystemScanner::new(list_hidden_paths(config)));
+        system_scanner.start_refreshing()?;
         let host = Arc::new(Host {
             identity,
             cluster_key,
@@ -150,6 +154,7 @@ impl Node {
             gateways: Default::default(),
             launcher,
             content_cache,
+            system_scanner,
             content_acquisitions: Default::default(),
             store,
             load: Arc::new(load),

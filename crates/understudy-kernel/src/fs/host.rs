@@ -55,6 +55,10 @@ pub(super) struct HostCache {
     linked_files: BTreeMap<(u64, bool), (NodeId, u32)>,
     /// The last name of each listing whose remaining entries have not arrived, by path.
     partial_listings: BTreeMap<ByteBuf, ByteBuf>,
+    /// The system files of which the first primary had another version. Looking one up gives `ESTALE`.
+    stale_nodes: BTreeSet<NodeId>,
+    /// The system directories of which the first primary had further entries. Listing one gives `ESTALE`.
+    stale_listings: BTreeSet<NodeId>,
     /// The unanswered request, with the node that it lists, fills or looks in.
     pending: Option<(FileRequest, NodeId)>,
 }
@@ -172,6 +176,18 @@ impl FileSystem {
         parent: NodeId,
         name: &[u8],
     ) -> SyscallResult<Option<NodeId>> {
+        match self.load_entry(guest, parent, name)? {
+            Some(id) if self.host.stale_nodes.contains(&id) => Err(Failure::Errno(libc::ESTALE)),
+            entry => Ok(entry),
+        }
+    }
+
+    fn load_entry(
+        &mut self,
+        guest: &mut dyn Guest,
+        parent: NodeId,
+        name: &[u8],
+    ) -> SyscallResult<Option<NodeId>> {
         let entry = self.find_cached_entry(parent, name);
         if entry.is_some() || self.get_directory(parent)?.is_complete {
             return Ok(entry);
@@ -201,6 +217,7 @@ impl FileSystem {
     /// Makes sure that directory `id` has all its entries.
     pub(super) fn load_listing(&mut self, guest: &mut dyn Guest, id: NodeId) -> SyscallResult<()> {
         let directory = self.get_directory(id)?;
+        check_condition(!self.host.stale_listings.contains(&id), Failure::Errno(libc::ESTALE))?;
         match &directory.host_path {
             Some(path) if !directory.is_complete => {
                 let request = match self.host.partial_listings.get(path) {
@@ -244,7 +261,7 @@ impl FileSystem {
             (_, FileResult::Declaration(declaration)) => {
                 self.host.declared_paths.insert_declaration(declaration)
             }
-            (_, FileResult::IndexPart(_)) => {}
+            (_, FileResult::IndexPart(_) | FileResult::SystemIndex(_)) => {}
             (_, FileResult::ResolvedPaths(paths)) => self.apply_resolved_paths(paths),
             (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
                 self.add_host_node(id, path, metadata)
@@ -258,6 +275,10 @@ impl FileSystem {
                 let last_name = entries.last().map(|entry| entry.name.clone()).unwrap_or_default();
                 self.host.partial_listings.insert(ByteBuf::from(path), ByteBuf::from(last_name));
             }
+            (
+                FileRequest::Listing(_) | FileRequest::ListingAfter(..),
+                FileResult::Error(libc::ESTALE),
+            ) => drop(self.host.stale_listings.insert(id)),
             (FileRequest::Listing(path) | FileRequest::ListingAfter(path, _), result) => {
                 let entries = match result {
                     FileResult::Listing(entries) => entries.as_slice(),
@@ -307,7 +328,8 @@ impl FileSystem {
         let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
         if self.find_cached_entry(parent, name).is_none() {
             let node = self.host.create_node(parent, &path, metadata);
-            self.add_host_entry(parent, name, node, metadata);
+            let id = self.add_host_entry(parent, name, node, metadata);
+            self.host.stale_nodes.extend(metadata.inode.is_stale.then_some(id));
         }
     }
 

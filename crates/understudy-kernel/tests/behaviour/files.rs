@@ -187,6 +187,28 @@ fn shows_a_declared_path_in_a_virtual_directory_that_is_a_link_on_the_host() {
 }
 
 #[test]
+fn refuses_the_system_files_and_listings_that_differ_from_those_of_the_first_primary() {
+    let mut machine = create_machine();
+    machine.add_host_file("/usr/equal", FileKind::Regular, b"a");
+    let directory = machine.open_path("/usr", O_RDONLY);
+    let mut buffer = [0u8; 256];
+    let listing_arguments = pack_arguments!(directory, buffer.as_mut_ptr(), buffer.len());
+    let access_arguments = pack_arguments!(c"/usr/link".as_ptr(), F_OK);
+    let mut metadata = machine.get_metadata("/usr/equal").unwrap();
+    (metadata.kind, metadata.inode.is_stale) = (FileKind::Symlink(b"equal".into()), true);
+    for (number, arguments, result) in [
+        (SYS_access, access_arguments, FileResult::Metadata(metadata)),
+        (SYS_getdents64, listing_arguments, FileResult::Error(ESTALE)),
+    ] {
+        machine.kernel.handle_syscall(&mut machine.guest, 100, number, arguments);
+        machine.apply_event(Event::FileResult(result));
+        machine.restore_kernel();
+        assert_eq!(machine.run_syscall(number, arguments), negate_errno(ESTALE));
+    }
+    assert_eq!(read_whole_file(&mut machine, "/usr/equal"), "a");
+}
+
+#[test]
 fn finds_a_program_whose_path_leads_from_one_writable_directory_to_another() {
     let path = "/var/tmp/../../tmp/server";
     let mut machine = Machine::new(&ProgramSpec::new(path, Vec::new()));

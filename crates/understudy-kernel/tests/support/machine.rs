@@ -58,7 +58,7 @@ impl Machine {
         encoding.len()
     }
 
-    fn get_metadata(&self, path: &str) -> Option<FileMetadata> {
+    pub fn get_metadata(&self, path: &str) -> Option<FileMetadata> {
         let (kind, content) = self.host_files.get(path)?;
         let permissions = match kind {
             FileKind::Regular => 0o644,

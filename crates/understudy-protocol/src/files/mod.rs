@@ -60,13 +60,19 @@ pub enum FileResult {
     /// The content of the regular file, with the metadata of that version. An earlier result may describe
     /// another version, from another time or host.
     OpenedFile(Box<(ContentReference, FileMetadata)>),
+    /// The fingerprints of the system files of the first primary, for later primaries. It precedes the
+    /// declarations. The process ignores it, and repeats its request.
+    SystemIndex(ContentReference),
 }
+
+/// The path in the reference of [`FileResult::SystemIndex`]. That of all other content is absolute or empty.
+pub const SYSTEM_INDEX_PATH: &[u8] = b"system index";
 
 impl FileResult {
     /// Returns the content that a host must hold before it runs a record with this result.
     pub fn get_content(&self) -> Option<&ContentReference> {
         match self {
-            Self::Content(content) => Some(content),
+            Self::Content(content) | Self::SystemIndex(content) => Some(content),
             Self::OpenedFile(file) => Some(&file.0),
             Self::Declaration(declaration) => match &declaration.source {
                 PathSource::File(content) | PathSource::Tree(content) => Some(content),
@@ -153,6 +159,8 @@ pub struct InodeMetadata {
     pub change_delay_nanoseconds: i64,
     /// Present for a regular file with more than one name.
     pub hard_links: Option<HardLinks>,
+    /// Whether the first primary had another version of this system file. Looking it up gives `ESTALE`.
+    pub is_stale: bool,
 }
 
 /// What the names of one regular file have in common.

@@ -48,7 +48,12 @@ impl FileVersion {
         Self { device: metadata.dev(), inode: metadata.ino(), size: metadata.size(), changed_at }
     }
 
-    fn is_settled(&self) -> bool {
+    pub fn encode_bytes(&self) -> [[u8; 8]; 4] {
+        [self.device, self.inode, self.size, self.changed_at.as_nanos() as u64]
+            .map(u64::to_le_bytes)
+    }
+
+    pub fn is_settled(&self) -> bool {
         SystemTime::UNIX_EPOCH + self.changed_at + TIMESTAMP_GRANULARITY < SystemTime::now()
     }
 }

@@ -1,0 +1,157 @@
+//! The answers of a later primary, whose system files are those of the first after a change.
+
+use std::os::unix::fs::symlink;
+use std::time::{Duration, SystemTime};
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::SystemScanner;
+
+const PACKAGE_TIME: Duration = Duration::from_secs(1000);
+const UPGRADE_TIME: Duration = Duration::from_secs(2000);
+const STALE: FileResult = FileResult::Error(libc::ESTALE);
+
+struct Host {
+    root: TempDir,
+    cache: Arc<ContentCache>,
+    scanner: SystemScanner,
+}
+
+impl Host {
+    fn new() -> Self {
+        let root = TempDir::new_in(fs::canonicalize(std::env::temp_dir()).unwrap()).unwrap();
+        fs::create_dir_all(root.path().join("usr/package")).unwrap();
+        Self {
+            cache: Arc::new(ContentCache::open_directory(root.path().join("cache")).unwrap()),
+            scanner: SystemScanner::with_system_paths(vec![root.path().join("usr")]),
+            root,
+        }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join("usr/package").join(name).components().collect()
+    }
+
+    fn encode_path(&self, name: &str) -> Vec<u8> {
+        self.get_path(name).into_os_string().into_vec()
+    }
+
+    fn write_file(&self, name: &str, content: &str, modified: Duration) {
+        fs::write(self.get_path(name), content).unwrap();
+        let file = File::open(self.get_path(name)).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH + modified).unwrap();
+    }
+
+    /// Starts a match now, and returns the files of its next primary.
+    fn start_match(&self) -> HostFiles {
+        let system_paths = [self.root.path().join("usr")];
+        let mut files = HostFiles {
+            visibility: Visibility::for_system(Some(&system_paths), std::iter::empty()),
+            cache: self.cache.clone(),
+            system_file_bytes: AtomicU64::new(0),
+            baseline: None,
+        };
+        let index = self.scanner.capture_index(&self.cache, &Progress::default()).unwrap();
+        files.set_system_index(index, "duel".into());
+        files
+    }
+
+    fn can_open(&self, files: &HostFiles, name: &str) -> bool {
+        match files.resolve_request(&FileRequest::Content(self.encode_path(name))).unwrap() {
+            FileResult::OpenedFile(_) => true,
+            STALE => false,
+            result => panic!("{result:?}"),
+        }
+    }
+
+    /// Returns `None` if the file does not exist for the match.
+    fn is_stale(&self, files: &HostFiles, name: &str) -> Option<bool> {
+        match files.resolve_request(&FileRequest::Metadata(self.encode_path(name))).unwrap() {
+            FileResult::Metadata(metadata) => Some(metadata.inode.is_stale),
+            _ => None,
+        }
+    }
+
+    /// Returns each name with whether it is stale, or `None` if the listing is.
+    fn list_entries(&self, files: &HostFiles) -> Option<Vec<(String, bool)>> {
+        let describe_entry = |entry: DirectoryEntry| {
+            (String::from_utf8(entry.name).unwrap(), entry.metadata.inode.is_stale)
+        };
+        match files.resolve_request(&FileRequest::Listing(self.encode_path(""))).unwrap() {
+            FileResult::Listing(entries) => Some(entries.into_iter().map(describe_entry).collect()),
+            STALE => None,
+            result => panic!("{result:?}"),
+        }
+    }
+}
+
+#[test]
+fn only_the_system_files_that_differ_are_stale() {
+    let host = Host::new();
+    for name in ["equal", "longer", "patched"] {
+        host.write_file(name, "a", PACKAGE_TIME);
+    }
+    symlink("equal", host.get_path("link")).unwrap();
+    let files = host.start_match();
+    host.write_file("longer", "aa", PACKAGE_TIME);
+    host.write_file("patched", "b", UPGRADE_TIME);
+    host.write_file("added", "a", UPGRADE_TIME);
+    fs::remove_file(host.get_path("link")).unwrap();
+    symlink("added", host.get_path("link")).unwrap();
+
+    let names = ["equal", "longer", "patched", "added"];
+    assert_eq!(names.map(|name| host.can_open(&files, name)), [true, false, false, false]);
+    let names = ["equal", "longer", "link", "added"];
+    let expected = [Some(false), Some(true), Some(true), None];
+    assert_eq!(names.map(|name| host.is_stale(&files, name)), expected);
+    let expected = [("equal", false), ("link", true), ("longer", true), ("patched", false)];
+    let expected = expected.map(|(name, is_stale)| (name.to_owned(), is_stale));
+    assert_eq!(host.list_entries(&files).unwrap(), expected);
+}
+
+#[test]
+fn a_system_file_that_only_the_first_primary_had_is_stale_with_its_listing() {
+    let host = Host::new();
+    host.write_file("removed", "a", PACKAGE_TIME);
+    fs::create_dir(host.get_path("__pycache__")).unwrap();
+    let files = host.start_match();
+    fs::remove_dir(host.get_path("__pycache__")).unwrap();
+    assert!(host.list_entries(&files).is_some());
+    fs::remove_file(host.get_path("removed")).unwrap();
+    assert_eq!(host.list_entries(&files), None);
+    assert_eq!(host.is_stale(&files, "removed"), Some(true));
+    assert!(!host.can_open(&files, "removed"));
+}
+
+#[test]
+fn a_generated_system_file_is_compared_by_content() {
+    let host = Host::new();
+    let (first_time, second_time) = (Duration::new(1000, 1), Duration::new(2000, 2));
+    host.write_file("equal", "a", first_time);
+    host.write_file("different", "a", first_time);
+    let files = host.start_match();
+    host.write_file("equal", "a", second_time);
+    host.write_file("different", "b", first_time);
+    assert_eq!(["equal", "different"].map(|name| host.can_open(&files, name)), [true, false]);
+}
+
+#[test]
+fn a_hashed_system_file_is_compared_by_content_whatever_its_time() {
+    let host = Host::new();
+    host.write_file("equal", "a", PACKAGE_TIME);
+    host.write_file("different", "a", PACKAGE_TIME);
+    let version =
+        crate::content_cache::FileVersion::new(&host.get_path("different").metadata().unwrap());
+    while !version.is_settled() {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    host.scanner.refresh_index().unwrap();
+    // The scan that this causes keeps the hashes.
+    host.write_file("other", "a", PACKAGE_TIME);
+    let files = host.start_match();
+    host.write_file("equal", "a", UPGRADE_TIME);
+    host.write_file("different", "b", PACKAGE_TIME);
+    assert_eq!(["equal", "different"].map(|name| host.can_open(&files, name)), [true, false]);
+    assert!(host.can_open(&files, "other"));
+}
