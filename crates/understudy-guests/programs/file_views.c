@@ -226,6 +226,55 @@ static void check_file_lock(int file, const char *path) {
     CHECK(munmap(pages + PAGE_BYTES, PAGE_BYTES) == 0 && flock(other_file, LOCK_EX | LOCK_NB) == 0);
 }
 
+static void check_detached_page(int file, const char *) {
+    char *pages = map_file(file, 2, READ_WRITE, MAP_PRIVATE, 0);
+    store_byte(pages, 1);
+    write_byte(file, 0, 1);
+    end_step();
+    char *target = map_pages(2, PROT_NONE);
+    CHECK(mremap(pages, 2 * PAGE_BYTES, 2 * PAGE_BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, target) == target);
+    write_byte(file, 0, 2);
+    write_byte(file, PAGE_BYTES, 2);
+    CHECK(load_byte(target) == 1 && load_byte(target + PAGE_BYTES) == 2);
+    CHECK(madvise(target, PAGE_BYTES, MADV_DONTNEED) == 0);
+    write_byte(file, 0, 3);
+    CHECK(load_byte(target) == 3);
+}
+
+static void check_population(int file, const char *) {
+    char *pages = map_file(file, 9, PROT_READ, MAP_SHARED, 0);
+    CHECK(madvise(pages, 8 * PAGE_BYTES, MADV_POPULATE_READ) == 0);
+    CHECK_ERRNO(madvise(pages, 9 * PAGE_BYTES, MADV_POPULATE_READ), EFAULT);
+    CHECK_ERRNO(madvise(pages, PAGE_BYTES, MADV_POPULATE_WRITE), EINVAL);
+    CHECK_ERRNO(madvise(map_pages(1, PROT_NONE), PAGE_BYTES, MADV_POPULATE_READ), EINVAL);
+}
+
+// POSIX requires this, but not every file system of Linux does it.
+static void check_store_beyond_the_end(int file, const char *) {
+    CHECK(ftruncate(file, 100) == 0);
+    char *pages = map_file(file, 1, READ_WRITE, MAP_SHARED, 0);
+    memset(pages + 100, 7, 300);
+    write_byte(file, 200, 1);
+    CHECK(read_byte(file, 150) == 0 && read_byte(file, 200) == 1);
+    CHECK(ftruncate(file, PAGE_BYTES) == 0 && load_byte(pages + 300) == 0);
+}
+
+// The mapping is long enough that only its touched pages are compared with the file.
+static void check_large_write_back(int file, const char *) {
+    const off_t offsets[] = {0, 5 * PAGE_BYTES + 1, 7 * PAGE_BYTES, 900 * PAGE_BYTES};
+    CHECK(ftruncate(file, 7 * PAGE_BYTES + 1) == 0 && ftruncate(file, 2000 * PAGE_BYTES) == 0);
+    write_byte(file, 1500 * PAGE_BYTES, 'x');
+    char *pages = map_file(file, 2000, READ_WRITE, MAP_SHARED, 0);
+    memset(pages, 0, PAGE_BYTES);
+    pages[offsets[1]] = pages[offsets[3]] = 1;
+    pages[offsets[2]] = pages[1500 * PAGE_BYTES] = 0;
+    end_step();
+    CHECK(munmap(pages, 2000 * PAGE_BYTES) == 0);
+    for (size_t index = 0; index < COUNT_ELEMENTS(offsets); index++)
+        CHECK(read_byte(file, offsets[index]) == (int)index % 2);
+    CHECK(read_byte(file, 1500 * PAGE_BYTES) == 0 && read_byte(file, PAGE_BYTES) == 'h');
+}
+
 int main(int, char **arguments) {
     const struct {
         const char *name;
@@ -238,6 +287,10 @@ int main(int, char **arguments) {
                   {"node_reuse", check_node_reuse},
                   {"shared_futex", check_shared_futex},
                   {"modification_time", check_modification_time},
+                  {"detached_page", check_detached_page},
+                  {"population", check_population},
+                  {"store_beyond_the_end", check_store_beyond_the_end},
+                  {"large_write_back", check_large_write_back},
                   {"file_lock", check_file_lock},
                   {"random_operations", check_random_operations}};
     install_handler(SIGBUS, handle_fault, 0);

@@ -137,6 +137,18 @@ static void remap_repeatedly(void) {
     sleep(1);
 }
 
+// It needs a memory limit of 2 GiB.
+static void unmap_untouched_pages(void) {
+    int file = create_file("sparse", 0);
+    CHECK(ftruncate(file, 1024 * MEBIBYTE) == 0);
+    char *view = mmap(NULL, 1024 * MEBIBYTE, READ_WRITE, MAP_SHARED, file, 0);
+    CHECK(view != MAP_FAILED);
+    view[500 * MEBIBYTE] = '.';
+    CHECK(munmap(view, 1024 * MEBIBYTE) == 0);
+    CHECK(pread(file, block, 1, 500 * MEBIBYTE) == 1 && block[0] == '.' && write(1, block, 1) == 1);
+    sleep(1);
+}
+
 int main(int, char **arguments) {
     const char *name = arguments[1];
     if (strcmp(name, "sparse_file") == 0) map_large_file(create_file("sparse", 0));
@@ -151,5 +163,6 @@ int main(int, char **arguments) {
     else if (strcmp(name, "huge_read") == 0) read_into_sparse_memory();
     else if (strcmp(name, "cleared_pages") == 0) clear_pages_repeatedly();
     else if (strcmp(name, "remapping") == 0) remap_repeatedly();
+    else if (strcmp(name, "untouched_pages") == 0) unmap_untouched_pages();
     else return 1;
 }

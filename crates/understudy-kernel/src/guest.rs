@@ -94,6 +94,10 @@ pub trait Guest {
     /// Makes pages accessible as zeros after [`Guest::truncate_mapping`].
     fn extend_mapping(&mut self, addresses: Range<u64>);
 
+    /// Returns the pages of a file mapping that may differ from its cached content if it `has_content`, and
+    /// otherwise from zeros. The result may differ between replicas, so it can only save a comparison.
+    fn list_touched_pages(&mut self, addresses: Range<u64>, has_content: bool) -> Vec<Range<u64>>;
+
     /// Makes the mapped pages at `target` the same memory as those of `source`, or returns `ENOMEM`.
     fn alias_mapping(&mut self, source: Range<u64>, target: u64) -> Result<(), Errno>;
 

@@ -23,6 +23,7 @@ use crate::memory::{
     Backing, GUEST_END, Protection, Region, RegionKind, STORE_START, align_down, align_up,
 };
 use crate::signals::SignalRecord;
+use crate::snapshot::list_private_pages;
 
 /// The column at which Linux starts the name in a line of `/proc/self/maps`.
 const MAPS_NAME_COLUMN: usize = 73;
@@ -68,6 +69,18 @@ impl Guest for Executor<'_> {
     fn extend_mapping(&mut self, addresses: Range<u64>) {
         self.memory.extend_pages(addresses.clone());
         self.release_code(addresses);
+    }
+
+    fn list_touched_pages(&mut self, addresses: Range<u64>, has_content: bool) -> Vec<Range<u64>> {
+        let list_pages = |region: &Region| {
+            let part = region.start.max(addresses.start)..region.end.min(addresses.end);
+            let is_file = region.backing != Backing::Anonymous;
+            (region.alias_offset.is_none() && is_file == has_content)
+                .then(|| list_private_pages(&part, is_file).ok())
+                .flatten()
+                .unwrap_or_else(|| vec![part])
+        };
+        self.memory.iterate_overlapping(addresses.clone()).flat_map(list_pages).collect()
     }
 
     fn alias_mapping(&mut self, source: Range<u64>, target: u64) -> Result<(), Errno> {

@@ -83,6 +83,28 @@ fn a_mapping_holds_the_lock_of_its_open_file() {
 }
 
 #[test]
+fn a_changed_private_page_ignores_its_file_even_after_they_were_equal() {
+    check_views("detached_page");
+}
+
+#[test]
+fn populating_an_inaccessible_page_fails() {
+    check_views("population");
+}
+
+#[test]
+fn a_store_beyond_the_end_of_a_file_is_not_part_of_it_after_growth() {
+    let mut guest = Guest::build_command("file_views.c store_beyond_the_end");
+    let _file = declare_file(&mut guest, &[b'h'; 4096]);
+    guest.run_repeatably(&Exited(0));
+}
+
+#[test]
+fn unmapping_a_large_mapping_stores_its_changed_and_cleared_pages() {
+    check_views("large_write_back");
+}
+
+#[test]
 fn random_operations_on_shared_mappings_agree_with_linux() {
     check_views("random_operations");
 }
@@ -171,14 +193,25 @@ fn a_digest_protects_few_of_the_pages_that_are_cleared_in_every_step() {
     }
 }
 
-#[test]
-fn mapping_a_file_again_in_one_step_does_not_copy_it_again() {
-    const FILE_PAGE_COUNT: u64 = (20 << 20) / 4096;
-    let guest = build_limited_guest("remapping", 128);
+/// Returns the minor page faults of `guest` up to its first output.
+fn count_page_faults(guest: &Guest) -> u64 {
     let mut runner = LocalRunner::new(guest.program.clone(), RunnerOptions::default()).unwrap();
     runner.run_until(TIMEOUT, |transcript| !transcript.stdout.is_empty()).unwrap();
     let path = format!("/proc/{}/stat", runner.get_process().steps.get_process_id());
     let status = std::fs::read_to_string(path).unwrap();
-    let fault_count: u64 = status.split(' ').nth(9).unwrap().parse().unwrap();
+    status.split(' ').nth(9).unwrap().parse().unwrap()
+}
+
+#[test]
+fn mapping_a_file_again_in_one_step_does_not_copy_it_again() {
+    const FILE_PAGE_COUNT: u64 = (20 << 20) / 4096;
+    let fault_count = count_page_faults(&build_limited_guest("remapping", 128));
     assert!(fault_count < 10 * FILE_PAGE_COUNT, "{fault_count}");
+}
+
+#[test]
+fn unmapping_a_writable_mapping_does_not_read_its_untouched_pages() {
+    const FILE_PAGE_COUNT: u64 = (1 << 30) / 4096;
+    let fault_count = count_page_faults(&build_limited_guest("untouched_pages", 2048));
+    assert!(fault_count < FILE_PAGE_COUNT / 10, "{fault_count}");
 }

@@ -84,6 +84,8 @@ pub(super) struct ViewTable {
     /// node is freed.
     pub retained_view: Option<View>,
     pub block_hashes: BlockHashes,
+    /// The addresses of the private pages that have differed from their file, and so no longer follow it.
+    pub detached_pages: BTreeSet<u64>,
 }
 
 impl ViewTable {
@@ -126,6 +128,11 @@ impl ViewTable {
                 self.offset_index.range((node, class, start, 0)..(node, class, offsets.end, 0))
             })
             .map(|(.., address)| self.views[address])
+    }
+
+    /// Removes and returns the detached pages within `addresses`.
+    pub fn take_detached_pages(&mut self, addresses: Range<u64>) -> Vec<u64> {
+        self.detached_pages.extract_if(addresses, |_| true).collect()
     }
 
     /// Returns whether any view was created through `open_file`.

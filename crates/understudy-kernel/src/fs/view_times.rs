@@ -9,9 +9,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::data::{BLOCK_BYTES, BLOCK_LENGTH};
+use super::data::{BLOCK_BYTES, BLOCK_LENGTH, Base, align_to_blocks};
 use super::node::NodeId;
 use super::tree::FileSystem;
+use super::view_table::View;
 use crate::guest::Guest;
 use crate::kernel::Kernel;
 
@@ -41,6 +42,47 @@ impl BlockHashes {
 }
 
 impl FileSystem {
+    /// Returns the offsets of the blocks of `writer` within the file, without some that equal the store and
+    /// have no hash. Which of those are omitted differs between replicas.
+    pub(super) fn iterate_candidate_blocks(
+        &self,
+        guest: &mut dyn Guest,
+        writer: View,
+    ) -> impl Iterator<Item = u64> + use<> {
+        let data = self.get_data(writer.node);
+        let mut runs = Vec::new();
+        match writer.restrict_offsets(align_to_blocks(0..data.size)) {
+            Some(writer) if writer.length > MAX_COMPARED_BYTES => {
+                let content_end = match data.base {
+                    Base::Content { visible_length, .. } => visible_length,
+                    _ => 0,
+                };
+                let last_block = align_to_blocks(content_end..content_end);
+                runs.extend(writer.restrict_offsets(last_block.clone()).map(|part| part.get_offsets()));
+                for (offsets, has_content) in [(0..last_block.start, true), (last_block.end..u64::MAX, false)] {
+                    let Some(part) = writer.restrict_offsets(offsets) else { continue };
+                    let pages = guest.list_touched_pages(part.get_addresses(), has_content);
+                    let parts = pages.into_iter().filter_map(|pages| part.restrict_addresses(pages));
+                    runs.extend(parts.map(|part| part.get_offsets()));
+                }
+                // A snapshot drops a page that the program has cleared, so an absent one can differ too.
+                let offsets = writer.get_offsets();
+                runs.extend(data.iterate_stored_runs(offsets.clone()).map(|(run, _)| run));
+                let hashes = &self.views.block_hashes.0;
+                let hashes = hashes.range((writer.node, offsets.start)..(writer.node, offsets.end));
+                runs.extend(hashes.map(|(&(_, offset), _)| offset..offset + BLOCK_LENGTH));
+            }
+            part => runs.extend(part.map(|part| part.get_offsets())),
+        }
+        runs.sort_unstable_by_key(|run| run.start);
+        let mut end = 0;
+        runs.into_iter().flat_map(move |run| {
+            let start = run.start.max(end);
+            end = end.max(run.end);
+            (start..end).step_by(BLOCK_BYTES)
+        })
+    }
+
     /// Sets the modification time of `node` if its writers have new changes in the aligned `offsets`.
     pub(super) fn detect_mapped_changes(
         &mut self,
@@ -51,7 +93,7 @@ impl FileSystem {
         let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
         for writer in self.iterate_writers(node, offsets).collect::<Vec<_>>() {
             let end = writer.get_offsets().end.min(self.get_data(node).size);
-            for offset in (writer.offset..end).step_by(BLOCK_BYTES) {
+            for offset in self.iterate_candidate_blocks(guest, writer) {
                 let length = (end - offset).min(BLOCK_LENGTH) as usize;
                 let (mapped, stored) = (&mut mapped[..length], &mut stored[..length]);
                 guest.read_mapping(writer.address + (offset - writer.offset), mapped);

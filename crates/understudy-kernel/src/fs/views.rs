@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::data::{BLOCK_BYTES, BLOCK_LENGTH, Base, align_to_blocks};
+use super::data::{BLOCK_BYTES, BLOCK_LENGTH, Base, align_to_blocks, clear_memory};
 use super::mapping::FileHandle;
 use super::node::NodeId;
 use super::tree::FileSystem;
@@ -108,8 +108,9 @@ impl FileSystem {
         }
         let end = size.next_multiple_of(BLOCK_LENGTH);
         self.update_views(guest, node, size, &[0; BLOCK_BYTES][..(end - size) as usize]);
-        for view in self.views.iterate_by_offset(node, end..old_size.next_multiple_of(BLOCK_LENGTH))
-        {
+        let removed_blocks = end..old_size.next_multiple_of(BLOCK_LENGTH);
+        for view in self.views.iterate_by_offset(node, removed_blocks).collect::<Vec<_>>() {
+            self.views.take_detached_pages(view.get_addresses());
             guest.truncate_mapping(view.get_addresses());
         }
         self.views.block_hashes.remove_blocks(node, end..u64::MAX);
@@ -122,21 +123,26 @@ impl FileSystem {
         guest.release_memory(copied_bytes - count_copies(self));
     }
 
-    /// Makes the pages accessible that the file gains if it grows to `size`.
+    /// Makes the bytes that the file gains if it grows to `size` accessible and zero.
     fn extend_views(&self, guest: &mut dyn Guest, node: NodeId, size: u64) {
-        let [start, end] =
-            [self.get_data(node).size, size].map(|size| size.next_multiple_of(BLOCK_LENGTH));
+        let old_size = self.get_data(node).size;
+        let [start, end] = [old_size, size].map(|size| size.next_multiple_of(BLOCK_LENGTH));
+        // The program may have stored to the last page beyond the end of the file.
+        for writer in self.iterate_writers(node, old_size..start.min(size)) {
+            clear_memory(guest, writer.address, writer.length);
+        }
         for view in self.views.iterate_by_offset(node, start..end) {
             guest.extend_mapping(view.get_addresses());
         }
     }
 
     /// Repeats a write in the views, before it reaches the store.
-    fn update_views(&self, guest: &mut dyn Guest, node: NodeId, offset: u64, bytes: &[u8]) {
+    fn update_views(&mut self, guest: &mut dyn Guest, node: NodeId, offset: u64, bytes: &[u8]) {
         let write_part = |guest: &mut dyn Guest, part: View| {
             let bytes = &bytes[(part.offset - offset) as usize..][..part.length as usize];
             guest.write_mapping(part.address, bytes);
         };
+        let mut detached_pages = Vec::new();
         for view in self.views.iterate_by_offset(node, offset..offset + bytes.len() as u64) {
             if view.is_shared || !view.was_writable {
                 write_part(guest, view);
@@ -146,13 +152,20 @@ impl FileSystem {
             let (mut mapped, mut stored) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES]);
             for block in align_to_blocks(view.get_offsets()).step_by(BLOCK_BYTES) {
                 let Some(part) = view.restrict_offsets(block..block + BLOCK_LENGTH) else { break };
-                guest.read_mapping(part.address - (part.offset - block), &mut mapped);
+                let page = part.address - (part.offset - block);
+                if self.views.detached_pages.contains(&page) {
+                    continue;
+                }
+                guest.read_mapping(page, &mut mapped);
                 self.get_data(node).read_bytes(guest, block, &mut stored);
                 if mapped == stored {
                     write_part(guest, part);
+                } else {
+                    detached_pages.push(page);
                 }
             }
         }
+        self.views.detached_pages.extend(detached_pages);
     }
 
     /// Replaces the pages of `view` that are within the file with the stored data.
@@ -191,7 +204,7 @@ impl FileSystem {
     ) -> SyscallResult<bool> {
         let end = writer.get_offsets().end.min(self.get_data(writer.node).size);
         let (mut mapped, mut stored, mut has_changed) = ([0; BLOCK_BYTES], [0; BLOCK_BYTES], false);
-        for offset in (writer.offset..end).step_by(BLOCK_BYTES) {
+        for offset in self.iterate_candidate_blocks(guest, writer) {
             let length = (end - offset).min(BLOCK_LENGTH) as usize;
             let (mapped, stored) = (&mut mapped[..length], &mut stored[..length]);
             guest.read_mapping(writer.address + (offset - writer.offset), mapped);
@@ -316,6 +329,7 @@ impl Context<'_> {
             let file_system = &mut self.kernel.file_system;
             self.guest.release_memory(file_system.count_copied_bytes(view));
             file_system.views.remove_part(view);
+            file_system.views.take_detached_pages(view.get_addresses());
             let node = &file_system.nodes[view.node];
             let is_last = !file_system.views.uses_open_file(view.open_file);
             let stays_open = !is_last || self.kernel.files[view.open_file].reference_count > 1;
@@ -444,6 +458,7 @@ impl Kernel {
             if file_system.write_back_writers(context.guest, view, Overcommit::Allow).is_err() {
                 context.report_unsupported("write-back beyond the addresses of the store");
             }
+            context.kernel.file_system.views.take_detached_pages(view.get_addresses());
             context.fill_view(view);
         }
     }
@@ -452,6 +467,8 @@ impl Kernel {
         let views = &mut self.file_system.views;
         let parts = views.list_by_address(addresses.clone());
         parts.iter().for_each(|&part| views.remove_part(part));
+        let pages = views.take_detached_pages(addresses.clone());
+        views.detached_pages.extend(pages.iter().map(|page| destination + (page - addresses.start)));
         for part in parts {
             let address = destination + (part.address - addresses.start);
             views.insert_view(View { address, ..part });

@@ -364,6 +364,38 @@ impl Context<'_> {
         Ok(count)
     }
 
+    /// Runs `recvmmsg` on a stream, where a message can block after it has received some bytes.
+    fn receive_waiting_messages(
+        &mut self,
+        descriptor: i32,
+        address: u64,
+        count: usize,
+        flags: i32,
+    ) -> SyscallResult {
+        let mut received_length = std::mem::take(&mut self.progress.partial_message_length);
+        let first_index = self.progress.transferred_count - usize::from(received_length > 0);
+        for index in first_index..count {
+            let entry_address = address.wrapping_add(index as u64 * BATCH_ENTRY_BYTES);
+            let message_flags = match flags & libc::MSG_WAITFORONE {
+                0 => flags,
+                _ if index == 0 => flags & !libc::MSG_WAITFORONE,
+                _ => flags & !libc::MSG_WAITFORONE | libc::MSG_DONTWAIT,
+            };
+            self.progress.transferred_count = std::mem::take(&mut received_length);
+            let result = self.handle_recvmsg(descriptor, entry_address, message_flags);
+            let (length, is_blocked) = match self.take_written_count(result) {
+                Ok(outcome) => outcome,
+                Err(failure) => return self.stop_transfer(index, failure),
+            };
+            self.write_value(entry_address + MESSAGE_LENGTH_OFFSET, &(length as u32))?;
+            if is_blocked {
+                self.progress.partial_message_length = length;
+                return self.stop_transfer(index + 1, Failure::Blocked);
+            }
+        }
+        Ok(count)
+    }
+
     pub fn handle_recvmmsg(
         &mut self,
         descriptor: i32,
@@ -375,6 +407,20 @@ impl Context<'_> {
         let id = self.kernel.get_socket_file(descriptor)?;
         let timeout = self.read_timeout(timeout_address, TimeFormat::Timespec)?;
         let count = count.min(libc::UIO_MAXIOV as u32) as usize;
+        let socket = self.kernel.get_socket(id);
+        if socket.kind == Kind::Stream
+            && self.kernel.machine_version >= MachineVersion::Third
+            && !self.is_nonblocking_call(id, flags)
+            && (flags & libc::MSG_WAITALL != 0
+                || self.kernel.get_receive_threshold(socket) > 1
+                || self.progress.partial_message_length > 0)
+        {
+            if timeout.is_some() && count > 1 {
+                let feature = "recvmmsg with a timeout and SO_RCVLOWAT or MSG_WAITALL";
+                return self.reject_feature(feature, EINVAL);
+            }
+            return self.receive_waiting_messages(descriptor, address, count, flags);
+        }
         let message_flags =
             flags & !(libc::MSG_WAITFORONE | libc::MSG_WAITALL) | libc::MSG_DONTWAIT;
         for index in self.progress.transferred_count..count {

@@ -399,6 +399,8 @@ impl Context<'_> {
             let socket = self.kernel.get_socket(id);
             if socket.is_tcp() && self.kernel.has_enough_input(socket) {
                 self.kernel.notify_watchers(id, READABLE);
+            } else if let (true, Peer::Local(peer)) = (socket.is_tcp(), socket.peer) {
+                self.kernel.notify_watchers(peer, WRITABLE);
             }
         }
         Ok(0)

@@ -12,12 +12,15 @@ use crate::kernel::Kernel;
 use crate::open_file::FileId;
 use crate::readiness::{READABLE, WRITABLE};
 
-/// The input at which a TCP socket is readable whatever its `SO_RCVLOWAT`, as on Linux when the window
-/// is nearly closed. No sender blocks below it.
-const MAX_POLL_THRESHOLD_BYTES: usize = 32 << 10;
+/// The bytes and segments of a player or backend at which a TCP socket is readable whatever its
+/// `SO_RCVLOWAT`, as on Linux when the window is nearly closed. They are half of the windows.
+const MAX_REMOTE_THRESHOLD_BYTES: usize = 128 << 10;
+const MAX_REMOTE_THRESHOLD_SEGMENT_COUNT: usize = 2048;
+/// The same for a local peer. Linux limits the option to this, with its default `tcp_rmem`.
+const MAX_LOCAL_THRESHOLD_BYTES: usize = 3 << 20;
 
 impl Kernel {
-    fn get_receive_threshold(&self, socket: &Socket) -> usize {
+    pub(super) fn get_receive_threshold(&self, socket: &Socket) -> usize {
         if self.machine_version < MachineVersion::Third {
             1
         } else {
@@ -29,8 +32,12 @@ impl Kernel {
     pub(super) fn has_enough_input(&self, socket: &Socket) -> bool {
         match self.get_receive_threshold(socket) {
             threshold if threshold > 1 && socket.is_tcp() => {
-                socket.inbox.bytes.get_length() >= threshold
-                    || socket.inbox.get_charged_length() >= MAX_POLL_THRESHOLD_BYTES
+                let max_threshold = match socket.peer {
+                    Peer::Local(_) => MAX_LOCAL_THRESHOLD_BYTES,
+                    _ => MAX_REMOTE_THRESHOLD_BYTES,
+                };
+                socket.inbox.bytes.get_length() >= threshold.min(max_threshold)
+                    || socket.inbox.envelopes.len() >= MAX_REMOTE_THRESHOLD_SEGMENT_COUNT
             }
             _ => !socket.inbox.is_empty(),
         }
@@ -53,6 +60,11 @@ impl Kernel {
                     && !socket.options.has_fixed_send_buffer() =>
             {
                 REDUCED_SEND_CAPACITY
+            }
+            // As on Linux, the buffer grows so that the sender stays writable up to the threshold.
+            Peer::Local(peer) if socket.is_tcp() => {
+                let threshold = self.get_receive_threshold(self.get_socket(peer));
+                socket.get_send_capacity().max(threshold.min(MAX_LOCAL_THRESHOLD_BYTES).div_ceil(2) * 3)
             }
             _ => socket.get_send_capacity(),
         }
@@ -135,11 +147,15 @@ impl Context<'_> {
         flags: i32,
     ) -> SyscallResult {
         let is_peek = flags & libc::MSG_PEEK != 0;
+        let socket = self.kernel.get_socket(id);
+        let has_exact_peek = self.kernel.machine_version >= MachineVersion::Third;
         let threshold = match flags & libc::MSG_WAITALL {
-            0 => self.kernel.get_receive_threshold(self.kernel.get_socket(id)),
+            // On Linux, a peek at a Unix stream returns whatever is queued.
+            _ if is_peek && !socket.is_tcp() && has_exact_peek => 1,
+            0 => self.kernel.get_receive_threshold(socket),
             _ => usize::MAX,
         };
-        // The progress of `recvmmsg`, which never lets one message wait, is no byte count.
+        // The progress of a `recvmmsg` that lets no message wait is no byte count.
         let can_wait =
             flags & libc::MSG_WAITALL != 0 || threshold > 1 && flags & libc::MSG_DONTWAIT == 0;
         let earlier_count = if can_wait { self.progress.transferred_count } else { 0 };

@@ -89,6 +89,10 @@ impl Guest for TestGuest {
         unreachable!("only the conformance tests of the runtime create views");
     }
 
+    fn list_touched_pages(&mut self, addresses: Range<u64>, _: bool) -> Vec<Range<u64>> {
+        vec![addresses]
+    }
+
     fn alias_mapping(&mut self, _: Range<u64>, _: u64) -> Result<(), Errno> {
         unreachable!("only the conformance tests of the runtime create views");
     }

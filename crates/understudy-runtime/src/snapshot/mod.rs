@@ -24,7 +24,7 @@ use understudy_channel::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
 use self::page_index::{ALL_PAGES, PageIndex, Tracking};
 use self::target::Spare;
-pub use self::tracker::TRACKER_IOCTLS;
+pub use self::tracker::{TRACKER_IOCTLS, list_private_pages};
 use crate::content::ContentFiles;
 use crate::memory::Region;
 use crate::process::Process;

@@ -69,6 +69,18 @@ impl Replica {
     }
 }
 
+/// Returns the parts of `addresses` that have pages of their own. The others show their backing, which
+/// `is_file` or zeros.
+pub fn list_private_pages(addresses: &Range<u64>, is_file: bool) -> io::Result<Vec<Range<u64>>> {
+    let tracker = TRACKER.get().ok_or(io::ErrorKind::Unsupported)?;
+    let (mut pages, mut parts) = (addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES, Vec::new());
+    while !pages.is_empty() {
+        let runs = tracker.scan_pages(&mut pages, is_file)?;
+        parts.extend(runs.iter().map(|run| convert_to_addresses(&run.pages)));
+    }
+    Ok(parts)
+}
+
 impl WriteTracker {
     /// Returns the tracker of this process. The first call must precede the sandbox.
     pub fn get_or_create() -> io::Result<&'static Self> {

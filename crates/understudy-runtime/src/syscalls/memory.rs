@@ -258,11 +258,30 @@ impl Executor<'_> {
                 }
                 self.call_kernel(|kernel, guest| kernel.revert_private_views(guest, range));
             }
+            libc::MADV_POPULATE_READ | libc::MADV_POPULATE_WRITE if self.has_file_views() => {
+                self.check_population(range, advice == libc::MADV_POPULATE_WRITE)?
+            }
             libc::MADV_REMOVE => return Err(Errno(libc::EOPNOTSUPP)),
             libc::MADV_NORMAL..=libc::MADV_WILLNEED | libc::MADV_DONTFORK..=MAX_HINT_ADVICE => {}
             _ => return Err(EINVAL),
         }
         self.check_mapped_range(address, length).and(SUCCESS)
+    }
+
+    /// Fails as Linux does at the first page of `range` that a read or write could not fault in.
+    fn check_population(&self, mut range: Range<u64>, is_write: bool) -> Result<(), Errno> {
+        let required_bit = if is_write { libc::PROT_WRITE } else { libc::PROT_READ };
+        while !range.is_empty() {
+            let region = self.memory.find_region(range.start).ok_or(ENOMEM)?;
+            if region.get_guest_protection().0 & required_bit == 0 {
+                return Err(EINVAL);
+            }
+            if region.deferred_protection.is_some() {
+                return Err(Errno(libc::EFAULT));
+            }
+            range.start = region.end;
+        }
+        Ok(())
     }
 
     /// Reports every mapped page as resident.
