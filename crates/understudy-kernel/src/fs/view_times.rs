@@ -58,11 +58,16 @@ impl FileSystem {
                     _ => 0,
                 };
                 let last_block = align_to_blocks(content_end..content_end);
-                runs.extend(writer.restrict_offsets(last_block.clone()).map(|part| part.get_offsets()));
-                for (offsets, has_content) in [(0..last_block.start, true), (last_block.end..u64::MAX, false)] {
+                runs.extend(
+                    writer.restrict_offsets(last_block.clone()).map(|part| part.get_offsets()),
+                );
+                for (offsets, has_content) in
+                    [(0..last_block.start, true), (last_block.end..u64::MAX, false)]
+                {
                     let Some(part) = writer.restrict_offsets(offsets) else { continue };
                     let pages = guest.list_touched_pages(part.get_addresses(), has_content);
-                    let parts = pages.into_iter().filter_map(|pages| part.restrict_addresses(pages));
+                    let parts =
+                        pages.into_iter().filter_map(|pages| part.restrict_addresses(pages));
                     runs.extend(parts.map(|part| part.get_offsets()));
                 }
                 // A snapshot drops a page that the program has cleared, so an absent one can differ too.

@@ -468,7 +468,9 @@ impl Kernel {
         let parts = views.list_by_address(addresses.clone());
         parts.iter().for_each(|&part| views.remove_part(part));
         let pages = views.take_detached_pages(addresses.clone());
-        views.detached_pages.extend(pages.iter().map(|page| destination + (page - addresses.start)));
+        views
+            .detached_pages
+            .extend(pages.iter().map(|page| destination + (page - addresses.start)));
         for part in parts {
             let address = destination + (part.address - addresses.start);
             views.insert_view(View { address, ..part });

@@ -64,7 +64,9 @@ impl Kernel {
             // As on Linux, the buffer grows so that the sender stays writable up to the threshold.
             Peer::Local(peer) if socket.is_tcp() => {
                 let threshold = self.get_receive_threshold(self.get_socket(peer));
-                socket.get_send_capacity().max(threshold.min(MAX_LOCAL_THRESHOLD_BYTES).div_ceil(2) * 3)
+                socket
+                    .get_send_capacity()
+                    .max(threshold.min(MAX_LOCAL_THRESHOLD_BYTES).div_ceil(2) * 3)
             }
             _ => socket.get_send_capacity(),
         }

@@ -68,6 +68,31 @@ impl Registers {
             [usize::from(number)]
     }
 
+    /// Sets the register with `number` in an instruction's encoding, which is below 16.
+    pub fn set_by_number(&mut self, number: u8, value: u64) {
+        let Self {
+            rax,
+            rcx,
+            rdx,
+            rbx,
+            rsp,
+            rbp,
+            rsi,
+            rdi,
+            r8,
+            r9,
+            r10,
+            r11,
+            r12,
+            r13,
+            r14,
+            r15,
+            ..
+        } = self;
+        *[rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8, r9, r10, r11, r12, r13, r14, r15]
+            [usize::from(number)] = value;
+    }
+
     /// Returns the six syscall arguments.
     pub fn get_syscall_arguments(&self) -> [u64; 6] {
         [self.rdi, self.rsi, self.rdx, self.r10, self.r8, self.r9]

@@ -2,6 +2,7 @@
 
 mod context;
 pub mod cpuid;
+mod delay_loop;
 pub mod description;
 mod extended_state;
 mod setup;

@@ -9,6 +9,7 @@ use std::arch::global_asm;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
+use super::delay_loop::{MAX_INSTRUCTION_BYTES, execute_instruction};
 use super::{Context, Registers};
 use crate::memory::{AddressSpace, GUEST_END};
 
@@ -128,6 +129,10 @@ pub fn run_guest(context: &mut Context, memory: &mut AddressSpace, resume_addres
 
 /// Runs one instruction, with the same effect as [`run_guest`]. Returns `None` if the guest goes on.
 pub fn step_guest(context: &mut Context, memory: &mut AddressSpace) -> Option<Exit> {
+    if let Some(registers) = emulate_step(context.registers, memory) {
+        context.registers = registers;
+        return None;
+    }
     let address = context.registers.rip;
     let pushes_flags = memory.read_value(address) == Ok(PUSHF_OPCODE);
     let exit = enter_guest(context, memory, address, true);
@@ -145,6 +150,16 @@ pub fn step_guest(context: &mut Context, memory: &mut AddressSpace) -> Option<Ex
         (registers.rip, registers.r11) = (registers.rcx, registers.rflags);
         Exit::GateCall
     })
+}
+
+/// Returns `registers` after the next instruction, if that belongs to a delay loop and cannot fault.
+fn emulate_step(registers: Registers, memory: &AddressSpace) -> Option<Registers> {
+    let region = memory.find_region(registers.rip).filter(|region| {
+        region.protection.is_executable()
+            && region.end - registers.rip >= MAX_INSTRUCTION_BYTES as u64
+    })?;
+    execute_instruction(registers, memory.read_value(registers.rip).ok()?)
+        .filter(|registers| region.get_range().contains(&registers.rip))
 }
 
 fn enter_guest(

@@ -73,7 +73,8 @@ impl Replica {
 /// `is_file` or zeros.
 pub fn list_private_pages(addresses: &Range<u64>, is_file: bool) -> io::Result<Vec<Range<u64>>> {
     let tracker = TRACKER.get().ok_or(io::ErrorKind::Unsupported)?;
-    let (mut pages, mut parts) = (addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES, Vec::new());
+    let (mut pages, mut parts) =
+        (addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES, Vec::new());
     while !pages.is_empty() {
         let runs = tracker.scan_pages(&mut pages, is_file)?;
         parts.extend(runs.iter().map(|run| convert_to_addresses(&run.pages)));
