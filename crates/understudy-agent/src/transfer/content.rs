@@ -19,7 +19,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::replica::TRANSFER_PROGRESS_INTERVAL;
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::codec::decode_value;
-use understudy_protocol::files::ContentReference;
+use understudy_protocol::files::{ContentReference, SYSTEM_INDEX_PATH};
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{Progress, TreePart};
@@ -147,6 +147,24 @@ struct ContentSource {
 
 impl ContentSource {
     async fn acquire_content(&self, content: &ContentReference) -> anyhow::Result<()> {
+        let result = self.import_or_download(content).await;
+        // Equal system files give an equal index, but a scan takes longer than a download.
+        if result.is_err()
+            && self.priority == Priority::Staging
+            && content.path == SYSTEM_INDEX_PATH
+        {
+            let host = self.host.clone();
+            let index = run_file_operation(FILE_TIMEOUT, move |progress| {
+                host.system_scanner.capture_index(&host.content_cache, progress)
+            });
+            if index.await.is_ok_and(|index| index == *content) {
+                return Ok(());
+            }
+        }
+        result
+    }
+
+    async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {
         let timeout = match self.priority {
             Priority::Seeding => URGENT_FILE_TIMEOUT,
             Priority::Staging => FILE_TIMEOUT,

@@ -9,6 +9,7 @@ use understudy_protocol::files::{
 
 use super::{HostFiles, convert_path};
 use crate::system_index::{ListingHash, SystemIndex};
+use crate::visibility::Access;
 
 const STALE_INODE: InodeMetadata =
     InodeMetadata { change_delay_nanoseconds: 0, hard_links: None, is_stale: true };
@@ -51,6 +52,7 @@ impl<'a> Comparison<'a> {
         let path = convert_path(request.get_path());
         let is_indexed = self.index.contains_path(path);
         let is_different = match &result {
+            _ if !is_indexed && self.has_unknown_parent(path) => true,
             FileResult::Metadata(metadata) => {
                 let mut metadata = metadata.clone();
                 return Ok(match self.check_metadata(path, &mut metadata) {
@@ -112,6 +114,18 @@ impl<'a> Comparison<'a> {
         u32::from(metadata.permissions) & libc::S_IROTH != 0
             && self.files.visibility.is_system_path(path)
             && path.parent().is_some_and(|parent| self.index.contains_path(parent))
+    }
+
+    /// Returns whether the parent of `path` is a system directory whose entries on the first primary are
+    /// unknown, because the scan omitted it or because it was created after the scan.
+    fn has_unknown_parent(&self, path: &Path) -> bool {
+        let visibility = &self.files.visibility;
+        path.parent().filter(|parent| visibility.is_in_system_tree(parent)).is_some_and(|parent| {
+            // With full access, the parent may be one that is not world-readable, and so never indexed.
+            self.index.omits_entries(parent)
+                || !self.index.contains_path(parent)
+                    && visibility.get_access(parent) != Access::Full
+        })
     }
 
     fn report_difference(&self, path: &Path, errno: &str) {

@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::SystemScanner;
+use crate::system_index::{SCAN_LIMITS, ScanLimits};
 
 const PACKAGE_TIME: Duration = Duration::from_secs(1000);
 const UPGRADE_TIME: Duration = Duration::from_secs(2000);
@@ -20,11 +21,15 @@ struct Host {
 
 impl Host {
     fn new() -> Self {
+        Self::with_limits(SCAN_LIMITS)
+    }
+
+    fn with_limits(limits: ScanLimits) -> Self {
         let root = TempDir::new_in(fs::canonicalize(std::env::temp_dir()).unwrap()).unwrap();
         fs::create_dir_all(root.path().join("usr/package")).unwrap();
         Self {
             cache: Arc::new(ContentCache::open_directory(root.path().join("cache")).unwrap()),
-            scanner: SystemScanner::with_system_paths(vec![root.path().join("usr")]),
+            scanner: SystemScanner::with_system_paths(vec![root.path().join("usr")], limits),
             root,
         }
     }
@@ -154,4 +159,34 @@ fn a_hashed_system_file_is_compared_by_content_whatever_its_time() {
     host.write_file("different", "b", PACKAGE_TIME);
     assert_eq!(["equal", "different"].map(|name| host.can_open(&files, name)), [true, false]);
     assert!(host.can_open(&files, "other"));
+}
+
+#[test]
+fn a_directory_beyond_a_limit_of_the_scan_is_stale_and_the_others_are_not() {
+    for limits in [
+        ScanLimits { entry_count: 4, ..SCAN_LIMITS },
+        ScanLimits { entry_count_per_directory: 2, ..SCAN_LIMITS },
+        ScanLimits { directory_count: 2, ..SCAN_LIMITS },
+    ] {
+        let host = Host::with_limits(limits);
+        fs::create_dir(host.get_path("large")).unwrap();
+        let names = ["large/a", "large/b", "large/c"];
+        names.iter().chain(&["small"]).for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+        let files = host.start_match();
+        assert!(host.can_open(&files, "small") && host.list_entries(&files).is_some());
+        assert!(names.iter().any(|name| !host.can_open(&files, name)), "{limits:?}");
+        assert!(names.iter().all(|name| host.is_stale(&files, name).is_some()));
+        assert_eq!(host.is_stale(&files, "large/absent"), Some(true));
+        let listing = FileRequest::Listing(host.encode_path("large"));
+        assert_eq!(files.resolve_request(&listing).unwrap(), STALE);
+    }
+}
+
+#[test]
+fn a_file_in_a_system_directory_that_is_newer_than_the_match_is_stale() {
+    let host = Host::new();
+    let files = host.start_match();
+    fs::create_dir(host.get_path("added")).unwrap();
+    host.write_file("added/file", "a", UPGRADE_TIME);
+    assert_eq!(host.is_stale(&files, "added/file"), Some(true));
 }

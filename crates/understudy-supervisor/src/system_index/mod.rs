@@ -13,6 +13,8 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
 
 pub use self::scanner::SystemScanner;
+#[cfg(test)]
+pub(crate) use self::scanner::{SCAN_LIMITS, ScanLimits};
 use crate::ContentCache;
 
 const KEY_BYTES: usize = 6;
@@ -67,6 +69,11 @@ fn encode_entry(path: &Path, metadata: &FileMetadata, content: Fingerprint) -> E
     [&hash_path(path)[..], &hash_metadata(metadata), &content].concat().as_chunks().0[0]
 }
 
+/// Returns the additional entry of a `directory` whose entries are not all in the index.
+fn encode_omission(directory: &Path) -> Entry {
+    [hash_path(directory), hash_parts(&[b"omitted"])].concat().as_chunks().0[0]
+}
+
 /// A hash of the names in a directory that does not depend on their order.
 #[derive(Debug, Default)]
 pub(crate) struct ListingHash(u64);
@@ -111,6 +118,11 @@ impl SystemIndex {
         self.iterate_entries(path).next().is_some()
     }
 
+    pub fn omits_entries(&self, directory: &Path) -> bool {
+        let omission = encode_omission(directory);
+        self.iterate_entries(directory).any(|entry| *entry == omission)
+    }
+
     pub fn has_equal_metadata(&self, path: &Path, metadata: &FileMetadata) -> bool {
         let expected = hash_metadata(metadata);
         self.iterate_entries(path).any(|entry| entry[KEY_BYTES..].starts_with(&expected))
@@ -122,7 +134,7 @@ impl SystemIndex {
         metadata: &FileMetadata,
         listing: &ListingHash,
     ) -> bool {
-        self.contains_entry(path, metadata, listing.get_fingerprint())
+        !self.omits_entries(path) && self.contains_entry(path, metadata, listing.get_fingerprint())
     }
 
     /// Compares `content`, which is in `cache`, by whichever fingerprint the index holds for `path`.

@@ -1,5 +1,6 @@
 //! Keeps the index of the system files of this host current.
 
+use std::collections::VecDeque;
 use std::fs::Metadata;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStringExt;
@@ -13,11 +14,11 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata, SYSTE
 use understudy_protocol::ids::ContentHash;
 
 use super::{
-    Entry, Fingerprint, ListingHash, encode_entry, hash_content, hash_modification_time,
-    hash_parts, hash_prefix,
+    Entry, Fingerprint, ListingHash, encode_entry, encode_omission, hash_content,
+    hash_modification_time, hash_parts, hash_prefix,
 };
 use crate::content_cache::{FileVersion, SourceFile};
-use crate::host_files::{convert_metadata, get_path_errno, open_handle, read_directory};
+use crate::host_files::{convert_metadata, open_handle, read_directory};
 use crate::visibility::{Access, Visibility};
 use crate::{ContentCache, Progress};
 
@@ -26,6 +27,24 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
 
 /// A background scan sleeps this many times as long as it has hashed.
 const REFRESH_SLEEP_FACTOR: u32 = 9;
+
+/// The bounds on the time and memory of one scan. It lists shallow directories first. A directory that
+/// exceeds a bound is omitted, and a later primary gives `ESTALE` for everything in it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ScanLimits {
+    pub entry_count: usize,
+    pub entry_count_per_directory: usize,
+    pub directory_count: usize,
+    /// Further generated files are treated as those of a package.
+    pub generated_file_count: usize,
+}
+
+pub(crate) const SCAN_LIMITS: ScanLimits = ScanLimits {
+    entry_count: 1_000_000,
+    entry_count_per_directory: 250_000,
+    directory_count: 150_000,
+    generated_file_count: 100_000,
+};
 
 /// The fingerprints of whole contents, sorted by the hash of their file version.
 type ContentFingerprints = Vec<([u8; 8], Fingerprint)>;
@@ -39,10 +58,17 @@ struct Scan {
     watched_paths: Vec<(Box<Path>, Option<FileVersion>)>,
     /// When the latest comparison with the files of the host began.
     verified_at: Option<Instant>,
+    /// The first directory that was omitted, and the reason.
+    omission: Option<(PathBuf, io::Error)>,
 }
 
 fn read_version(path: &Path) -> Option<FileVersion> {
     path.symlink_metadata().ok().as_ref().map(FileVersion::new)
+}
+
+/// Decrements `remaining_count` unless it is 0, and returns whether it did.
+fn take_unit(remaining_count: &mut usize) -> bool {
+    remaining_count.checked_sub(1).map(|count| *remaining_count = count).is_some()
 }
 
 /// The source of the system index for the matches that start on this host.
@@ -51,6 +77,7 @@ pub struct SystemScanner {
     /// The system paths, or `None` for those of this host.
     system_paths: Option<Vec<PathBuf>>,
     hidden_paths: Vec<PathBuf>,
+    limits: ScanLimits,
     /// The lock makes concurrent starts wait for one scan, which advances `progress`.
     scan: Mutex<Scan>,
     progress: Arc<Progress>,
@@ -59,13 +86,19 @@ pub struct SystemScanner {
 impl SystemScanner {
     /// Creates a scanner that omits `hidden_paths`. It does no I/O.
     pub fn new(hidden_paths: Vec<PathBuf>) -> Self {
-        Self { system_paths: None, hidden_paths, scan: Mutex::default(), progress: Arc::default() }
+        Self {
+            system_paths: None,
+            hidden_paths,
+            limits: SCAN_LIMITS,
+            scan: Mutex::default(),
+            progress: Arc::default(),
+        }
     }
 
     /// Like [`Self::new`] for a host whose only system directories are `system_paths`.
     #[cfg(test)]
-    pub(crate) fn with_system_paths(system_paths: Vec<PathBuf>) -> Self {
-        Self { system_paths: Some(system_paths), ..Self::new(Vec::new()) }
+    pub(crate) fn with_system_paths(system_paths: Vec<PathBuf>, limits: ScanLimits) -> Self {
+        Self { system_paths: Some(system_paths), limits, ..Self::new(Vec::new()) }
     }
 
     /// Starts a thread that hashes the contents of the system files, until the scanner is dropped.
@@ -139,21 +172,24 @@ impl SystemScanner {
             progress,
             scan: Scan { verified_at: Some(Instant::now()), ..Scan::default() },
             contents: Vec::new(),
-            directories: Vec::new(),
+            directories: VecDeque::new(),
+            remaining: self.limits,
         };
         for path in visibility.iterate_system_roots() {
             walk.scan.watched_paths.push((path.into(), read_version(path)));
-            match path.symlink_metadata() {
-                Ok(metadata) => drop(walk.add_path(path, &metadata, visibility.get_access(path))),
-                Err(error) => drop(get_path_errno(error)?),
+            if let Ok(metadata) = path.symlink_metadata() {
+                walk.add_path(path, &metadata, visibility.get_access(path));
             }
         }
-        while let Some((path, metadata)) = walk.directories.pop() {
+        while let Some((path, metadata)) = walk.directories.pop_front() {
             walk.add_directory(&path, &metadata).map_err(|error| {
                 io::Error::other(format!("cannot list {}: {error}", path.display()))
             })?;
         }
         let Walk { mut scan, mut contents, .. } = walk;
+        if let Some((path, error)) = scan.omission.take() {
+            tracing::warn!(?path, %error, "the system index omits a directory, which gives ESTALE after a failover");
+        }
         scan.entries.sort_unstable();
         scan.entries.shrink_to_fit();
         contents.sort_unstable();
@@ -175,7 +211,8 @@ struct Walk<'a> {
     scan: Scan,
     contents: ContentFingerprints,
     /// The directories that have yet to be listed.
-    directories: Vec<(PathBuf, FileMetadata)>,
+    directories: VecDeque<(PathBuf, FileMetadata)>,
+    remaining: ScanLimits,
 }
 
 impl Walk<'_> {
@@ -188,13 +225,18 @@ impl Walk<'_> {
         let version = FileVersion::new(host_metadata);
         let content = match metadata.kind {
             FileKind::Directory if access == Access::IfWorldReadable => {
-                self.scan.watched_paths.push((path.into(), Some(version)));
-                self.directories.push((path.into(), metadata));
+                if take_unit(&mut self.remaining.directory_count) {
+                    self.scan.watched_paths.push((path.into(), Some(version)));
+                    self.directories.push_back((path.into(), metadata));
+                } else {
+                    self.omit_directory(path, &metadata, io::Error::other("too many directories"));
+                }
                 return true;
             }
             FileKind::Regular => {
                 // The times in a package are whole seconds.
-                let is_generated = host_metadata.mtime_nsec() != 0;
+                let is_generated = host_metadata.mtime_nsec() != 0
+                    && take_unit(&mut self.remaining.generated_file_count);
                 if is_generated {
                     self.scan.watched_paths.push((path.into(), Some(version)));
                 }
@@ -209,8 +251,12 @@ impl Walk<'_> {
 
     fn add_directory(&mut self, directory: &Path, metadata: &FileMetadata) -> io::Result<()> {
         let mut listing = ListingHash::default();
+        let mut remaining_count = self.remaining.entry_count_per_directory;
         let result = open_handle(directory).and_then(|handle| {
             read_directory(&handle, self.progress, |entry, host_metadata| {
+                if !take_unit(&mut remaining_count) || !take_unit(&mut self.remaining.entry_count) {
+                    return Err(io::Error::other("too many entries"));
+                }
                 let name = entry.file_name();
                 let path = directory.join(&name);
                 if !self.visibility.is_hidden_tree(&path)
@@ -221,9 +267,28 @@ impl Walk<'_> {
                 Ok(())
             })
         });
-        result.or_else(|error| get_path_errno(error).map(drop))?;
-        self.scan.entries.push(encode_entry(directory, metadata, listing.get_fingerprint()));
+        match result {
+            Ok(()) => {
+                self.scan.entries.push(encode_entry(directory, metadata, listing.get_fingerprint()))
+            }
+            Err(error)
+                if matches!(
+                    error.raw_os_error(),
+                    Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)
+                ) =>
+            {
+                return Err(error);
+            }
+            // One damaged directory must not make this host refuse every match.
+            Err(error) => self.omit_directory(directory, metadata, error),
+        }
         Ok(())
+    }
+
+    fn omit_directory(&mut self, directory: &Path, metadata: &FileMetadata, reason: io::Error) {
+        self.scan.entries.push(encode_entry(directory, metadata, Fingerprint::default()));
+        self.scan.entries.push(encode_omission(directory));
+        self.scan.omission.get_or_insert_with(|| (directory.into(), reason));
     }
 
     /// Returns the fingerprint of the bytes of a regular file, unless this pass goes by its time.
