@@ -114,8 +114,11 @@ struct MixedRun {
 }
 
 fn run_mixed_reads(arguments: &str) -> MixedRun {
-    let guest = Guest::build_command(&format!("mixed_clock_reads.c {arguments}"));
-    let mut runner = run_measured(&guest);
+    run_mixed_command(&format!("mixed_clock_reads.c {arguments}"))
+}
+
+fn run_mixed_command(command: &str) -> MixedRun {
+    let mut runner = run_measured(&Guest::build_command(command));
     let (job_counts, read_microseconds) = String::from_utf8_lossy(&runner.get_transcript().stdout)
         .lines()
         .map(|line| line.split_once(' ').unwrap())
@@ -139,6 +142,18 @@ fn a_budget_and_a_loop_of_bare_reads_have_separate_estimates() {
         assert!(budget_time < Duration::from_millis(10), "{order}: 5 ms took {budget_time:?}");
         let microseconds = find_median(run.read_microseconds);
         assert!(microseconds < 1_000, "{order}: 1,000 reads measured {microseconds} µs");
+    }
+}
+
+#[test]
+fn two_loops_of_cpython_have_separate_estimates() {
+    for order in ["reads_first", "budget_first"] {
+        let run = run_mixed_command(&format!("mixed_clock_reads.py {order} 1000"));
+        let job_time = run.cpu_time / run.job_counts.iter().sum::<u64>() as u32;
+        let budget_time = job_time * find_median(run.job_counts) as u32;
+        assert!(budget_time < Duration::from_millis(12), "{order}: 5 ms took {budget_time:?}");
+        let microseconds = find_median(run.read_microseconds);
+        assert!(microseconds < 2_000, "{order}: 1,000 reads measured {microseconds} µs");
     }
 }
 

@@ -3,11 +3,13 @@
 //! Two loops in one function call the same wrappers at the same stack pointer, so only a return address
 //! further up the stack distinguishes them. The runtime does not unwind. It takes the words near the
 //! stack pointer that point to code, and those of the frame pointer chain, which Go has on another stack.
+//! In CPython, the instruction pointers of the interpreter's frames replace that chain.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::python_frames::{self, CandidateMask};
 use super::segment::hash_values;
 use crate::cpu::Registers;
 use crate::memory::AddressSpace;
@@ -43,8 +45,8 @@ impl CallSite {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SiteFinder {
     /// For each stack pointer, a bit for each of the next 64 words that has never been seen to hold data.
-    /// A stale return address in a local variable thus stops changing the id.
-    scan_masks: BTreeMap<u64, u64>,
+    /// A stale return address in a local variable thus stops changing the id. The second mask is for the frame of CPython.
+    scan_masks: BTreeMap<u64, (u64, CandidateMask)>,
 }
 
 fn holds_code_address(memory: &AddressSpace, slot: u64) -> bool {
@@ -60,7 +62,7 @@ impl SiteFinder {
         let (frame_slots, scanned_slots) = slots.split_at_mut(FRAME_COUNT);
 
         let mut frame_pointer = registers.rbp;
-        for slot in frame_slots {
+        for slot in &mut *frame_slots {
             let Ok(next_pointer) = memory.read_value::<u64>(frame_pointer) else { break };
             if !(1..=MAX_FRAME_BYTES).contains(&next_pointer.wrapping_sub(frame_pointer))
                 || !holds_code_address(memory, frame_pointer + 8)
@@ -73,7 +75,12 @@ impl SiteFinder {
         if self.scan_masks.len() >= MAX_MASK_COUNT {
             self.scan_masks.clear();
         }
-        let mask = self.scan_masks.entry(stack_pointer).or_insert(u64::MAX);
+        let (mask, frame_mask) =
+            self.scan_masks.entry(stack_pointer).or_insert((u64::MAX, CandidateMask::MAX));
+        if let Some(frame) = python_frames::find_running_frame(registers, memory, frame_mask) {
+            let mut addresses = python_frames::iterate_instruction_slots(memory, frame);
+            frame_slots.fill_with(|| addresses.next().unwrap_or(stack_pointer));
+        }
         let code_slots = (0..u64::from(u64::BITS)).filter_map(|index| {
             let slot = stack_pointer.wrapping_add(8 * (index + 1));
             let is_code = *mask >> index & 1 != 0 && holds_code_address(memory, slot);

@@ -11,6 +11,7 @@
 mod call_site;
 mod loops;
 pub mod profiler;
+mod python_frames;
 mod sampling;
 mod segment;
 
