@@ -3,6 +3,7 @@
 //! A recording is a magic number and a version, followed by one entry per step. An entry is the
 //! length of the record, a checksum, the digest after the step, and the record. Integers are
 //! 32-bit little-endian. If the runtime aborted the program, a marker replaces half of the last digest.
+//! Another marker does so in a step that preempted a thread.
 
 use std::io::{self, Read};
 
@@ -14,6 +15,7 @@ use crate::output::StepStatus;
 use crate::program::ExitStatus;
 
 const ABORT_MARKER: &[u8; 8] = b"ABORTED\0";
+const PREEMPTION_MARKER: &[u8; 8] = b"PREEMPT\0";
 const MAGIC: &[u8; 8] = b"UNDRSTDY";
 /// The format version that this release writes and reads.
 pub const RECORDING_FORMAT_VERSION: u32 = 1;
@@ -61,11 +63,13 @@ pub fn encode_header(buffer: &mut Vec<u8>) {
     buffer.extend_from_slice(&RECORDING_FORMAT_VERSION.to_le_bytes());
 }
 
-/// Returns what a recording holds for the running `digest` after a step with `status`. An abort is marked,
-/// since a CPU timer may have caused it, at a point that is not in the log.
+/// Returns what a recording holds for the running `digest` after a step with `status`. An abort or a
+/// preemption is marked, since a CPU timer may have caused it, at a point that is not in the log.
 pub fn compute_recorded_digest(mut digest: OutputDigest, status: &StepStatus) -> OutputDigest {
     if matches!(status.exit_status, Some(ExitStatus::Aborted(_))) {
         digest.0[..ABORT_MARKER.len()].copy_from_slice(ABORT_MARKER);
+    } else if status.was_preempted {
+        digest.0[..PREEMPTION_MARKER.len()].copy_from_slice(PREEMPTION_MARKER);
     }
     digest
 }
@@ -73,6 +77,18 @@ pub fn compute_recorded_digest(mut digest: OutputDigest, status: &StepStatus) ->
 /// Returns whether the runtime aborted the program in the step with `recorded_digest`.
 pub fn has_abort_marker(recorded_digest: OutputDigest) -> bool {
     recorded_digest.0.starts_with(ABORT_MARKER)
+}
+
+/// Returns whether the runtime preempted a thread in the step with `recorded_digest`.
+pub fn has_preemption_marker(recorded_digest: OutputDigest) -> bool {
+    recorded_digest.0.starts_with(PREEMPTION_MARKER)
+}
+
+/// Returns whether `digest` equals the part of `recorded_digest` that no marker has replaced.
+pub fn matches_recorded_digest(digest: OutputDigest, recorded_digest: OutputDigest) -> bool {
+    digest == recorded_digest
+        || has_preemption_marker(recorded_digest)
+            && digest.0.ends_with(&recorded_digest.0[PREEMPTION_MARKER.len()..])
 }
 
 /// Appends the encoded `record`, and the running `digest` after its step, to `buffer`.

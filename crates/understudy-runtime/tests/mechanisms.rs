@@ -5,11 +5,12 @@ mod support;
 use std::time::Duration;
 
 use support::compile_program;
+use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Record, RecordWriter};
-use understudy_protocol::output::StepOutput;
+use understudy_protocol::output::{StepOutput, StepStatus};
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
-use understudy_protocol::recording::RecordingReader;
-use understudy_supervisor::runner::{LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions};
+use understudy_protocol::recording::{self, RecordingReader};
+use understudy_supervisor::runner::{LocalHost, LocalRunner, Replayer, RunnerOptions};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -85,21 +86,29 @@ fn a_spin_that_changes_memory_is_preempted_and_reported() {
 }
 
 #[test]
-#[should_panic(expected = "R15")]
-fn a_recording_replays_beyond_a_preemption() {
+fn a_replay_knows_of_a_preemption_that_only_the_recorded_run_had() {
     let directory = tempfile::tempdir().unwrap();
     let program = compile_program(directory.path(), "counting_spin", &[]);
     let (_, runner) = run_program(&program, RunnerOptions::default());
-    assert_eq!(runner.get_transcript().preemption_count, 1);
-    let host = LocalHost::new().unwrap();
-    let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new()).unwrap();
-    loop {
-        match replayer.replay_step() {
-            Ok(None) => break,
-            Err(ReplayError::Diverged(step)) => panic!("R15: the replay diverged at step {step}"),
-            result => drop(result.unwrap()),
-        }
+    let mut reader = RecordingReader::new(runner.get_recording()).unwrap();
+    let digests = std::iter::from_fn(|| reader.read_entry().unwrap().map(|entry| entry.digest));
+    assert_eq!(digests.filter(|&digest| recording::has_preemption_marker(digest)).count(), 1);
+
+    // The recording of a slower host, which has preempted step 2.
+    let program = compile_program(directory.path(), "wall_sleep", &[]);
+    let (_, runner) = run_program(&program, RunnerOptions::default());
+    let (mut reader, mut bytes) =
+        (RecordingReader::new(runner.get_recording()).unwrap(), Vec::new());
+    recording::encode_header(&mut bytes);
+    while let Some(entry) = reader.read_entry().unwrap() {
+        let step = Record::decode_bytes(entry.record).unwrap().header.step;
+        let status = StepStatus { was_preempted: step == Step(2), ..StepStatus::default() };
+        let digest = recording::compute_recorded_digest(entry.digest, &status);
+        recording::encode_entry(entry.record, digest, &mut bytes);
     }
+    let mut replayer = Replayer::new(&bytes[..], LocalHost::new().unwrap(), Vec::new()).unwrap();
+    while replayer.replay_step().unwrap().is_some() {}
+    assert_eq!(replayer.get_preempted_step(), Some(Step(2)));
 }
 
 #[test]

@@ -147,6 +147,18 @@ fn check_compares_from_the_last_preemption_and_replay_names_it() {
 }
 
 #[test]
+fn replay_does_not_pass_off_the_files_after_a_preemption_as_those_of_the_match() {
+    let directory = compile_server(
+        &PREEMPTED_SERVER.replace("printf(", r#"fprintf(fopen("/tmp/count", "w"), "#),
+    );
+    run_understudy(&directory, "check --record recording -- ./server").assert_result(true, &[]);
+    run_understudy(&directory, "replay recording").assert_result(true, &["verified"]);
+    run_understudy(&directory, "replay recording --output-dir files")
+        .assert_result(false, &["may differ", "was preempted"]);
+    assert!(directory.path().join("files/tmp/count").exists());
+}
+
+#[test]
 fn check_rejects_drift_in_outputs_and_in_memory() {
     let draw = "static unsigned long long value; _rdrand64_step(&value);";
     let directory = compile_server(&format!(r#"{draw} printf("%llx\n", value);"#));

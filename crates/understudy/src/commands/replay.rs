@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use understudy_protocol::ids::Step;
 use understudy_protocol::output::{ConsoleStream, Output, StepStatus};
 use understudy_protocol::recording::{RECORDING_QUOTA_BYTES, ends_at_quota};
 use understudy_supervisor::runner::{LocalHost, ReplayError, Replayer};
@@ -25,6 +26,12 @@ pub struct ReplayArguments {
     /// Do not print the standard output and error of the program
     #[arg(long = "quiet")]
     is_quiet: bool,
+}
+
+fn describe_preemption(step: Step) -> String {
+    format!(
+        "in step {step} a thread was preempted after 1 s of CPU time without a syscall, at an instruction that is not in the log"
+    )
 }
 
 pub fn run_command(arguments: ReplayArguments) -> Result<()> {
@@ -50,9 +57,10 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
         let output = match replayer.replay_step() {
             Ok(Some(output)) => output,
             Ok(None) => break,
-            Err(error @ ReplayError::Diverged(_)) => {
-                ensure!(replayer.was_preempted(), describe_error(error));
-                bail!("{}; a thread was preempted, which is not repeatable", describe_error(error))
+            Err(error @ (ReplayError::Diverged(_) | ReplayError::Runner(_))) => {
+                let error = describe_error(error);
+                let Some(step) = replayer.get_preempted_step() else { return Err(error) };
+                bail!("{error}; {}", describe_preemption(step))
             }
             Err(error) => return Err(describe_error(error)),
         };
@@ -72,6 +80,13 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
     ensure!(status.step.0 > 0, "cannot replay {path:?}: the recording holds no step");
     if let Some(directory) = &arguments.output_directory {
         replayer.get_process().snapshots.export_files(directory)?;
+        // The digests do not cover files, so only determinism makes them equal.
+        if let Some(step) = replayer.get_preempted_step() {
+            bail!(
+                "the outputs agree, but the files in {directory:?} may differ from those of the match; {}",
+                describe_preemption(step)
+            );
+        }
     }
     let ending = match status.exit_status {
         Some(exit_status) => format!("the program {exit_status}"),

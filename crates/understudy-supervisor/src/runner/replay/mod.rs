@@ -15,6 +15,7 @@ use understudy_protocol::output::{StepOutput, StepStatus};
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::recording::{
     RecordingError, RecordingReader, compute_recorded_digest, has_abort_marker,
+    has_preemption_marker, matches_recorded_digest,
 };
 
 use self::files::ReplayFiles;
@@ -72,7 +73,7 @@ pub struct Replayer<R> {
     process: MatchProcess,
     step: Step,
     digest: OutputDigest,
-    was_preempted: bool,
+    preempted_step: Option<Step>,
     record: Vec<u8>,
     output: Vec<u8>,
     contents: Vec<ContentReference>,
@@ -96,7 +97,7 @@ impl<R: Read> Replayer<R> {
             files: Arc::new(ReplayFiles::new(cache, content_directories)),
             step: Step(0),
             digest: OutputDigest::default(),
-            was_preempted: false,
+            preempted_step: None,
             record: Vec::new(),
             output: Vec::new(),
             contents: Vec::new(),
@@ -115,31 +116,35 @@ impl<R: Read> Replayer<R> {
         })?;
         let output = StepOutput::decode_bytes(&self.output).map_err(RunnerError::from)?;
         self.digest = extend_digest(self.digest, &output);
-        self.was_preempted |= output.status.was_preempted;
+        if output.status.was_preempted {
+            self.preempted_step.get_or_insert(self.step);
+        }
         if has_abort_marker(expected_digest) {
             let is_equal = compute_recorded_digest(self.digest, &output.status) == expected_digest;
             return Ok(Some(if is_equal { output } else { create_abort_output(self.step) }));
         }
-        if self.digest != expected_digest {
+        if !matches_recorded_digest(self.digest, expected_digest) {
             return Err(ReplayError::Diverged(self.step));
         }
         Ok(Some(output))
     }
 
-    /// Passes over the records up to `step`, and continues in `process`, which has run them.
-    pub fn skip_to_step(&mut self, step: Step, process: MatchProcess) -> Result<(), ReplayError> {
-        while self.step < step
-            && let Some(digest) = self.read_record()?
-        {
-            self.digest = digest;
-        }
-        self.process = process;
+    /// Passes over the records up to `step`, and continues in `process`, which has run them and reached `digest`.
+    pub fn skip_to_step(
+        &mut self,
+        step: Step,
+        digest: OutputDigest,
+        process: MatchProcess,
+    ) -> Result<(), ReplayError> {
+        while self.step < step && self.read_record()?.is_some() {}
+        (self.digest, self.process) = (digest, process);
         Ok(())
     }
 
-    /// Returns whether a step has preempted a thread, at a point that no other run reproduces.
-    pub fn was_preempted(&self) -> bool {
-        self.was_preempted
+    /// Returns the first step in which the recorded run or this one has preempted a thread, at a point that no
+    /// other run reproduces.
+    pub fn get_preempted_step(&self) -> Option<Step> {
+        self.preempted_step
     }
 
     /// Reads the next record, imports the content that it names, and returns its recorded digest.
@@ -152,6 +157,9 @@ impl<R: Read> Replayer<R> {
                 expected: self.step,
                 actual: record.header.step,
             });
+        }
+        if has_preemption_marker(entry.digest) {
+            self.preempted_step.get_or_insert(self.step);
         }
         for event in record.iterate_events() {
             if let Event::FileResult(result) = event? {

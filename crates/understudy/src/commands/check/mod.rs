@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use understudy_protocol::destination::{Destination, validate_destinations};
 use understudy_protocol::files::ContentReference;
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{OutputDigest, Step};
 use understudy_protocol::log::Event;
 use understudy_protocol::player::MAX_MESSAGE_BYTES;
 use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
@@ -141,6 +141,7 @@ pub fn run_command(arguments: CheckArguments) -> Result<ExitCode> {
 /// a new backup at that point.
 struct Checkpoint {
     step: Step,
+    digest: OutputDigest,
     memory_digest_count: usize,
     process: MatchProcess,
 }
@@ -149,7 +150,12 @@ fn create_checkpoint(runner: &LocalRunner) -> Result<Checkpoint, RunnerError> {
     let (transcript, process) = (runner.get_transcript(), runner.get_launcher().spawn_process()?);
     transfer_snapshot(&runner.get_process().snapshots, &process.snapshots)?;
     let memory_digest_count = transcript.memory_digests.len();
-    Ok(Checkpoint { step: transcript.status.step, memory_digest_count, process })
+    Ok(Checkpoint {
+        step: transcript.status.step,
+        digest: transcript.digest,
+        memory_digest_count,
+        process,
+    })
 }
 
 /// Runs the program, with one player on each of `ports` once it listens there. Returns the players,
@@ -294,8 +300,8 @@ fn compare_replay(
     let restore_interval = transcript.status.step.0.div_ceil(RESTORE_COUNT);
     let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new())?;
     let mut expected_digests = transcript.memory_digests.iter();
-    if let Some(Checkpoint { step, memory_digest_count, process }) = checkpoint {
-        replayer.skip_to_step(step, process)?;
+    if let Some(Checkpoint { step, digest, memory_digest_count, process }) = checkpoint {
+        replayer.skip_to_step(step, digest, process)?;
         expected_digests = transcript.memory_digests[memory_digest_count..].iter();
         let text = format_args!("the second run starts from a snapshot of step {step}");
         findings.report_finding(Severity::Note, "threads", text)?;
