@@ -9,8 +9,6 @@
 | Hard links between host files were separate files | The metadata had no identity | Names with one identity share a node, which counts the names that were not looked up |
 | Opening system files could fill the state disk, or fail every primary in turn | No quota | `EDQUOT` beyond 16 GiB |
 
-- **Open.** A system file that a match first opens after a failover still comes from the new primary. The bytes of the first host may exist nowhere else by then, unless all system
-  directories are copied at the start, which is gigabytes. Detecting a difference needs hashes of all of them, since hosts with equal packages differ in the times of generated
-  files. An error instead of the other version would end matches during every rolling upgrade of the hosts. None of these was built.
+- Versions that differ between hosts have [a file of their own](K18-system-files-of-another-host.md).
 - **Tests.** `host_metadata` in the supervisor.
 - **Cost.** Each part of a listing reads the whole directory.

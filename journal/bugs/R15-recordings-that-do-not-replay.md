@@ -6,11 +6,14 @@
 |---|---|---|
 | The replay of a match that had ended at its memory limit diverged | A CPU timer checks the resident memory, so the replay ended at another step | A marker replaces half of the digest of an aborted step. A replay has a larger memory allowance, and ends at the marker. If that step differs, its output is omitted |
 | `--content-dir` with a copy of the content cache lacked small declared files | The cache has them only in packs | The replay reads the packs that the recorded index names |
+| A replay on a faster host, which preempted no thread, diverged without a cause | Only the replay's own preemptions were known | Another marker flags a preempted step, and the error names that step |
+| After a preemption, `--output-dir` could hold other files than the match had, and the command succeeded | Digests cover outputs only | It writes the files, and fails with that cause |
 
 Making the check deterministic was rejected, since residency differs between replicas.
 
-**What remains.** A preemption has no position in the log, and the hosts have no instruction counter, so a replay may diverge after one. The error now names it also if that step itself differs.
+**What remains.** A preemption has no position in the log, and the hosts have no instruction counter, so a replay may diverge after one. It then fails with that cause.
 Older recordings have no marker.
 
-**Tests.** `a_recording_that_ends_at_the_memory_limit_replays_to_its_last_step`, `a_replay_finds_a_changed_file_in_a_pack_of_a_content_directory`.
+**Tests.** `a_recording_that_ends_at_the_memory_limit_replays_to_its_last_step`, `a_replay_finds_a_changed_file_in_a_pack_of_a_content_directory`,
+`a_replay_knows_of_a_preemption_that_only_the_recorded_run_had`, `replay_does_not_pass_off_the_files_after_a_preemption_as_those_of_the_match`.
 **Cost.** A difference in an aborted step does not fail a replay.

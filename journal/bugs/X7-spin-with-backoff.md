@@ -10,6 +10,7 @@
 compares the vector registers and the pages that the cycle writes, and repeats the whole probe if the registers took other values on the way.
 Write-protecting all memory at each check was rejected, since that would be paid in every step.
 
-**What remains.** The replicas stay in step, but each wait single-steps its cycle about four times. The case, with 1,024 `pause` instructions and a new wait in each tick, runs at 3.5 Hz instead of 30.
+**The tick rate.** Each wait single-steps its cycle about four times, which slowed a server with a backoff of 1,024 `pause` instructions to 3.5 Hz. The runtime now executes `pause`,
+branches and arithmetic on registers without a trap, and that server holds 30 Hz. Other instructions of a cycle still cost a trap each.
 
-**Tests.** `spin_with_backoff`, `spin_with_a_delay_loop`, `spin_that_starts_to_count`. **Cost.** A thread that computes for 0.5 s without a syscall is single-stepped for 16,384 instructions instead of 4,096.
+**Tests.** `spin_with_backoff`, `spin_with_a_delay_loop`, `spin_that_starts_to_count`, `every_instruction_has_the_effect_that_it_has_on_the_cpu`. **Cost.** A thread that computes for 0.5 s without a syscall is single-stepped for 16,384 instructions instead of 4,096.

@@ -14,9 +14,12 @@ fail when the number of entities changes. A read cannot cost less than 200 ns wi
 
 **What went wrong.** More reads now enter the runtime, and those were never long, so `calibration` failed. They now count towards the long reads too.
 
-**What remains.** With the second workload, Go, Java and Node now run their native number of rounds. CPython has one native stack for both loops, and ran 1,372 rounds instead of 31.
+**CPython** has one native stack for both loops of the second workload, and ran 1,372 rounds instead of 31. The runtime now recognises the running frame of CPython 3.11 to 3.13 by its
+structure, and the call site holds the bytecode addresses of four frames. Learning such words for any interpreter was rejected: stale pointers on the stack would split the estimates of all programs.
+
+**What remains.** Go, Java, Node and those versions of CPython run about their native number of rounds. Other interpreters still have one estimate for both loops.
 
 **Tests.** `a_worker_*_holds_the_tick_rate`, `a_budget_and_a_loop_of_bare_reads_have_separate_estimates`,
-`an_occasional_budget_ends_early_in_a_light_server_with_many_reads`, `a_loop_with_a_fixed_read_count_is_not_charged_as_a_busy_wait`.
+`an_occasional_budget_ends_early_in_a_light_server_with_many_reads`, `a_loop_with_a_fixed_read_count_is_not_charged_as_a_busy_wait`, `two_loops_of_cpython_have_separate_estimates`.
 
 **Cost.** A heavy server pays for each relative timeout as for a clock read. A light server takes one more step for each new loop of reads, and for each new peak of its read count.

@@ -26,6 +26,12 @@ def run_command(command: str, argument: str) -> object:
         case "open":
             descriptors[argument] = os.open(argument, os.O_RDONLY)
             return os.fstat(descriptors[argument]).st_size
+        case "try":
+            try:
+                os.close(os.open(argument, os.O_RDONLY))
+            except OSError as error:
+                return error.errno
+            return 0
         case "map":
             with mmap.mmap(descriptors[argument], 0, prot=mmap.PROT_READ) as view:
                 return view[-16:].decode()

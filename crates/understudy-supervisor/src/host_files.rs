@@ -184,6 +184,7 @@ impl HostFiles {
         request: &FileRequest,
         progress: &Progress,
     ) -> io::Result<FileResult> {
+        self.visibility.resolve_hidden_paths();
         let comparison =
             self.baseline.as_ref().map(|baseline| Comparison::new(self, baseline)).transpose()?;
         let list_after =

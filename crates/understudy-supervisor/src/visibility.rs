@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::{RwLock, RwLockReadGuard};
 
 use understudy_protocol::files::{ResolvedPaths, VIRTUAL_DIRECTORIES};
 use understudy_protocol::program::ProgramSpec;
@@ -72,7 +73,10 @@ pub(crate) enum Access {
 /// All paths in the sets are free of symbolic links before their last component.
 #[derive(Debug, Default)]
 pub(crate) struct Visibility {
-    hidden_trees: BTreeSet<PathBuf>,
+    /// The hidden paths as they were configured, which may contain symbolic links.
+    hidden_paths: Vec<PathBuf>,
+    /// Their current targets, and the earlier ones that still exist.
+    hidden_trees: RwLock<BTreeSet<PathBuf>>,
     /// The paths that the operator has named, and the installation of the program.
     declared_trees: BTreeSet<PathBuf>,
     /// The interpreters and their installations. The untrusted program names them, so only what every
@@ -104,13 +108,10 @@ impl Visibility {
         system_paths: Option<&[PathBuf]>,
         hidden_paths: impl Iterator<Item = &'a Path>,
     ) -> Self {
-        let mut visibility = Self::default();
+        let mut visibility =
+            Self { hidden_paths: hidden_paths.map(Path::to_owned).collect(), ..Self::default() };
         visibility.traversed_paths.insert("/".into());
-        for path in hidden_paths {
-            visibility
-                .hidden_trees
-                .extend(fs::canonicalize(path).or_else(|_| std::path::absolute(path)));
-        }
+        visibility.resolve_hidden_paths();
         let runtime_configurations =
             fs::read_dir("/etc").into_iter().flatten().flatten().filter(|entry| {
                 let name = entry.file_name();
@@ -145,10 +146,23 @@ impl Visibility {
         visibility
     }
 
+    /// Hides what the hidden paths lead to now. A path may be created, or a link changed, at any time.
+    pub fn resolve_hidden_paths(&self) {
+        let mut trees = self.read_hidden_trees().clone();
+        trees.retain(|tree| tree.try_exists().unwrap_or(true));
+        let resolve_path = |path| fs::canonicalize(path).or_else(|_| std::path::absolute(path));
+        trees.extend(self.hidden_paths.iter().flat_map(resolve_path));
+        *self.hidden_trees.write().expect("lock is not poisoned") = trees;
+    }
+
+    fn read_hidden_trees(&self) -> RwLockReadGuard<'_, BTreeSet<PathBuf>> {
+        self.hidden_trees.read().expect("lock is not poisoned")
+    }
+
     pub fn get_access(&self, path: &Path) -> Access {
         let is_within =
             |trees: &BTreeSet<PathBuf>| path.ancestors().any(|tree| trees.contains(tree));
-        if is_within(&self.hidden_trees) {
+        if is_within(&self.read_hidden_trees()) {
             Access::Hidden
         } else if is_within(&self.declared_trees) {
             Access::Full
@@ -162,7 +176,7 @@ impl Visibility {
     }
 
     pub fn is_hidden_tree(&self, path: &Path) -> bool {
-        self.hidden_trees.contains(path)
+        self.read_hidden_trees().contains(path)
     }
 
     pub fn is_in_system_tree(&self, path: &Path) -> bool {
@@ -183,7 +197,7 @@ impl Visibility {
     /// Like [`Self::get_access`] for a `path` whose parent has `parent_access`.
     pub fn get_child_access(&self, path: &Path, parent_access: Access) -> Access {
         match parent_access {
-            Access::Full if !self.hidden_trees.contains(path) => Access::Full,
+            Access::Full if !self.is_hidden_tree(path) => Access::Full,
             _ => self.get_access(path),
         }
     }

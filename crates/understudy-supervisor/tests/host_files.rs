@@ -110,6 +110,21 @@ fn hides_the_state_and_the_cache_within_a_read_path() {
 }
 
 #[test]
+fn hides_each_target_that_a_hidden_path_gets_after_the_start() {
+    let host = Host::new(&["server", "first/key", "second/key"]);
+    let files = host.open_files(&host.create_spec("server", &[""]));
+    assert!(host.import_content(&files, "first/key").is_some());
+    symlink("first", host.get_path("state")).unwrap();
+    assert_eq!(host.import_content(&files, "first/key"), None);
+    fs::remove_file(host.get_path("state")).unwrap();
+    symlink("second", host.get_path("state")).unwrap();
+    assert_eq!(
+        ["first/key", "second/key"].map(|name| host.import_content(&files, name)),
+        [None, None]
+    );
+}
+
+#[test]
 fn shows_the_installations_of_an_interpreter_behind_symbolic_links() {
     let visible =
         ["python/bin/python3.13", "python/lib/os.py", "venv/lib/package.py", "venv/pyvenv.cfg"];

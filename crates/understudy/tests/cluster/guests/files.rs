@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 
+use rustix::io::Errno;
 use understudy_guests::build::ServerKind;
-use understudy_testing::expect_success;
+use understudy_testing::{enter_wrapper, expect_success};
 
 use super::proxied_match::{FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
 use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
@@ -94,6 +97,36 @@ async fn hosts_with_other_versions_or_no_copy_of_a_file_stay_in_step() {
                 assert_eq!(tail, format!("{index:_>16}"), "{command} {path:?}");
             }
         }
+    }
+    server.assert_no_drift().await;
+}
+
+/// All hosts share one file system, so the package changes at the failover.
+#[tokio::test]
+async fn a_later_primary_refuses_only_the_system_files_that_differ() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let context = TestContext::acquire_context("system-files");
+    let directory = Path::new("/usr/local/share");
+    expect_success(
+        Command::new("mount").args(["-t", "tmpfs", "-o", "mode=755", "tmpfs"]).arg(directory),
+    );
+    let install_file = |name, content| {
+        fs::write(directory.join(name), content).unwrap();
+        fs::set_permissions(directory.join(name), fs::Permissions::from_mode(0o644)).unwrap();
+    };
+    install_file("equal", "a");
+    install_file("different", "a");
+    let program = build_tcp_server(&context, "storage_server.py");
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    server.fail_host(Member::Primary).await;
+    install_file("equal", "a");
+    install_file("different", "b");
+    for (name, errno) in [("equal", 0), ("different", Errno::STALE.raw_os_error())] {
+        let request = format!("try {}/{name}", directory.display());
+        assert_eq!(client.fetch_reply(&request).await, errno.to_string(), "{name}");
     }
     server.assert_no_drift().await;
 }

@@ -1,0 +1,14 @@
+# K18: after a failover, a match silently read the system files of another host
+
+- **Found by** the project's own manual.
+- **Symptom.** A match read one file of a package before a failover and one after it, and got two versions.
+- **Cause.** A system file is copied at its first open, from the host that is the primary then.
+- **Fix.** The first primary logs an index of fingerprints of its system files. A later primary gives `ESTALE` for a file that differs or is missing, and `ENOENT` for an additional one.
+- **Equal hosts must agree.** Generated files differ in their times, so they are compared by content. `__pycache__` does not count in a listing.
+- **Bounds.** A directory beyond the limits of the scan, or one that cannot be read, is marked as omitted and gives `ESTALE` after a failover. It never refuses a start.
+- **Rejected.** Copying all system directories at the start takes gigabytes. Hashing them at the first start takes minutes, so a background thread does that.
+- **What remains.** Until it has, a file of a package with an equal size and time passes as equal. Files that only `--read /` or `--read /usr` shows are not compared.
+- **Tests.** `host_files::tests` in the supervisor, `refuses_the_system_files_and_listings_that_differ_from_those_of_the_first_primary`, and
+  `a_later_primary_refuses_only_the_system_files_that_differ` on a cluster.
+- **Cost.** A match that needs a differing file gets an error, also during a rolling upgrade of the hosts. With 148,000 entries the index has 1.8 MB, and the first start on an agent
+  waits for a scan. A lookup on a later primary reads the index from the state disk.
