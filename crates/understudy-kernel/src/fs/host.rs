@@ -222,7 +222,7 @@ impl FileSystem {
             Some(path) if !directory.is_complete => {
                 let request = match self.host.partial_listings.get(path) {
                     None => FileRequest::Listing(path.to_vec()),
-                    Some(_) if directory.entries.len() >= MAX_LISTING_ENTRY_COUNT => {
+                    Some(_) if directory.entries.len() > MAX_LISTING_ENTRY_COUNT => {
                         return Err(Failure::Errno(libc::EOVERFLOW));
                     }
                     Some(name) => FileRequest::ListingAfter(path.to_vec(), name.clone()),
@@ -285,8 +285,14 @@ impl FileSystem {
                     _ => &[],
                 };
                 self.add_host_nodes(id, &path, entries);
-                self.host.partial_listings.remove(Bytes::new(&path));
-                self.get_directory_mut(id).is_complete = true;
+                let directory = self.get_directory_mut(id);
+                // A listing that stays partial gives `EOVERFLOW` when the syscall is repeated.
+                if directory.entries.len() <= MAX_LISTING_ENTRY_COUNT {
+                    directory.is_complete = true;
+                    self.host.partial_listings.remove(Bytes::new(&path));
+                } else {
+                    self.host.partial_listings.entry(ByteBuf::from(path)).or_default();
+                }
             }
             (FileRequest::Content(_), FileResult::Content(content)) => {
                 *self.get_data_mut(id) = FileData::from_content(content)

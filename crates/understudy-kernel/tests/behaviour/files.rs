@@ -6,7 +6,7 @@ mod listings;
 
 use libc::*;
 use understudy_kernel::{Errno, FileError, WrittenKind};
-use understudy_protocol::files::{FileKind, FileResult, ResolvedPaths};
+use understudy_protocol::files::{DirectoryEntry, FileKind, FileResult, ResolvedPaths};
 use understudy_protocol::output::ConsoleStream;
 
 use crate::*;
@@ -206,6 +206,30 @@ fn refuses_the_system_files_and_listings_that_differ_from_those_of_the_first_pri
         assert_eq!(machine.run_syscall(number, arguments), negate_errno(ESTALE));
     }
     assert_eq!(read_whole_file(&mut machine, "/usr/equal"), "a");
+}
+
+#[test]
+fn a_system_directory_overflows_with_the_first_entry_beyond_its_limit() {
+    for (entry_count, overflows) in [(1_000_000, false), (1_000_001, true)] {
+        let mut machine = create_machine();
+        machine.add_host_file("/usr/large/0", FileKind::Regular, b"");
+        let metadata = machine.get_metadata("/usr/large/0").unwrap();
+        let (directory, mut buffer) = (machine.open_path("/usr/large", O_RDONLY), [0u8; 256]);
+        let arguments = pack_arguments!(directory, buffer.as_mut_ptr(), buffer.len());
+        let create_entry = |index| DirectoryEntry {
+            name: format!("{index:07}").into(),
+            metadata: metadata.clone(),
+        };
+        for result in [
+            FileResult::ListingPart((0..999_000).map(create_entry).collect()),
+            FileResult::Listing((999_000..entry_count).map(create_entry).collect()),
+        ] {
+            machine.kernel.handle_syscall(&mut machine.guest, 100, SYS_getdents64, arguments);
+            machine.apply_event(Event::FileResult(result));
+        }
+        let result = machine.run_syscall(SYS_getdents64, arguments);
+        assert!(if overflows { result == negate_errno(EOVERFLOW) } else { result > 0 }, "{result}");
+    }
 }
 
 #[test]

@@ -190,3 +190,13 @@ fn a_file_in_a_system_directory_that_is_newer_than_the_match_is_stale() {
     host.write_file("added/file", "a", UPGRADE_TIME);
     assert_eq!(host.is_stale(&files, "added/file"), Some(true));
 }
+
+#[test]
+#[should_panic(expected = "K18")]
+fn a_system_file_with_an_equal_size_and_time_is_stale_before_it_is_hashed() {
+    let host = Host::new();
+    host.write_file("different", "a", PACKAGE_TIME);
+    let files = host.start_match();
+    host.write_file("different", "b", PACKAGE_TIME);
+    assert!(!host.can_open(&files, "different"), "K18: the match got the other version");
+}
