@@ -23,6 +23,7 @@ int main(int argument_count, char **arguments) {
     cpu_set_t processors;
     CHECK(uname(&names) == 0 && getifaddrs(&interfaces) == 0 && sysinfo(&system) == 0);
     CHECK(sched_getaffinity(0, sizeof processors, &processors) == 0 && CPU_ISSET(sched_getcpu(), &processors));
+    end_step();
     // The sleep outlasts the CPU time of the start on any host, which the clocks would show as lateness.
     CHECK(sleep(1) == 0);
     dprintf(1, "%s %s\n", names.sysname, names.machine);

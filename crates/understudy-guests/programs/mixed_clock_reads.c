@@ -2,8 +2,8 @@
 //
 //   mixed_clock_reads ORDER READ_COUNT BUDGET_PERIOD TICK_COUNT
 //
-// ORDER is reads_first, budget_first, or one_site, in which both loops read the clock with one call stack,
-// as in an interpreter. The jobs run in every BUDGET_PERIOD-th tick, or never for 0.
+// ORDER is reads_first, budget_first, one_site, in which both loops are in one function, or one_stack, in which
+// they also have one call stack, as in an interpreter. The jobs run in every BUDGET_PERIOD-th tick, or never for 0.
 // For each tick it prints the job count, and the microseconds that it has measured for the bare reads.
 #include "check.h"
 
@@ -44,6 +44,12 @@ int main(int, char **arguments) {
         if (strcmp(order, "one_site") == 0) {
             microseconds = run_shared_loop(read_count, 0);
             if (has_jobs) job_count = run_shared_loop(0, 5 * MILLISECOND);
+        } else if (strcmp(order, "one_stack") == 0) {
+            long results[2] = {0};
+            for (volatile int index = 0; index <= has_jobs; index++)
+                results[index] = run_shared_loop(read_count, index * 5 * MILLISECOND);
+            microseconds = results[0];
+            job_count = results[1];
         } else {
             bool is_budget_first = strcmp(order, "budget_first") == 0;
             if (has_jobs && is_budget_first) job_count = run_loop(0, 5 * MILLISECOND);

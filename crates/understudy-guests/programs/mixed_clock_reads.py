@@ -7,11 +7,11 @@ import sys
 import time
 
 
-def read_time():
+def read_time() -> float:
     return time.monotonic()
 
 
-def run_jobs():
+def run_jobs() -> int:
     deadline, job_count = read_time() + 0.005, 0
     while read_time() < deadline:
         sum(range(15000))
@@ -19,7 +19,7 @@ def run_jobs():
     return job_count
 
 
-def measure_reads(read_count):
+def measure_reads(read_count: int) -> int:
     timestamps = [read_time() for _ in range(read_count)]
     return round((timestamps[-1] - timestamps[0]) * 1e6)
 

@@ -160,7 +160,7 @@ fn two_loops_of_cpython_have_separate_estimates() {
 #[test]
 #[should_panic(expected = "X8")]
 fn two_loops_with_one_call_stack_have_separate_estimates() {
-    let run = run_mixed_reads("one_site 1000 1 90");
+    let run = run_mixed_reads("one_stack 1000 1 90");
     let job_time = run.cpu_time / run.job_counts.iter().sum::<u64>() as u32;
     let budget_time = job_time * find_median(run.job_counts) as u32;
     let microseconds = find_median(run.read_microseconds);
