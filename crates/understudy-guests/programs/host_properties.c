@@ -23,9 +23,9 @@ int main(int argument_count, char **arguments) {
     cpu_set_t processors;
     CHECK(uname(&names) == 0 && getifaddrs(&interfaces) == 0 && sysinfo(&system) == 0);
     CHECK(sched_getaffinity(0, sizeof processors, &processors) == 0 && CPU_ISSET(sched_getcpu(), &processors));
-    end_step();
-    // The sleep outlasts the CPU time of the start on any host, which the clocks would show as lateness.
-    CHECK(sleep(1) == 0);
+    // The clocks show the measured CPU time of a late step if that exceeds the timeout which ends the step.
+    struct timespec remaining = {0, 500 * MILLISECOND};
+    while (nanosleep(&remaining, &remaining) != 0) CHECK(errno == EINTR);
     dprintf(1, "%s %s\n", names.sysname, names.machine);
     dprintf(2, "%s %s %s\n", names.nodename, names.release, getpwuid(getuid())->pw_name);
     for (; interfaces; interfaces = interfaces->ifa_next) dprintf(2, "%s\n", interfaces->ifa_name);

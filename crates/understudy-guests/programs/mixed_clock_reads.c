@@ -46,7 +46,7 @@ int main(int, char **arguments) {
             if (has_jobs) job_count = run_shared_loop(0, 5 * MILLISECOND);
         } else if (strcmp(order, "one_stack") == 0) {
             long results[2] = {0};
-            for (volatile int index = 0; index <= has_jobs; index++)
+            for (volatile int index = 0; index < (has_jobs ? 2 : 1); index++)
                 results[index] = run_shared_loop(read_count, index * 5 * MILLISECOND);
             microseconds = results[0];
             job_count = results[1];
