@@ -8,7 +8,13 @@
 It also does so, without a spare, if its program has died of a signal and that of the backup has not. If the backup does not take over in time, it is replaced as before.
 Ending the process of the outvoted primary was rejected: a nondeterministic program can lose a vote by chance, and a crash of the backup would then lose the match.
 
-Without a replaying spare, a difference that is no crash is still resolved for the primary, since two replicas cannot tell which is right. So is damage that the spare has received in its snapshot.
+**Open: no fix is possible without a third replica from before the damage.** Let the log give the state S, and let damage turn it into S'. In run A the primary has S' and the backup S.
+In run B the primary has S and the backup S'. To tell which member is damaged, a rule must know that the log gives S and not S'. The program is opaque, so only running the log from an earlier state shows that.
+The members have overwritten that state, and later copies only repeat S or S'. What remains is symmetric: A looks exactly like a run of another program, whose log gives S', with a damaged backup.
+Any rule is therefore wrong in one of the two, and the only alternative is to end every match that drifts. The primary wins on two hosts, with `--spare pages`, and once all older spares are lost.
+`damaged_primary_of_a_match_without_a_spare_is_replaced` shows it, and is expected to fail. [TC1](TC1-timeouts-of-the-drift-vote.md) covers a spare that is only absent.
+
+**Open: a further fault during a vote.** Only a member can claim an epoch. A damaged primary therefore also continues if its backup fails or cannot claim within the timeout, or if an absent spare misses the 1 s of a repeated vote.
 
 **Test.** `member_that_differs_from_both_other_replicas_is_replaced`, `crash_of_the_program_on_one_member_needs_no_spare_to_be_survived`. The model check lets a spare take the disputed records.
 

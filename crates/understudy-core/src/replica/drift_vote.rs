@@ -4,21 +4,32 @@
 //! can still use that spare. If it reproduces the result of the backup, the fault is the primary's,
 //! which then asks to be replaced. No differing output has left, so either outcome keeps one history.
 //!
+//! A spare that was copied from a damaged primary agrees with it. So any spare can confirm the backup, but
+//! one confirms the primary only if no unanswered spare is an older copy; see [`voters`].
+//!
 //! A timeout makes the state of the primary permanent, so it runs only while it could end a freeze.
+
+mod voters;
 
 use std::time::Duration;
 
-use understudy_protocol::ids::{OutputDigest, Step};
+use understudy_protocol::ids::{AgentId, OutputDigest, Step};
 use understudy_protocol::peer::Acknowledgement;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::HostTime;
 
+pub(super) use self::voters::MemberComparison;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::arbitration::ArbiterAccess;
+use super::environment::Environment;
+use super::follower::FollowerProgress;
 use super::role::RoleState;
 use super::spare::Spare;
-use super::timeouts::{CRASH_TAKEOVER_TIMEOUT, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT};
+use super::timeouts::{
+    CRASH_TAKEOVER_TIMEOUT, DRIFT_BACKOFF_RESET_TIME, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT,
+    FIRST_DRIFT_VOTE_TIMEOUT,
+};
 
 /// The interval at which a [`VoteTimer`] reads the record. Each answer counts for at most twice this.
 const READ_INTERVAL: Duration = Duration::from_millis(100);
@@ -46,6 +57,8 @@ pub(super) struct DriftVote {
     verdict: Verdict,
     /// Present while `verdict` holds output.
     timer: Option<VoteTimer>,
+    /// Whether it began soon after a repair for drift. The program is then probably not deterministic.
+    is_repeated: bool,
 }
 
 /// Measures only time in which the arbiter answers, since no member can be replaced without it.
@@ -58,14 +71,12 @@ struct VoteTimer {
 }
 
 impl VoteTimer {
-    /// Returns whether `timeout` has passed, beyond the time that a spare needs for `backlog` at half speed.
-    fn has_expired<E>(
+    /// Returns the time that has counted so far.
+    fn measure_time<E>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         arbiter: &mut ArbiterAccess,
-        timeout: Duration,
-        backlog: Duration,
-    ) -> bool {
+    ) -> Duration {
         if let Some(confirmed_at) = arbiter.confirmed_at.filter(|time| *time > self.updated_at) {
             self.elapsed += (confirmed_at - self.updated_at).min(2 * READ_INTERVAL);
             self.updated_at = confirmed_at;
@@ -73,8 +84,7 @@ impl VoteTimer {
         if context.is_due(self.updated_at + READ_INTERVAL) {
             arbiter.require_read_within(context, READ_INTERVAL);
         }
-        self.backlog = self.backlog.max(backlog);
-        self.elapsed >= timeout + 2 * self.backlog
+        self.elapsed
     }
 }
 
@@ -101,15 +111,20 @@ impl Difference {
     }
 }
 
-/// A spare that does not answer may only be paused, so it counts until it is forgotten.
-fn can_vote(spare: &Spare) -> bool {
-    spare.is_ready && spare.get_progress().is_some()
+/// The answers of the spares to a pending vote.
+#[derive(Debug, Clone, Copy)]
+enum Tally {
+    /// The spare on the host of this agent has the result of the backup.
+    BackupConfirmed(AgentId),
+    /// A spare that has not reached the difference could still confirm the backup.
+    Incomplete,
+    BackupNotConfirmed,
 }
 
 impl Replica {
     fn get_drift_vote(&self) -> Option<&DriftVote> {
         let RoleState::Primary(state) = &self.role else { return None };
-        state.drift_vote.as_ref()
+        state.drift_vote.as_deref()
     }
 
     /// A decision to replace the backup overrides the vote until it is withdrawn.
@@ -127,7 +142,7 @@ impl Replica {
 
     /// Returns whether a vote needs the spare. A new one would be a copy of this primary, and agree with it.
     pub(super) fn is_spare_voting(&self) -> bool {
-        self.is_state_disputed() && self.spares.spares.iter().any(can_vote)
+        self.is_state_disputed() && self.list_voters().next().is_some()
     }
 
     /// Returns the step up to which a spare runs uncommitted records for a vote.
@@ -138,8 +153,73 @@ impl Replica {
         }
     }
 
+    /// Compares each spare that can vote with the backup at `difference`.
+    fn count_votes(&self, backup: &Acknowledgement, difference: &mut Difference) -> Tally {
+        let (mut primary_step, mut has_third_result) = (Step(u64::MAX), false);
+        // The least independence steps of the unanswered spares that are responsive, and of the others.
+        let (mut responsive_step, mut silent_step) = (Step(u64::MAX), Step(u64::MAX));
+        for spare in self.list_voters() {
+            let (progress, step) = (spare.get_progress(), self.get_independence_step(spare));
+            let answer = progress.and_then(FollowerProgress::get_acknowledgement);
+            match answer.and_then(|answer| difference.compare_results(backup, answer)) {
+                Some(true) => return Tally::BackupConfirmed(spare.host.agent),
+                Some(false) if progress.is_some_and(FollowerProgress::has_drifted) => {
+                    has_third_result = true
+                }
+                Some(false) => primary_step = primary_step.min(step),
+                None if spare.is_responsive() => responsive_step = responsive_step.min(step),
+                None => silent_step = silent_step.min(step),
+            }
+        }
+        // Three different results show a program that is not deterministic, which a silent spare cannot decide.
+        if responsive_step < primary_step || (silent_step < primary_step && !has_third_result) {
+            Tally::Incomplete
+        } else {
+            Tally::BackupNotConfirmed
+        }
+    }
+
+    /// Returns the verdict that a pending vote on `difference` has reached.
+    fn decide_vote<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        difference: &mut Difference,
+    ) -> Verdict {
+        for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
+            progress.request_flush();
+            progress.verify_digests(&self.execution, &self.log);
+        }
+        let backup = self.role.get_backup_progress().and_then(|it| it.get_acknowledgement());
+        let Some(backup) = backup else { return Verdict::Pending };
+        let (tally, status) =
+            (self.count_votes(backup, difference), &self.execution.metadata.status);
+        // A fault of one host is likelier to crash a program than to save it, so that needs no spare.
+        let has_crashed =
+            matches!(status.exit_status, Some(ExitStatus::Signaled(_))) && !backup.has_exited;
+        let verdict = match tally {
+            _ if has_crashed && backup.executed_step >= status.step => {
+                Verdict::PrimaryDrifted(CRASH_TAKEOVER_TIMEOUT)
+            }
+            Tally::BackupConfirmed(_) if has_crashed => {
+                Verdict::PrimaryDrifted(CRASH_TAKEOVER_TIMEOUT)
+            }
+            _ if has_crashed => Verdict::Pending,
+            Tally::BackupConfirmed(_) => Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT),
+            Tally::Incomplete => Verdict::Pending,
+            Tally::BackupNotConfirmed => Verdict::BackupDrifted,
+        };
+        if let Tally::BackupConfirmed(agent) = tally {
+            self.prefer_voter(context, agent);
+        }
+        verdict
+    }
+
     /// Opens a vote when the backup differs, and decides it.
-    pub(super) fn advance_drift_vote<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
+    pub(super) fn advance_drift_vote<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
+        self.compare_members(context.now);
         let RoleState::Primary(state) = &mut self.role else { return };
         let Some(backup) = state.progress.get_acknowledgement() else { return };
         let has_output_drift = state.progress.drift_step.is_some();
@@ -148,67 +228,76 @@ impl Replica {
             Some((step, digest)) => Difference::Memory(step, digest),
             None => return,
         };
-        (state.drift_vote)
-            .take_if(|vote| has_output_drift && matches!(vote.difference, Difference::Memory(..)));
-        let vote = state.drift_vote.get_or_insert(DriftVote {
-            difference,
-            verdict: Verdict::Pending,
-            timer: None,
-        });
+        let is_repeated = !self.drift_backoff.is_zero()
+            && context.now - self.epoch_started_at < DRIFT_BACKOFF_RESET_TIME;
+        let mut vote = (state.drift_vote.take())
+            .filter(|vote| !has_output_drift || matches!(vote.difference, Difference::Output(..)))
+            .unwrap_or_else(|| {
+                Box::new(DriftVote {
+                    difference,
+                    verdict: Verdict::Pending,
+                    timer: None,
+                    is_repeated,
+                })
+            });
         // After a preemption the replicas differ without a fault.
         if self.preempted_step.is_some() || backup.was_preempted {
             vote.verdict = Verdict::BackupDrifted;
         }
-        let voter = (self.spares.spares.iter_mut().filter(|spare| can_vote(spare)))
-            .min_by_key(|spare| !spare.is_responsive())
-            .and_then(Spare::get_progress_mut);
-        let voter_step = voter.as_ref().and_then(|progress| progress.get_executed_step());
         if vote.verdict == Verdict::Pending {
-            let status = &self.execution.metadata.status;
-            // A fault of one host is likelier to crash a program than to save it, so that needs no spare.
-            let has_crashed =
-                matches!(status.exit_status, Some(ExitStatus::Signaled(_))) && !backup.has_exited;
-            let has_voter = voter.is_some();
-            let is_confirmed = voter.and_then(|progress| {
-                progress.request_flush();
-                vote.difference.compare_results(backup, progress.get_acknowledgement()?)
-            });
-            vote.verdict = match is_confirmed {
-                _ if has_crashed && backup.executed_step >= status.step => {
-                    Verdict::PrimaryDrifted(CRASH_TAKEOVER_TIMEOUT)
-                }
-                Some(true) if has_crashed => Verdict::PrimaryDrifted(CRASH_TAKEOVER_TIMEOUT),
-                _ if has_crashed => Verdict::Pending,
-                Some(true) => Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT),
-                None if has_voter => Verdict::Pending,
-                _ => Verdict::BackupDrifted,
-            };
+            vote.verdict = self.decide_vote(context, &mut vote.difference);
             vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
+        if self.has_vote_expired(context, &mut vote) {
+            vote.verdict = Verdict::BackupDrifted;
+        }
+        if let RoleState::Primary(state) = &mut self.role {
+            state.drift_vote = Some(vote);
+        }
+    }
+
+    /// Runs the timer of a `vote` that holds output, and returns whether it has expired.
+    fn has_vote_expired<E>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        vote: &mut DriftVote,
+    ) -> bool {
+        let RoleState::Primary(state) = &self.role else { return false };
+        let Some(backup_step) = state.progress.get_executed_step() else { return false };
         let (timeout, starts_at) = match vote.verdict {
-            Verdict::Pending => (DRIFT_VOTE_TIMEOUT, context.now),
+            Verdict::Pending if vote.is_repeated || self.list_voters().next().is_none() => {
+                (DRIFT_VOTE_TIMEOUT, context.now)
+            }
+            Verdict::Pending => (FIRST_DRIFT_VOTE_TIMEOUT, context.now),
             Verdict::PrimaryDrifted(timeout) => {
                 (timeout, context.now.max(self.epoch_started_at + self.drift_backoff))
             }
-            Verdict::BackupDrifted => return,
+            Verdict::BackupDrifted => return false,
         };
-        if !has_output_drift && state.backup.sealed_at.is_none() {
-            return;
+        if state.progress.drift_step.is_none() && state.backup.sealed_at.is_none() {
+            return false;
         }
         let last_step = match (vote.verdict, vote.difference) {
             (Verdict::Pending, Difference::Output(step, _)) => step,
-            _ => backup.executed_step,
+            _ => backup_step,
         };
-        let backlog = (self.execution.sum_work_after(voter_step.unwrap_or(last_step)))
-            .saturating_sub(self.execution.sum_work_after(last_step));
+        let voter_step = (self.list_voters().filter(|spare| !spare.has_host_failed()))
+            .filter_map(|spare| spare.get_progress()?.get_executed_step())
+            .min();
         let timer = vote.timer.get_or_insert(VoteTimer {
             elapsed: Duration::ZERO,
             updated_at: starts_at,
             // The differing step may be long only on the intact replicas.
             backlog: state.progress.get_running_duration(),
         });
-        if timer.has_expired(context, &mut self.arbiter, timeout, backlog) {
-            vote.verdict = Verdict::BackupDrifted;
+        if let Some(step) = voter_step {
+            let backlog = (self.execution.sum_work_after(step))
+                .saturating_sub(self.execution.sum_work_after(last_step));
+            timer.backlog = timer.backlog.max(backlog);
         }
+        // A spare needs that long at half speed. One on a failed host does not work on its backlog.
+        let is_backlog_running = voter_step.is_some() || vote.verdict != Verdict::Pending;
+        let allowance = if is_backlog_running { 2 * timer.backlog } else { Duration::ZERO };
+        timer.measure_time(context, &mut self.arbiter) >= timeout + allowance
     }
 }

@@ -130,14 +130,15 @@ impl Replica {
     pub(super) fn notify_peer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let is_stalled = self.is_stalled(context);
         // The backup takes over with the spare that it knows, so a primary asks only once that is the destination.
+        let is_spare_known = matches!(&self.role, RoleState::Primary(state) if state.is_configuration_acknowledged());
         let is_leaving = match &self.role {
-            RoleState::Primary(state) => {
-                self.get_prepared_migration() == Some(Role::Primary)
-                    && state.is_configuration_acknowledged()
+            RoleState::Primary(_) => {
+                self.get_prepared_migration() == Some(Role::Primary) && is_spare_known
             }
             _ => self.migration_request.is_some(),
         };
         let has_drifted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)))
+            && is_spare_known
             && context.is_due(self.epoch_started_at + self.drift_backoff);
         if !(self.stage.is_sealed() || is_stalled || is_leaving || has_drifted)
             || !self.role.get_peer_mut().is_some_and(|peer| peer.is_notice_due(context))

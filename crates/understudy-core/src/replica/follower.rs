@@ -12,6 +12,7 @@ use understudy_protocol::time::{GuestTime, HostTime};
 
 use super::advance_context::AdvanceContext;
 use super::channel::Channel;
+use super::drift_vote::MemberComparison;
 use super::environment::Environment;
 use super::execution::Execution;
 use super::log_stream::LogSender;
@@ -86,6 +87,8 @@ pub(super) struct FollowerProgress {
     pub memory_drift_step: Option<Step>,
     /// The latest step up to which all memory digests were equal.
     pub memory_verified_step: Option<Step>,
+    /// It advances only while the follower is the backup.
+    pub member_comparison: MemberComparison,
     pub lease_expiry: HostTime,
     /// When the follower last had nothing to do, ran a step, fetched content or received part of a backlog.
     progressed_at: HostTime,
@@ -129,6 +132,7 @@ impl FollowerProgress {
             drift_step: None,
             memory_drift_step: None,
             memory_verified_step: None,
+            member_comparison: MemberComparison::default(),
             lease_expiry: HostTime(0),
             progressed_at: now,
             stepped_at: now,
@@ -181,6 +185,11 @@ impl FollowerProgress {
     /// Returns whether the follower has reproduced the local digest at `step` or later.
     pub fn has_confirmed(&self, step: Step) -> bool {
         self.is_confirmed && self.drift_step.is_none() && self.verified_step >= step
+    }
+
+    /// Returns whether its output or its memory is known to differ.
+    pub fn has_drifted(&self) -> bool {
+        self.drift_step.or(self.memory_drift_step).is_some()
     }
 
     /// Returns whether the follower has answered a request that was sent at `time` or later.

@@ -48,6 +48,16 @@ impl MemoryScan {
         self.running_digest
     }
 
+    /// Returns the `pass_count` and the `cursor`.
+    pub fn get_position(&self) -> (u64, u64) {
+        (self.pass_count, self.cursor)
+    }
+
+    /// Returns the position at which a pass that begins now is complete.
+    pub fn get_pass_end(&self) -> (u64, u64) {
+        (self.pass_count.saturating_add(1), self.cursor)
+    }
+
     /// Returns the size of the memory as the digests have found it, or `default_bytes` before the first pass.
     pub fn estimate_size(&self, default_bytes: u64) -> u64 {
         let size_bytes =
@@ -114,6 +124,7 @@ impl Replica {
         // A program that has exited computes no digest, and reads its memory no more.
         self.execution.metadata.status.exit_status.is_some()
             || (is_verified(progress, *snapshot_step)
+                && !self.is_copy_unconfirmed(spare)
                 && (plan.get_leaving_role() == Role::Backup
                     || is_verified(&state.progress, state.backup_snapshot_step)))
     }
@@ -125,6 +136,7 @@ impl Replica {
         if !self.stage.is_stable() || self.is_state_disputed() || self.is_memory_verified(plan) {
             return;
         }
+        self.confirm_copy(now, plan);
         let Some(spare) = replica.and_then(|id| self.spares.find_by_replica(id)) else { return };
         let Holding::Following { replica, progress, snapshot_step, .. } = &mut spare.holding else {
             return;
@@ -135,10 +147,10 @@ impl Replica {
         let scan = &self.execution.metadata.memory_scan;
         let comparison = plan.comparison.get_or_insert(MemoryComparison {
             spare: *replica,
-            end_position: (scan.pass_count.saturating_add(1), scan.cursor),
+            end_position: scan.get_pass_end(),
             end_step: None,
         });
-        if (scan.pass_count, scan.cursor) >= comparison.end_position {
+        if scan.get_position() >= comparison.end_position {
             let latest_step = self.execution.memory_digests.back().map(|(step, _)| *step);
             comparison.end_step = comparison.end_step.or(latest_step);
             progress.request_flush();

@@ -253,10 +253,12 @@ impl Replica {
             is_suitable(spare) && spare.is_ready && spare.is_replaying() == should_replay
         };
         // A spare that returns is the first again, so that a pause does not shift the load of its host.
+        let published_agent = self.provisioning.published_spare.as_ref().map(|it| it.host.agent);
         let first = self.spares.spares.iter().filter(is_complete).min_by_key(|spare| {
-            self.should_keep_second_spare().then(|| {
+            let rank = self.should_keep_second_spare().then(|| {
                 (!self.is_in_third_rack(&spare.host), spare.was_placed_as_second, spare.is_second)
-            })
+            });
+            (rank, Some(spare.host.agent) != published_agent)
         });
         match first.map(|spare| spare.host.agent) {
             Some(agent) if self.should_keep_second_spare() => {
@@ -318,7 +320,9 @@ impl Replica {
         }
         // A drain must be able to finish, although the match then has no spare.
         self.dismiss_draining_spares(context.environment);
-        self.spares.forgive_hosts(context.environment);
+        if self.release_stalled_voters(context.now) {
+            self.spares.forgive_hosts(context.environment);
+        }
         self.provisioning.is_unplaceable = !self.spares.spares.iter().any(Spare::is_responsive);
         self.provisioning.next_attempt_at = context.now + SPARE_REPLACEMENT_DELAY;
         context.wake_at(self.provisioning.next_attempt_at);
@@ -355,8 +359,7 @@ impl Replica {
     ) {
         self.provisioning.is_unplaceable = false;
         if self.spares.spares.len() > 1 {
-            let sender = self.get_sender();
-            self.spares.dismiss_spares(context.environment, sender, |it| it.host.agent != agent);
+            self.dismiss_replaced_spares(context, |_, spare| spare.host.agent != agent);
         }
         if self.provisioning.transfer.as_ref().is_some_and(|transfer| {
             transfer.target.host.agent != agent || transfer.kind != TransferKind::Staging

@@ -44,7 +44,7 @@ pub(super) struct PrimaryState {
     /// Whether a command has named the host of the backup, which then stays even in the local rack.
     pub is_backup_host_named: bool,
     /// Present once the backup is known to differ.
-    pub drift_vote: Option<DriftVote>,
+    pub drift_vote: Option<Box<DriftVote>>,
     /// The primary that this replica has replaced, which can return its lease.
     pub predecessor: Option<ReplicaId>,
     /// The end of the latest pause of the local host. The backup may have taken over during it.

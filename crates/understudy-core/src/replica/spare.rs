@@ -114,6 +114,10 @@ impl Spare {
         self.unresponsive_since.is_none()
     }
 
+    pub fn has_host_failed(&self) -> bool {
+        !self.is_responsive() && !self.has_stalled
+    }
+
     /// Returns whether a failover could use it now.
     pub fn is_available(&self) -> bool {
         self.is_ready && self.is_responsive()

@@ -110,8 +110,13 @@ pub(super) const DRIFT_BACKOFF_RESET_TIME: Duration = Duration::from_secs(30);
 pub(super) const MIN_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(2);
 pub(super) const MAX_MEMORY_DRIFT_BACKOFF: Duration = Duration::from_secs(300);
 
-/// The time in which the spare must show which member has drifted. After it the backup is replaced.
+/// The time in which a spare must show which member has drifted, if the match has drifted within
+/// `DRIFT_BACKOFF_RESET_TIME` before. After it the backup is replaced.
 pub(super) const DRIFT_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The same for any other drift, which is probably a fault of one host. An absent spare can return
+/// for this long.
+pub(super) const FIRST_DRIFT_VOTE_TIMEOUT: Duration = LOG_RETENTION;
 
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
 pub(super) const DRIFT_TAKEOVER_TIMEOUT: Duration = from_milliseconds(1_200);

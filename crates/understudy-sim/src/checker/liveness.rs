@@ -14,6 +14,9 @@ use crate::world::World;
 /// The promise P5.
 const RESUMPTION_LIMIT: Time = 3 * SECOND;
 
+/// The longest time for which members that differ wait for an absent spare.
+const VOTE_LIMIT: Time = 15 * SECOND;
+
 impl World {
     /// Notes the progress of the replica in `slot`, which has just advanced.
     pub fn observe_replica(&mut self, slot: usize) {
@@ -96,6 +99,33 @@ impl World {
             && get_contents(survivor).is_subset(get_contents(spare))
     }
 
+    /// Returns whether the `members` in `record` run and differ, and must wait for a spare that does not
+    /// run to show which is right. That does not apply after a repair for drift.
+    fn is_vote_delayed(
+        &self,
+        match_index: usize,
+        record: &MatchRecord,
+        members: [&Slot; 2],
+    ) -> bool {
+        let state = &self.matches[match_index];
+        let get_noise = |slot: &Slot| slot.process.program.noise_hash;
+        let is_running = |slot: &Slot| {
+            !slot.history.is_destroyed
+                && slot.process.stopped_until <= self.now
+                && self.is_host_usable(slot.host)
+        };
+        let Some(primary) = &members[0].replica else { return false };
+        let voters =
+            || primary.list_voting_replicas().map(|id| &self.slots[self.slots_by_replica[&id]]);
+        get_noise(members[0]) != get_noise(members[1])
+            && members.into_iter().all(is_running)
+            && record.cause != ReconfigurationCause::Drift
+            && state.plan.spare_mode != SpareMode::Pages
+            && self.disturbances.ends_at.is_some_and(|time| self.now <= time + VOTE_LIMIT)
+            && !voters().all(is_running)
+            && !voters().any(|slot| is_running(slot) && get_noise(slot) == get_noise(members[1]))
+    }
+
     /// Returns whether a running member can reach the arbiter and another host with room.
     fn is_resumption_promised(&self, match_index: usize) -> bool {
         let Some(record) = self.arbiter.get_record(match_index) else { return false };
@@ -124,6 +154,7 @@ impl World {
             && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
+            && !self.is_vote_delayed(match_index, record, members)
             && survivor.is_some_and(|slot| {
                 has_other_host(slot.host) || self.has_usable_spare(slot, members)
             })

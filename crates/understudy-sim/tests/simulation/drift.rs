@@ -4,11 +4,11 @@ use understudy_protocol::records::ReconfigurationCause;
 use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Spare};
 use understudy_sim::scenario::{
-    Direction, Fault, Impairment, PlannedFault, Remote, SpareMode, Stage,
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, SpareMode, Stage,
 };
 use understudy_sim::time::SECOND;
 
-use crate::plans::{START, aim_fault, plan_fault};
+use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
 use crate::variants::{
     assert_each, assert_freeze, assert_reconfigurations, run_faults, run_variants,
 };
@@ -112,4 +112,153 @@ fn vote_waits_until_the_spare_has_run_a_long_step() {
         });
         assert_replacement(&outcomes, 0);
     }
+}
+
+#[test]
+fn vote_on_output_waits_for_a_paused_spare() {
+    for (host_count, pause_milliseconds) in [(3, 3_000), (4, 3_000), (4, 14_000)] {
+        for (member_index, target) in [Primary, Backup].into_iter().enumerate() {
+            let faults = [
+                plan_fault(START, Spare, Fault::Pause, pause_milliseconds),
+                plan_fault(START + 100, target, Fault::Drift, 0),
+            ];
+            let outcomes = run_variants(host_count, &faults, |scenario| {
+                scenario.matches[0].spare_mode = SpareMode::Replay
+            });
+            assert_replacement(&outcomes, member_index);
+        }
+    }
+}
+
+#[test]
+fn vote_on_output_waits_for_a_dead_spare_until_it_is_forgotten() {
+    let faults = [
+        plan_fault(START, Spare, Fault::Crash, 0),
+        plan_fault(START + 100, Backup, Fault::Drift, 0),
+    ];
+    let outcomes = run_with_replaying_spare(&faults);
+    assert_replacement(&outcomes, 1);
+    assert_freeze(&outcomes, 15_500);
+}
+
+#[test]
+fn vote_on_repeated_drift_waits_1_s_for_a_dead_spare() {
+    let faults = [
+        plan_fault(START, Backup, Fault::Drift, 0),
+        plan_fault(START + 2_000, Spare, Fault::Crash, 0),
+        plan_fault(START + 2_100, Backup, Fault::Drift, 0),
+    ];
+    assert_freeze(&run_with_replaying_spare(&faults), 1_500);
+}
+
+#[test]
+fn crash_of_the_primary_ends_a_vote_that_waits_for_the_spare() {
+    let faults = [
+        plan_fault(START, Spare, Fault::Crash, 0),
+        plan_fault(START + 100, Primary, Fault::Drift, 0),
+        plan_fault(START + 2_100, Primary, Fault::Crash, 0),
+    ];
+    assert_freeze(&run_with_replaying_spare(&faults), 2_500);
+}
+
+/// Two states and no third replica do not show which member has drifted.
+#[test]
+#[should_panic(expected = "NC1")]
+fn damaged_primary_of_a_match_without_a_spare_is_replaced() {
+    for outcome in run_faults(2, &[plan_fault(START, Primary, Fault::Drift, 0)]) {
+        let [start, repair] = &outcome.records[..] else { panic!("{outcome:?}") };
+        assert_eq!(repair.replaced_host, Some(start.member_hosts[0]), "NC1");
+    }
+}
+
+/// Runs `faults` on a match of 16 MiB, in whose last slice a digest finds damage within 4 s.
+#[track_caller]
+fn run_with_late_detection(host_count: usize, faults: &[PlannedFault]) -> Vec<Outcome> {
+    run_variants(host_count, faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.memory_bytes) = (SpareMode::Replay, 16 * MEBIBYTE);
+    })
+}
+
+/// Asserts that the first reconfiguration has replaced the primary for drift.
+#[track_caller]
+fn assert_primary_is_outvoted(outcomes: &[Outcome]) {
+    assert_each(outcomes, |it| {
+        matches!(&it.records[..], [start, repair, ..] if repair.cause == ReconfigurationCause::Drift
+            && repair.replaced_host == Some(start.member_hosts[0]))
+    });
+}
+
+#[test]
+fn copy_of_a_damaged_primary_does_not_outvote_the_absent_spare_that_it_replaces() {
+    for (fault, milliseconds) in [
+        (Fault::Pause, 2_000),
+        (Fault::Pause, 12_000),
+        (Fault::StopProcess, 3_000),
+        (ISOLATION, 6_000),
+    ] {
+        let faults = [
+            plan_fault(2 * START, Spare, fault, milliseconds),
+            plan_fault(2 * START + 10, Primary, Fault::DamageMemory, 0),
+        ];
+        for host_count in [3, 4] {
+            assert_replacement(&run_with_late_detection(host_count, &faults), 0);
+        }
+    }
+}
+
+#[test]
+fn planned_move_does_not_replace_the_intact_replicas_with_copies_of_a_damaged_primary() {
+    for target in [Primary, Backup] {
+        for destination in 2..5 {
+            let migration = Fault::Migrate { destination: Some(destination) };
+            let faults = [
+                plan_fault(2 * START, Primary, Fault::DamageMemory, 0),
+                plan_fault(2 * START + 10, target, migration, 3_000),
+            ];
+            assert_primary_is_outvoted(&run_with_late_detection(5, &faults));
+        }
+    }
+}
+
+#[test]
+fn spare_that_leaves_a_draining_host_votes_first() {
+    let faults = [
+        plan_fault(2 * START, Primary, Fault::DamageMemory, 0),
+        plan_fault(2 * START + 10, Spare, Fault::Cordon, 3_000),
+    ];
+    assert_primary_is_outvoted(&run_with_late_detection(4, &faults));
+}
+
+#[test]
+fn second_spare_votes_while_the_first_is_absent() {
+    for fault in [Fault::Drift, Fault::DamageMemory] {
+        for (member_index, target) in [Primary, Backup].into_iter().enumerate() {
+            // The match has its second spare by then.
+            let faults =
+                [plan_fault(10_000, Spare, Fault::Crash, 0), plan_fault(10_100, target, fault, 0)];
+            let outcomes = run_variants(5, &faults, |scenario| {
+                scenario.matches[0].spare_mode = SpareMode::Auto
+            });
+            assert_replacement(&outcomes, member_index);
+            assert_freeze(&outcomes, 300);
+        }
+    }
+}
+
+/// The race of seed 76887. A spare that lacks a long step gets more time only while its host is alive.
+#[test]
+fn backlog_of_a_dead_spare_does_not_prolong_a_vote() {
+    let faults = [
+        plan_fault(START, Backup, Fault::Drift, 0),
+        plan_fault(START + 3_000, Backup, Fault::Drift, 0),
+        plan_fault(START + 3_050, Spare, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.slow_tick) = (SpareMode::Replay, Some((60, 2 * SECOND)));
+    });
+    assert_reconfigurations(&outcomes, 2);
+    // The tick takes up to 2.4 s.
+    assert_freeze(&outcomes, 4_000);
 }

@@ -84,15 +84,17 @@ impl Replica {
         for spare in &mut self.spares.spares {
             spare.is_second = spare.host.agent != first_agent;
         }
-        self.dismiss_draining_spares(context.environment);
+        self.dismiss_replaced_spares(context, |environment, spare| {
+            environment.is_draining(spare.host.agent)
+        });
         let second = (self.spares.spares.iter())
             .filter(|spare| spare.is_second && spare.is_replaying() && spare.is_responsive())
+            .filter(|spare| !context.environment.is_draining(spare.host.agent))
             .max_by_key(|spare| (spare.is_ready, spare.was_placed_as_second));
         if let Some(second) = second {
             if second.is_ready {
-                let (agents, sender) = ([first_agent, second.host.agent], self.get_sender());
-                let is_redundant = |spare: &Spare| !agents.contains(&spare.host.agent);
-                self.spares.dismiss_spares(context.environment, sender, is_redundant);
+                let agents = [first_agent, second.host.agent];
+                self.dismiss_replaced_spares(context, |_, it| !agents.contains(&it.host.agent));
             }
             self.cancel_transfer(context.environment);
         } else if !self.continue_second_copy(context, first_agent) {
