@@ -9,11 +9,11 @@ use dns_lookup::{AddrInfoHints, LookupErrorKind, SockType, getaddrinfo};
 use tokio::sync::watch;
 use understudy_protocol::destination::FailureCause;
 
-type Answer = Result<Vec<IpAddr>, FailureCause>;
+pub(crate) type Answer = Result<Vec<IpAddr>, FailureCause>;
 type RunningLookups = HashMap<String, watch::Receiver<Option<Answer>>>;
 
 /// The running lookups. The destinations of the matches bound them.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Lookups(Arc<Mutex<RunningLookups>>);
 
 fn lock_lookups(lookups: &Mutex<RunningLookups>) -> MutexGuard<'_, RunningLookups> {

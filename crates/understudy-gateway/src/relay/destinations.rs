@@ -3,18 +3,30 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 use understudy_protocol::destination::{Destination, DestinationHost, FailureCause};
 use understudy_protocol::gateway::{MAX_ADDRESS_COUNT, Target};
 
-use crate::lookups::Lookups;
+use crate::lookups::{Answer, Lookups};
 
 /// For this long, an answer allows its addresses without another lookup. It is twice the time to live that
 /// the program gets, since a freeze delays its requests.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(60);
+
+/// A lookup that has run for this long counts as failed for an address of the latest answer. A silent name
+/// server delays `getaddrinfo` by 10 s, which exceeds the connection timeouts of programs.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A lookup that the check of a connection has started.
+#[derive(Debug, Clone)]
+struct Refresh {
+    started_at: Instant,
+    result: watch::Receiver<Option<Answer>>,
+}
 
 /// What the resolver has said about one name.
 #[derive(Debug, Default)]
@@ -22,17 +34,18 @@ struct Answers {
     latest_addresses: Vec<IpAddr>,
     /// The time of the latest answer with each address. An answer removes the expired entries.
     times: HashMap<IpAddr, Instant>,
+    refresh: Option<Refresh>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(super) struct Destinations {
-    destinations: Vec<Destination>,
-    answers: Mutex<HashMap<String, Answers>>,
+    destinations: Arc<[Destination]>,
+    answers: Arc<Mutex<HashMap<String, Answers>>>,
 }
 
 impl Destinations {
     pub fn new(destinations: Vec<Destination>) -> Self {
-        Self { destinations, answers: Mutex::default() }
+        Self { destinations: destinations.into(), answers: Arc::default() }
     }
 
     fn get_destination(&self, index: u8) -> Result<&Destination, FailureCause> {
@@ -62,29 +75,40 @@ impl Destinations {
         lookups: &Lookups,
         target: &Target,
     ) -> Result<IpAddr, FailureCause> {
-        self.check_with_resolver(|name| async move { lookups.resolve_name(&name).await }, target)
-            .await
+        let resolve_name = |name: String| {
+            let lookups = lookups.clone();
+            async move { lookups.resolve_name(&name).await }
+        };
+        self.check_with_resolver(resolve_name, target).await
     }
 
-    async fn check_with_resolver<F: Future<Output = Result<Vec<IpAddr>, FailureCause>>>(
+    async fn check_with_resolver<F: Future<Output = Answer> + Send + 'static>(
         &self,
         resolve_name: impl Fn(String) -> F,
         target: &Target,
     ) -> Result<IpAddr, FailureCause> {
         let named_destination = self.get_destination(target.destination_index)?;
-        let result = self.check_destination(&resolve_name, named_destination, target).await;
         // The program may have the address from another name.
-        if result.is_err() && named_destination.get_name().is_some() {
-            for other in self.destinations.iter().filter(|&other| other != named_destination) {
-                if let Ok(ip) = self.check_destination(&resolve_name, other, target).await {
-                    return Ok(ip);
-                }
+        let others = (self.destinations.iter())
+            .filter(|&other| other != named_destination && named_destination.get_name().is_some());
+        let mut candidates: Vec<_> = [named_destination].into_iter().chain(others).collect();
+        // A name that is not known to have the address waits for its lookup without a timeout.
+        candidates.sort_by_cached_key(|candidate| {
+            (candidate.get_name())
+                .is_some_and(|name| self.find_latest_address(name, target.address.ip()).is_none())
+        });
+        let mut failure = FailureCause::NotAllowed;
+        for candidate in candidates {
+            match self.check_destination(&resolve_name, candidate, target).await {
+                Ok(ip) => return Ok(ip),
+                Err(cause) if candidate == named_destination => failure = cause,
+                Err(_) => {}
             }
         }
-        result
+        Err(failure)
     }
 
-    async fn check_destination<F: Future<Output = Result<Vec<IpAddr>, FailureCause>>>(
+    async fn check_destination<F: Future<Output = Answer> + Send + 'static>(
         &self,
         resolve_name: &impl Fn(String) -> F,
         Destination { host, port }: &Destination,
@@ -101,25 +125,53 @@ impl Destinations {
         if answered_at.is_some_and(|time| time.elapsed() < ANSWER_LIFETIME) {
             return Ok(ip);
         }
-        let answer = resolve_name(name.clone()).await;
-        self.remember_result(name, &answer);
-        let addresses = match answer {
-            Err(cause @ FailureCause::ResolverFailed) => {
-                self.lock_answers().get(name).ok_or(cause)?.latest_addresses.clone()
+        let Refresh { started_at, mut result } = self.share_refresh(resolve_name, name);
+        let wait_for_answer =
+            async { result.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()) };
+        let answer = match self.find_latest_address(name, ip) {
+            Some(_) => {
+                timeout_at(started_at + REFRESH_TIMEOUT, wait_for_answer).await.ok().flatten()
             }
-            ref answer => answer.clone()?,
+            None => wait_for_answer.await,
         };
-        if addresses.contains(&ip) {
-            return Ok(ip);
+        match answer.unwrap_or(Err(FailureCause::ResolverFailed)) {
+            Ok(addresses) => select_address(name, &addresses, ip).ok_or(FailureCause::NotAllowed),
+            Err(cause @ FailureCause::ResolverFailed) => {
+                self.find_latest_address(name, ip).ok_or(cause)
+            }
+            Err(cause) => Err(cause),
         }
-        // The `/etc/hosts` of a match gives `localhost` both families, whichever this host has.
-        let is_localhost = name == "localhost" && ip.is_loopback();
-        let lacks_family = addresses.iter().all(|other| other.is_ipv6() != ip.is_ipv6());
-        let substitute = addresses.first().copied().filter(|_| is_localhost && lacks_family);
-        substitute.ok_or(answer.err().unwrap_or(FailureCause::NotAllowed))
     }
 
-    fn remember_result(&self, name: &str, result: &Result<Vec<IpAddr>, FailureCause>) {
+    /// Returns the running refresh of `name`, and starts one if there is none. It runs in a task, so an answer
+    /// that comes after `REFRESH_TIMEOUT` still applies to later connections.
+    fn share_refresh<F: Future<Output = Answer> + Send + 'static>(
+        &self,
+        resolve_name: &impl Fn(String) -> F,
+        name: &str,
+    ) -> Refresh {
+        let mut answers = self.lock_answers();
+        let refresh = &mut answers.entry(name.to_owned()).or_default().refresh;
+        refresh.take_if(|refresh| refresh.result.borrow().is_some());
+        let start_refresh = || {
+            let (sender, result) = watch::channel(None);
+            let (this, name) = (self.clone(), name.to_owned());
+            let lookup = resolve_name(name.clone());
+            tokio::spawn(async move {
+                let answer = lookup.await;
+                this.remember_result(&name, &answer);
+                sender.send_replace(Some(answer));
+            });
+            Refresh { started_at: Instant::now(), result }
+        };
+        refresh.get_or_insert_with(start_refresh).clone()
+    }
+
+    fn find_latest_address(&self, name: &str, ip: IpAddr) -> Option<IpAddr> {
+        select_address(name, &self.lock_answers().get(name)?.latest_addresses, ip)
+    }
+
+    fn remember_result(&self, name: &str, result: &Answer) {
         if *result != Err(FailureCause::ResolverFailed) {
             self.remember_answer(name, result.as_deref().unwrap_or_default());
         }
@@ -127,7 +179,7 @@ impl Destinations {
 
     fn remember_answer(&self, name: &str, addresses: &[IpAddr]) {
         let (mut answers, now) = (self.lock_answers(), Instant::now());
-        let Answers { latest_addresses, times } = answers.entry(name.to_owned()).or_default();
+        let Answers { latest_addresses, times, .. } = answers.entry(name.to_owned()).or_default();
         addresses.clone_into(latest_addresses);
         times.retain(|_, answered_at| now - *answered_at < ANSWER_LIFETIME);
         times.extend(addresses.iter().map(|&ip| (ip, now)));
@@ -136,6 +188,17 @@ impl Destinations {
     fn lock_answers(&self) -> MutexGuard<'_, HashMap<String, Answers>> {
         self.answers.lock().expect("no code panics while it holds the lock")
     }
+}
+
+/// Returns the one of the `addresses` of `name` to which a connection to `ip` leads.
+fn select_address(name: &str, addresses: &[IpAddr], ip: IpAddr) -> Option<IpAddr> {
+    if addresses.contains(&ip) {
+        return Some(ip);
+    }
+    // The `/etc/hosts` of a match gives `localhost` both families, whichever this host has.
+    let is_localhost = name == "localhost" && ip.is_loopback();
+    let lacks_family = addresses.iter().all(|other| other.is_ipv6() != ip.is_ipv6());
+    addresses.first().copied().filter(|_| is_localhost && lacks_family)
 }
 
 #[cfg(test)]
@@ -197,6 +260,30 @@ mod tests {
         assert_eq!(check_ip(first, Ok(vec![first, second])).await, Ok(first));
         tokio::time::advance(ANSWER_LIFETIME).await;
         assert_eq!(check_ip(second, Err(failure)).await, Ok(second));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_resolver_delays_only_the_first_connection_and_its_late_answer_applies() {
+        let (target, ip) = (create_target(), create_target().address.ip());
+        let lookup_duration = Duration::from_secs(10);
+        let resolve_name = |_| async move {
+            tokio::time::sleep(lookup_duration).await;
+            Ok(vec![[192, 0, 2, 2].into()])
+        };
+        for answered_name in ["first", "second"] {
+            let destinations =
+                Destinations::new(["first:80", "second:80"].map(|it| it.parse().unwrap()).into());
+            destinations.remember_answer(answered_name, &[ip]);
+            tokio::time::advance(ANSWER_LIFETIME).await;
+            let started_at = Instant::now();
+            for _ in 0..3 {
+                assert_eq!(destinations.check_with_resolver(resolve_name, &target).await, Ok(ip));
+                assert_eq!(started_at.elapsed(), REFRESH_TIMEOUT);
+            }
+            tokio::time::sleep(lookup_duration).await;
+            let result = destinations.check_with_resolver(resolve_name, &target).await;
+            assert_eq!(result, Err(FailureCause::NotAllowed));
+        }
     }
 
     #[tokio::test(start_paused = true)]
