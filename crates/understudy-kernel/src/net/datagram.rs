@@ -92,10 +92,15 @@ impl Kernel {
         source: SocketAddr,
         payload: &[u8],
     ) {
+        if self.get_socket(id).has_datagram_capacity() {
+            self.push_remote_datagram(id, source, payload);
+        }
+    }
+
+    /// Like [`Self::deliver_remote_datagram`], but may exceed the receive buffer.
+    pub(super) fn push_remote_datagram(&mut self, id: FileId, source: SocketAddr, payload: &[u8]) {
         let socket = self.get_socket(id);
-        if socket.has_datagram_capacity()
-            && socket.get_remote_ip_address().is_none_or(|remote| remote == source)
-        {
+        if socket.get_remote_ip_address().is_none_or(|remote| remote == source) {
             let destination = Some(socket.select_source(source.ip()).ip());
             let route = Route { source: Some(Address::Ip(source)), destination };
             self.deliver_local_datagram(id, route, payload);

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use understudy_protocol::gateway::{
     CONNECTION_WINDOW_BYTES, MAX_PAYLOAD_BYTES, MatchFrame, RequestId, Target, get_charged_length,
 };
 use understudy_protocol::program::Transport;
+use understudy_protocol::time::GuestTime;
 
 use super::session::RESERVE_WINDOW_BYTES;
 use super::{Connection, Phase};
 use crate::context::Context;
 use crate::failure::*;
+use crate::kernel::Kernel;
 use crate::open_file::FileId;
 
 /// The datagrams that a flow keeps while the match has no gateway.
@@ -23,12 +26,56 @@ const MAX_CLOSED_FLOW_COUNT: usize = 64;
 /// A flow may be closed after this time without a datagram, like a mapping of Linux's NAT.
 const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// For this long, a full socket still takes the datagrams of backends. Those of a freeze arrive at once,
+/// before the program can read any.
+const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The charged length of these datagrams for one socket, and for all. Further ones are dropped. The former
+/// holds a whole window of the session, whatever the size of the datagrams.
+const MAX_SOCKET_OVERFLOW_BYTES: usize = 4 << 20;
+const MAX_TOTAL_OVERFLOW_BYTES: usize = 16 << 20;
+
+/// The datagrams that a socket has taken since its receive buffer became full.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ReceiveOverflow {
+    started_at: GuestTime,
+    charged_bytes: usize,
+}
+
+impl Kernel {
+    /// Returns whether socket `id` takes `payload` from a backend, and charges it if the buffer is full.
+    fn reserve_receive_space(&mut self, id: FileId, now: GuestTime, payload: &[u8]) -> bool {
+        if self.get_socket(id).has_datagram_capacity() {
+            self.network.outbound.receive_overflows.remove(&id);
+            return true;
+        }
+        if !self.has_third_outbound_version() {
+            return false;
+        }
+        let mut overflows = std::mem::take(&mut self.network.outbound.receive_overflows);
+        overflows.retain(|&other, _| !self.get_socket(other).has_datagram_capacity());
+        let total_bytes: usize = overflows.values().map(|it| it.charged_bytes).sum();
+        let overflow =
+            overflows.entry(id).or_insert(ReceiveOverflow { started_at: now, charged_bytes: 0 });
+        let has_space = now < overflow.started_at + OVERFLOW_TIMEOUT
+            && overflow.charged_bytes < MAX_SOCKET_OVERFLOW_BYTES
+            && total_bytes < MAX_TOTAL_OVERFLOW_BYTES;
+        if has_space {
+            overflow.charged_bytes += get_charged_length(Transport::Udp, payload);
+        }
+        self.network.outbound.receive_overflows = overflows;
+        has_space
+    }
+}
+
 impl Context<'_> {
     pub(super) fn receive_flow_datagram(&mut self, request: RequestId, payload: &[u8]) {
         let Some(flow) = self.kernel.network.outbound.connections.get_mut(&request) else { return };
         flow.last_datagram_at = Some(self.guest.get_time());
         let (id, source) = (flow.socket, flow.target.address);
-        self.kernel.deliver_remote_datagram(id, source, payload);
+        if self.kernel.reserve_receive_space(id, self.guest.get_time(), payload) {
+            self.kernel.push_remote_datagram(id, source, payload);
+        }
     }
 
     /// Closes the flow that has been idle longest, if any has for `FLOW_IDLE_TIMEOUT`. A socket would otherwise
@@ -90,6 +137,7 @@ impl Context<'_> {
     pub(in crate::net) fn close_flows(&mut self, id: FileId) {
         let outbound = &mut self.kernel.network.outbound;
         outbound.resolver.detach_socket(id);
+        outbound.receive_overflows.remove(&id);
         let connections = outbound.connections.iter().filter(|(_, it)| it.socket == id);
         for request in connections.map(|(&request, _)| request).collect::<Vec<_>>() {
             let connection = self.kernel.remove_connection(request).expect("it was just listed");

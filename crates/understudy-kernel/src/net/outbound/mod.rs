@@ -23,6 +23,7 @@ use understudy_protocol::output::Output;
 use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::GuestTime;
 
+use self::datagram::ReceiveOverflow;
 use self::resolver::Resolver;
 use super::binding::get_loopback_ip;
 use crate::context::Context;
@@ -81,6 +82,8 @@ pub(super) struct Outbound {
     closed_flows: VecDeque<(RequestId, Connection)>,
     /// The connections for which the end of this step sends a credit.
     creditable_connections: Vec<RequestId>,
+    /// The datagram sockets that have received beyond their buffers. A close removes its entry.
+    receive_overflows: BTreeMap<FileId, ReceiveOverflow>,
     resolver: Resolver,
     reported_failures: BTreeSet<(String, FailureCause)>,
 }

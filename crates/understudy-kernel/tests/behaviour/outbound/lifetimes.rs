@@ -117,6 +117,44 @@ fn an_idle_flow_gives_way_to_a_connection_at_the_limit() {
     fixture.assert_frames(&[MatchFrame::Close(RequestId(3)), MatchFrame::Connect(request, target)]);
 }
 
+/// Returns a fixture, and a socket that has the flow `FIRST`.
+fn open_flow() -> (Fixture, i64) {
+    let mut fixture = Fixture::new();
+    let socket = fixture.open_socket(SOCK_DGRAM);
+    fixture.machine.send_to(socket, b"subscribe", parse_address(BACKEND));
+    (fixture, socket)
+}
+
+/// Reads `socket` until `EAGAIN`, and returns the first four bytes of each datagram.
+fn read_datagrams(fixture: &mut Fixture, socket: i64) -> Vec<Vec<u8>> {
+    std::iter::from_fn(|| fixture.machine.read_bytes(socket, 4).ok()).collect()
+}
+
+#[test]
+fn the_datagrams_of_a_freeze_may_exceed_the_receive_buffer() {
+    let (mut fixture, socket) = open_flow();
+    let payloads: Vec<_> = (0..30_000u32).map(|index| index.to_le_bytes().to_vec()).collect();
+    for _ in 0..3 {
+        payloads.iter().for_each(|it| fixture.send_frame(GatewayFrame::Data(FIRST, it)));
+        fixture.take_frames();
+        let datagrams = read_datagrams(&mut fixture, socket);
+        assert!(datagrams == payloads, "received {} datagrams", datagrams.len());
+        fixture.machine.guest.time = fixture.machine.guest.time + Duration::from_secs(5);
+    }
+}
+
+#[test]
+fn a_socket_that_stays_full_drops_datagrams() {
+    for (interval, max_count) in [(Duration::ZERO, 135), (Duration::from_millis(100), 17)] {
+        let (mut fixture, socket) = open_flow();
+        for _ in 0..200 {
+            fixture.send_frame(GatewayFrame::Data(FIRST, &[7; 32 << 10]));
+            fixture.machine.guest.time = fixture.machine.guest.time + interval;
+        }
+        assert!(read_datagrams(&mut fixture, socket).len() <= max_count);
+    }
+}
+
 #[test]
 fn the_send_queue_keeps_its_length_after_a_reset() {
     let read_queue_length = |machine: &mut Machine, socket: i64| {
