@@ -1,4 +1,4 @@
-//! Finds a gateway for each primary that has destinations, and invites it to join the match.
+//! Finds a gateway for each match that has destinations, and invites it to join the match.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use understudy_network::link::Priority;
 use understudy_protocol::gateway::{
     GATEWAY_PORT, Invitation, InvitationReply, create_gateway_claims,
 };
+use understudy_protocol::ids::Epoch;
 use understudy_protocol::player::Route;
 use understudy_protocol::records::MatchDescriptor;
 use understudy_protocol::token::{ConnectToken, issue_token};
@@ -56,10 +57,11 @@ impl Host {
     }
 }
 
-/// Invites one gateway after another, for as long as a primary lacks one.
+/// Invites one gateway after another, for as long as the match of a member lacks one.
 #[derive(Default)]
 pub(crate) struct GatewaySearch {
-    invitation_task: Option<AbortOnDropHandle<()>>,
+    /// The task, and the epoch of the route that it sends.
+    invitation_task: Option<(Epoch, AbortOnDropHandle<()>)>,
     refresh_task: Option<RefreshTask>,
 }
 
@@ -70,17 +72,25 @@ impl GatewaySearch {
             self.refresh_task.get_or_insert_with(|| share_refresh_task(host));
         }
         let Some(route) = replica.find_gateway_route() else { return self.invitation_task = None };
+        self.invitation_task.take_if(|(epoch, _)| *epoch != route.epoch);
         self.invitation_task.get_or_insert_with(|| {
             if let Some(gateway) = replica.get_unresponsive_gateway() {
                 host.gateways.record_failure(gateway);
             }
-            let search = invite_gateways(host.clone(), replica.get_descriptor().clone(), route);
-            AbortOnDropHandle::new(host.runtime.spawn(search))
+            let (descriptor, delay) = (replica.get_descriptor(), replica.get_invitation_delay());
+            let search = invite_gateways(host.clone(), descriptor.clone(), route, delay);
+            (route.epoch, AbortOnDropHandle::new(host.runtime.spawn(search)))
         });
     }
 }
 
-async fn invite_gateways(host: Arc<Host>, descriptor: MatchDescriptor, route: Route) {
+async fn invite_gateways(
+    host: Arc<Host>,
+    descriptor: MatchDescriptor,
+    route: Route,
+    initial_delay: Duration,
+) {
+    sleep(initial_delay).await;
     let mut delay = MIN_RETRY_DELAY;
     loop {
         // Only the first failures are logged, since a fleet without gateways repeats them every second.

@@ -6,6 +6,7 @@ use understudy_protocol::gateway::{GATEWAY_CLAIMS, GATEWAY_PORT};
 use understudy_protocol::token::{ConnectToken, issue_token};
 
 use crate::faults::Recovery;
+use crate::network::Node;
 use crate::time::{MILLISECOND, Time};
 use crate::world::{Event, Work, World, trace_event};
 
@@ -19,12 +20,17 @@ impl World {
     /// Starts to invite gateways if the replica in `slot` lacks one.
     pub fn start_gateway_search(&mut self, slot: usize) {
         let state = &mut self.slots[slot];
-        let needs_gateway = state.get_replica().find_gateway_route().is_some();
-        if needs_gateway && state.next_invitation_at.is_none() {
-            let time = self.now + self.random.u64(..MAX_INVITATION_DELAY);
-            self.schedule_invitation(time, slot);
-        } else if !needs_gateway {
-            state.next_invitation_at = None;
+        let epoch = state.get_replica().find_gateway_route().map(|route| route.epoch);
+        if std::mem::replace(&mut state.invitation_epoch, epoch) == epoch {
+            return;
+        }
+        state.next_invitation_at = None;
+        if epoch.is_some() {
+            let delay = match state.get_replica().get_invitation_delay().as_nanos() as Time {
+                0 => self.random.u64(..MAX_INVITATION_DELAY),
+                delay => delay,
+            };
+            self.schedule_invitation(self.now + delay, slot);
         }
     }
 
@@ -39,6 +45,9 @@ impl World {
         let is_due = state.next_invitation_at.is_some_and(|time| time <= self.now);
         let Some(replica) = state.replica.as_ref().filter(|_| is_due) else { return };
         let Some(route) = replica.find_gateway_route() else { return };
+        if self.network.is_partitioned(self.now, Node::Host(state.host), Node::Players) {
+            return self.schedule_invitation(self.now + INVITATION_TIMEOUT, slot);
+        }
         let token =
             issue_token(&self.cluster_key, replica.get_descriptor(), GATEWAY_CLAIMS, agents);
         let token = ConnectToken { ports: vec![GATEWAY_PORT], ..token };

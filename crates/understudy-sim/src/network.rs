@@ -93,6 +93,12 @@ impl Network {
         rules.any(|rule| rule.covers_path(now, source, destination))
     }
 
+    /// Returns whether the path between two nodes loses every packet in either direction.
+    pub fn is_partitioned(&self, now: Time, first: Node, second: Node) -> bool {
+        let mut rules = self.rules.iter().filter(|rule| rule.impairment.loss >= 1.0);
+        rules.any(|it| it.covers_path(now, first, second) || it.covers_path(now, second, first))
+    }
+
     /// Returns the arrival times of the copies of a packet that leaves at `now`.
     pub fn route_packet(
         &mut self,

@@ -8,7 +8,7 @@ use understudy_core::replica::{
     Completion, Replica, ReplicaEvent, WATCHED_HOST_COUNT, answer_for_missing_replica,
 };
 use understudy_protocol::codec::{decode_value, encode_value};
-use understudy_protocol::ids::{AgentId, OutputDigest, Step};
+use understudy_protocol::ids::{AgentId, Epoch, OutputDigest, Step};
 use understudy_protocol::output::StepOutput;
 use understudy_protocol::peer::{PeerBody, PeerMessage};
 use understudy_protocol::player::{PacketClass, classify_packet, decode_locate_request};
@@ -67,6 +67,8 @@ pub(crate) struct Slot {
     pub history: ReplicaHistory,
     /// Present while the replica lacks a gateway.
     pub next_invitation_at: Option<Time>,
+    /// The epoch of the route in those invitations.
+    pub invitation_epoch: Option<Epoch>,
     watched_agents: [Option<AgentId>; WATCHED_HOST_COUNT],
     timer: Timer,
     overdue_count: u32,
@@ -109,6 +111,7 @@ impl World {
             migration: None,
             history: ReplicaHistory::default(),
             next_invitation_at: None,
+            invitation_epoch: None,
             watched_agents: [None; WATCHED_HOST_COUNT],
             timer: Timer::default(),
             overdue_count: 0,

@@ -19,6 +19,10 @@ use crate::session::Route;
 /// operators can list, follow and stop it.
 const EARLY_PROTECTION_DELAY: Duration = Duration::from_secs(2);
 
+/// The time after which the backup invites gateways too. A primary that is partitioned from them can invite
+/// none, and only their unanswered joins make the backup take over.
+const BACKUP_INVITATION_DELAY: Duration = Duration::from_secs(3);
+
 impl Replica {
     /// Returns whether the program has listened on all its ports.
     pub fn has_listened(&self) -> bool {
@@ -72,14 +76,24 @@ impl Replica {
         (self.epoch > Epoch(0)).then_some(Route { epoch, primary, backup, spare: None })
     }
 
-    /// Returns the route by which a gateway joins, if this primary lacks one and could admit it now.
+    /// Returns the route by which a gateway joins, if the match lacks one and its primary could admit it now.
     pub fn find_gateway_route(&self) -> Option<Route> {
-        if self.descriptor.destinations.is_empty() || self.sessions.has_gateway() {
+        if self.descriptor.destinations.is_empty()
+            || self.sessions.has_gateway()
+            || self.execution.metadata.status.exit_status.is_some()
+        {
             return None;
         }
-        let can_admit = self.get_role() == Role::Primary
-            && self.is_protected()
-            && self.execution.metadata.status.exit_status.is_none();
-        self.sessions.get_route().filter(|route| can_admit && route.epoch == self.epoch)
+        match self.get_role() {
+            Role::Primary => (self.sessions.get_route())
+                .filter(|route| self.is_protected() && route.epoch == self.epoch),
+            Role::Backup => self.find_known_route(),
+            Role::Spare => None,
+        }
+    }
+
+    /// Returns how long the match must have lacked a gateway before this member invites one.
+    pub fn get_invitation_delay(&self) -> Duration {
+        if self.get_role() == Role::Primary { Duration::ZERO } else { BACKUP_INVITATION_DELAY }
     }
 }

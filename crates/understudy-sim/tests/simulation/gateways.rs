@@ -2,7 +2,7 @@
 
 use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Primary, Seeder, Spare};
-use understudy_sim::scenario::{Fault, PlannedFault, Stage};
+use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::{ISOLATION, START, aim_fault, plan_fault};
@@ -63,6 +63,20 @@ fn crashed_gateway_is_replaced_once_although_the_primary_crashes_too() {
             plan_fault(START + delay, Primary, Fault::Crash, 0),
         ];
         assert_freeze(&run_with_gateway(&faults, 2), 150);
+    }
+}
+
+#[test]
+fn backup_replaces_a_primary_that_is_partitioned_from_the_gateways() {
+    for direction in [Direction::Both, Direction::Inbound] {
+        let partition = Fault::Network(Remote::Players, direction, Impairment::PARTITION);
+        for (target, expected_count) in [(Primary, 1), (Backup, 0)] {
+            let faults = [plan_fault(START, target, partition, 40_000)];
+            let outcomes = run_variants(4, &faults, |scenario| {
+                (scenario.matches[0].has_gateway, scenario.matches[0].player_count) = (true, 0);
+            });
+            assert_reconfigurations(&outcomes, expected_count);
+        }
     }
 }
 
