@@ -4,6 +4,6 @@
 
 **Cause.** The connection was reset only once the program had read all input.
 
-**Fix.** From the third machine version the first write resets it, as the answer of a closed peer does on Linux. The input stays readable.
+**Fix.** From the third machine version the leave resets it; see [WC5](WC5-departure-with-unread-input.md). The input stays readable.
 
-**Test.** `the_second_write_to_a_departed_player_fails_and_its_input_stays_readable`. **Cost.** None.
+**Test.** `a_write_to_a_departed_player_fails_and_its_input_stays_readable`. **Cost.** None.

@@ -4,7 +4,7 @@
 
 **Cause.** The reset follows the last input, which the threshold kept the program from reading.
 
-**Fix.** The socket of a departed player is readable whatever its threshold.
+**Fix.** The leave resets the connection, which is then readable whatever its threshold; see [WC5](WC5-departure-with-unread-input.md).
 
 **Test.** `a_departure_makes_a_socket_readable_below_its_threshold`.
 

@@ -68,14 +68,20 @@ impl PendingEvents {
     }
 
     /// Adds `link` to the queues of the events that it has.
-    pub(super) fn update_link(&mut self, now: HostTime, player: PlayerIndex, link: &mut Link) {
+    pub(super) fn update_link(
+        &mut self,
+        now: HostTime,
+        player: PlayerIndex,
+        link: &mut Link,
+        total_unconsumed_bytes: u64,
+    ) {
         if let Some(reason) = &link.leave_reason {
             if !std::mem::replace(&mut link.queues.has_leave, true) {
                 self.leaving_players.push((player, reason.clone()));
             }
             return;
         }
-        if !link.queues.has_inputs && link.can_log_input() {
+        if !link.queues.has_inputs && link.can_log_input(total_unconsumed_bytes) {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
             self.has_gateway_input |= link.identity.is_gateway();
@@ -165,13 +171,14 @@ impl PlayerSessions {
             self.prefetch_links();
         }
         self.events.has_gateway_input = false;
+        let unconsumed_bytes = self.replicated.get_unconsumed_bytes();
         let mut written_bytes = 0;
         while written_bytes < MAX_RECORD_INPUT_BYTES
             && let Some(player) = self.events.input_players.pop_front()
         {
             let Some(link) = self.links.get_mut(player) else { continue };
             link.queues.has_inputs = false;
-            while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input() {
+            while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input(unconsumed_bytes) {
                 match write_next_input(writer, player, link) {
                     Some(frame_length) => {
                         written_bytes += frame_length + INPUT_EVENT_OVERHEAD_BYTES
@@ -180,7 +187,7 @@ impl PlayerSessions {
                 }
                 link.charge_rate_limit(self.now);
             }
-            self.events.update_link(self.now, player, link);
+            self.events.update_link(self.now, player, link, unconsumed_bytes);
         }
     }
 

@@ -19,6 +19,13 @@ use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 /// consumption is not committed. It is 2 s of the inputs of a whole match.
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
 
+/// Unconsumed inputs are in the memory of every match process, and in every snapshot. Beyond the first total,
+/// TCP players from which the program has consumed nothing, such as those in an accept queue, have the reduced
+/// window. Beyond the second all players have it. Further inputs stay in the receive buffer.
+const MAX_UNSERVED_INPUT_BYTES: u64 = 16 << 20;
+const MAX_MATCH_INPUT_BYTES: u64 = 64 << 20;
+const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
+
 /// A player is disconnected when more committed update bytes than this have not reached it. One step
 /// cannot produce more, and for TCP only a process that ignores its send buffer of 1 MiB can.
 const MAX_UNACKNOWLEDGED_UPDATE_BYTES: u64 =
@@ -49,7 +56,8 @@ const MAX_STALLED_CHECK_COUNT: u8 = 15;
 const STALLED_DELIVERY_CHECK_COUNT: u8 = 3;
 
 /// With this many inputs that a closed connection will never consume, the next may not fit the window. Such a
-/// TCP player must read, like a UDP one, since it may otherwise wait in a send for a reset.
+/// TCP player must read, like a UDP one, since it may otherwise wait in a send for a reset. So must one whose
+/// connection the program has reset.
 const BLOCKED_SENDER_BYTES: u64 = STREAM_WINDOW_BYTES / 4 * 3;
 
 /// A backlog is part of every snapshot, so a lasting one would lengthen the freeze of all players.
@@ -283,13 +291,20 @@ impl Link {
         self.rate_used_until = self.rate_used_until.max(now) + RATE_LIMIT_COST;
     }
 
-    /// Returns whether the next frame has arrived, or is invalid, and the window admits it.
-    pub(super) fn can_log_input(&self) -> bool {
+    /// Returns whether the next frame has arrived, or is invalid, and the window admits it. The match has
+    /// `total_unconsumed_bytes`; a window that this has reduced opens at the next packet or check.
+    pub(super) fn can_log_input(&self, total_unconsumed_bytes: u64) -> bool {
+        let is_unserved = self.transport == Transport::Tcp && self.committed.consumed_offset == 0;
+        let max_total_bytes =
+            if is_unserved { MAX_UNSERVED_INPUT_BYTES } else { MAX_MATCH_INPUT_BYTES };
+        let is_reduced = total_unconsumed_bytes >= max_total_bytes && !self.identity.is_gateway();
+        let window_bytes =
+            if is_reduced { REDUCED_INPUT_WINDOW_BYTES } else { STREAM_WINDOW_BYTES };
         self.is_accepted
             && self.leave_reason.is_none()
             && self.closing_reason.is_none()
             && self.logged_input_count - self.committed.consumed_count < MAX_UNCONSUMED_INPUT_COUNT
-            && self.inputs.get_read_offset() - self.committed.consumed_offset < STREAM_WINDOW_BYTES
+            && self.inputs.get_read_offset() - self.committed.consumed_offset < window_bytes
             && self.inputs.peek_frame() != Ok(None)
     }
 
@@ -385,7 +400,10 @@ impl Link {
             self.inputs.get_received_offset().saturating_sub(self.committed.consumed_offset);
         let is_sender_blocked =
             self.committed.is_closed && unconsumed_bytes >= BLOCKED_SENDER_BYTES;
-        let must_read = self.transport == Transport::Udp || is_gateway || is_sender_blocked;
+        let must_read = self.transport == Transport::Udp
+            || is_gateway
+            || is_sender_blocked
+            || self.committed.is_aborted;
         // The first clients resend inputs in packets that a narrow path drops, and never shorten them.
         let gap_offset = self.inputs.has_gap().then(|| self.inputs.get_received_offset());
         let previous_gap_offset = std::mem::replace(&mut self.checked_gap_offset, gap_offset);

@@ -387,7 +387,7 @@ impl PlayerSessions {
         };
         link.check_completion();
         if !primary.has_ended {
-            self.events.update_link(self.now, player, link);
+            self.events.update_link(self.now, player, link, self.replicated.get_unconsumed_bytes());
         } else if let Some(reason) = link.leave_reason.clone() {
             let close = Close { consumed_offset: link.committed.consumed_offset, reason };
             primary.sessions_ended_after_exit.add_session(link.identity, close.clone());

@@ -151,7 +151,11 @@ impl PlayerState {
 
     /// Returns the length of the logged prefix of the input stream.
     pub(super) fn compute_logged_input_offset(&self) -> u64 {
-        self.consumed_offset + sum_frame_lengths(self.unconsumed_lengths.iter().copied())
+        self.consumed_offset + self.sum_unconsumed_bytes()
+    }
+
+    fn sum_unconsumed_bytes(&self) -> u64 {
+        sum_frame_lengths(self.unconsumed_lengths.iter().copied())
     }
 
     pub(super) fn get_logged_input_count(&self) -> u64 {
@@ -166,9 +170,12 @@ impl PlayerState {
         }
     }
 
-    fn add_input(&mut self, frame: Frame<'_>) {
-        self.unconsumed_lengths.push(frame.get_payload().len() as u16);
+    /// Returns the length that `frame` adds to the unconsumed inputs.
+    fn add_input(&mut self, frame: Frame<'_>) -> u64 {
+        let payload_length = frame.get_payload().len() as u16;
+        self.unconsumed_lengths.push(payload_length);
         self.is_input_ended |= frame == Frame::End;
+        FRAME_PREFIX_BYTES + u64::from(payload_length)
     }
 
     fn discard_updates(&mut self, update_count: u64, byte_count: u64) -> Result<(), &'static str> {
@@ -258,6 +265,9 @@ pub(super) struct ReplicatedState {
     /// The total length of the updates of `players`.
     #[serde(skip)]
     backlog_bytes: u64,
+    /// The total length of the logged inputs of `players` that are not consumed.
+    #[serde(skip)]
+    unconsumed_bytes: u64,
 }
 
 impl ReplicatedState {
@@ -283,6 +293,8 @@ impl ReplicatedState {
         }
         decoded.backlog_bytes =
             decoded.players.get_values().iter().map(PlayerState::get_backlog_bytes).sum();
+        decoded.unconsumed_bytes =
+            decoded.players.get_values().iter().map(PlayerState::sum_unconsumed_bytes).sum();
         Ok((decoded, gateway_address))
     }
 
@@ -292,6 +304,10 @@ impl ReplicatedState {
 
     pub(super) fn get_backlog_bytes(&self) -> u64 {
         self.backlog_bytes
+    }
+
+    pub(super) fn get_unconsumed_bytes(&self) -> u64 {
+        self.unconsumed_bytes
     }
 
     pub(super) fn get_next_player(&self) -> PlayerIndex {
@@ -374,10 +390,12 @@ impl ReplicatedState {
             };
             // The program may still read the inputs of a player that has left.
             let Some(state) = self.players.get_mut(player) else { continue };
-            let previous_bytes = state.get_backlog_bytes();
+            let (previous_bytes, previous_offset) =
+                (state.get_backlog_bytes(), state.consumed_offset);
             effects.has_player_output |= (state.apply_output(&output))
                 .map_err(|problem| SessionError::Inconsistent { player, problem })?;
             self.backlog_bytes += state.get_backlog_bytes() - previous_bytes;
+            self.unconsumed_bytes -= state.consumed_offset - previous_offset;
             if let Output::Update { payload, .. } = output {
                 effects.update_bytes += payload.len();
             }
@@ -410,8 +428,10 @@ impl ReplicatedState {
                 let PlayerState { identity, consumed_offset, .. } =
                     *self.get_joined_player(player)?;
                 let close = Close { consumed_offset, reason };
-                self.backlog_bytes -=
-                    self.players.remove(player).map_or(0, |it| it.get_backlog_bytes());
+                if let Some(state) = self.players.remove(player) {
+                    self.backlog_bytes -= state.get_backlog_bytes();
+                    self.unconsumed_bytes -= state.sum_unconsumed_bytes();
+                }
                 if self.gateway.take_if(|gateway| *gateway == player).is_some() {
                     self.unresponsive_gateway = identity.claims.get_gateway().filter(|_| {
                         matches!(close.reason, CloseReason::IdleTimeout | CloseReason::TooSlow)
@@ -420,15 +440,13 @@ impl ReplicatedState {
                 self.ended_sessions.add_session(identity, close.clone());
                 return Ok(Some((player, Change::End(Box::new(close)))));
             }
-            Event::Input { player, payload } => {
-                self.get_joined_player(player)?.add_input(Frame::Message(payload));
-            }
+            Event::Input { player, payload } => self.add_input(player, Frame::Message(payload))?,
             Event::FailedChecks { player, idle_count, stalled_count } => {
                 self.get_joined_player(player)?.failed_checks =
                     FailedChecks { idle_count, stalled_count };
             }
             Event::MemoryPressure(has_pressure) => self.has_memory_pressure = has_pressure,
-            Event::InputEnd { player } => self.get_joined_player(player)?.add_input(Frame::End),
+            Event::InputEnd { player } => self.add_input(player, Frame::End)?,
             Event::UpdatesAcknowledged { player, update_count, byte_count } => {
                 let state = self.get_joined_player(player)?;
                 let previous_bytes = state.get_backlog_bytes();
@@ -439,6 +457,11 @@ impl ReplicatedState {
             _ => {}
         }
         Ok(None)
+    }
+
+    fn add_input(&mut self, player: PlayerIndex, frame: Frame<'_>) -> Result<(), SessionError> {
+        self.unconsumed_bytes += self.get_joined_player(player)?.add_input(frame);
+        Ok(())
     }
 
     fn get_joined_player(&mut self, player: PlayerIndex) -> Result<&mut PlayerState, SessionError> {

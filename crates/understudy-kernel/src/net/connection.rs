@@ -16,7 +16,8 @@ use crate::open_file::{FileId, Object};
 use crate::readiness::{READABLE, STATE_CHANGE};
 
 /// The length of every accept queue, whatever the `listen` argument. Beyond it a local connection is
-/// refused. A player is always queued, but is dropped from a full queue on leaving.
+/// refused. A player is always queued, but is dropped from a full queue on leaving. The primary
+/// bounds the inputs of queued players.
 pub(super) const MAX_BACKLOG: usize = 4096;
 
 impl Socket {

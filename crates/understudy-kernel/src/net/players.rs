@@ -1,6 +1,6 @@
 //! Players: their log events, and the progress that is reported about them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use understudy_protocol::gateway::GATEWAY_PORT;
@@ -27,6 +27,10 @@ use crate::readiness::{READABLE, WRITABLE};
 /// the bytes and half of the inputs that a session may have beyond its acknowledged prefix.
 const MAX_EARLY_BYTES: usize = 64 << 10;
 pub(super) const MAX_PENDING_INPUT_COUNT: u32 = 2048;
+
+/// The bound on the unread inputs that departed players leave in one accept queue. Beyond it, the connection
+/// of a player is dropped when it leaves. None of its inputs has been acknowledged.
+const MAX_DEPARTED_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Player {
@@ -259,6 +263,17 @@ impl Kernel {
         }
     }
 
+    /// Returns whether connection `id` has unread bytes, and the reset connections in `accept_queue` have more
+    /// than `MAX_DEPARTED_BYTES`.
+    fn exceeds_departed_bytes(&self, accept_queue: &VecDeque<FileId>, id: FileId) -> bool {
+        let sockets = accept_queue.iter().map(|&queued| self.get_socket(queued));
+        let byte_counts =
+            sockets.filter(|it| it.peer == Peer::Reset).map(|it| it.inbox.get_charged_length());
+        self.machine_version >= MachineVersion::Third
+            && !self.get_socket(id).inbox.is_empty()
+            && byte_counts.sum::<usize>() > MAX_DEPARTED_BYTES
+    }
+
     fn get_connection(&self, player: PlayerIndex) -> Option<FileId> {
         self.network.players.get(player)?.connection
     }
@@ -351,20 +366,24 @@ impl Context<'_> {
             }
             return;
         };
-        self.kernel.get_socket_mut(id).peer = Peer::Departed;
-        self.kernel.consume_stream(id, 0);
-        let socket = self.kernel.get_socket(id);
-        if socket.peer == Peer::Departed && !self.kernel.has_enough_input(socket) {
-            self.kernel.notify_watchers(id, READABLE);
+        if self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.reset_connection(id);
+        } else {
+            self.kernel.get_socket_mut(id).peer = Peer::Departed;
+            self.kernel.consume_stream(id, 0);
         }
         // A writer that waits for acknowledgements would otherwise wait for ever.
         self.kernel.notify_watchers(id, WRITABLE);
         for listener in receivers {
-            if let Some(queue) = &mut self.kernel.get_socket_mut(listener).accept_queue
-                && queue.len() > MAX_BACKLOG
+            if let Some(queue) = &self.kernel.get_socket(listener).accept_queue
                 && let Some(index) = queue.iter().position(|&queued| queued == id)
+                && (queue.len() > MAX_BACKLOG || self.kernel.exceeds_departed_bytes(queue, id))
             {
-                queue.remove(index);
+                self.kernel
+                    .get_socket_mut(listener)
+                    .accept_queue
+                    .get_or_insert_default()
+                    .remove(index);
                 self.release_file(id);
             }
         }

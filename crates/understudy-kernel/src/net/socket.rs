@@ -48,7 +48,7 @@ pub(super) enum Peer {
     Connecting(RequestId),
     /// An outbound connection.
     Backend(RequestId),
-    /// The player has left. The connection is reset once the inbox is empty.
+    /// The player has left, before machine version 3. The connection is reset once the inbox is empty.
     Departed,
     /// The local peer has been closed.
     Closed,
@@ -225,9 +225,7 @@ impl Kernel {
             return select_events(!queue.is_empty() || socket.is_read_shut, READABLE);
         }
         let is_unconnected = socket.kind != Kind::Datagram && socket.peer == Peer::None;
-        // The reset of a departed player follows its last input, whatever `SO_RCVLOWAT` is.
-        let has_final_input = socket.is_read_shut || socket.peer == Peer::Departed;
-        select_events(self.has_enough_input(socket) || has_final_input, READABLE)
+        select_events(self.has_enough_input(socket) || socket.is_read_shut, READABLE)
             | select_events(socket.is_read_shut, READ_HANGUP)
             | select_events(socket.is_write_shut || self.is_socket_writable(socket), WRITABLE)
             | select_events(socket.is_read_shut && socket.is_write_shut || is_unconnected, HANGUP)

@@ -194,7 +194,8 @@ fn counts_stream_inputs_only_when_completely_read() {
 
 #[test]
 fn resets_the_connection_of_a_departed_player_after_its_inputs() {
-    let mut machine = create_machine();
+    // From the third version the reset is immediate.
+    let mut machine = Machine::with_version(&create_program(), MachineVersion::Second);
     let connection = machine.accept_player(0);
     machine.send_input(PLAYER, b"last");
     machine.apply_event(Event::Leave { player: PLAYER });
@@ -294,9 +295,41 @@ fn a_departure_makes_a_socket_readable_below_its_threshold() {
     machine.send_input(PLAYER, b"abc");
     assert_eq!(machine.poll_epoll(epoll).unwrap(), []);
     machine.apply_event(Event::Leave { player: PLAYER });
-    assert_eq!(machine.poll_epoll(epoll).unwrap(), [(connection, EPOLLIN)]);
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), [(connection, EPOLLIN | EPOLLHUP | EPOLLERR)]);
     assert_eq!(machine.read_bytes(connection, 8).unwrap(), b"abc");
     assert!(machine.read_bytes(connection, 8).is_err());
+}
+
+#[test]
+fn a_departure_is_reported_although_inputs_are_unread() {
+    let mut machine = create_machine();
+    let connection = machine.accept_player(SOCK_NONBLOCK);
+    let epoll = run_syscall!(machine, SYS_epoll_create1, 0);
+    machine.control_epoll(epoll, EPOLL_CTL_ADD, connection, EPOLLRDHUP);
+    machine.send_input(PLAYER, b"join");
+    assert_eq!(machine.poll_epoll(epoll).unwrap(), []);
+    machine.apply_event(Event::Leave { player: PLAYER });
+    assert_eq!(
+        machine.poll_epoll(epoll).unwrap(),
+        [(connection, EPOLLRDHUP | EPOLLHUP | EPOLLERR)]
+    );
+    assert_eq!(machine.read_bytes(connection, 8).unwrap(), b"join");
+    assert_eq!(machine.read_bytes(connection, 8), Err(negate_errno(ECONNRESET)));
+    assert_eq!(machine.write_bytes(connection, b"x"), negate_errno(EPIPE));
+}
+
+#[test]
+fn departed_players_leave_a_bounded_number_of_bytes_in_an_accept_queue() {
+    let mut machine = create_machine();
+    let listener = machine.open_server("0.0.0.0", TCP_PORT, SOCK_NONBLOCK);
+    for player in (0..200).map(PlayerIndex) {
+        machine.join_player(player, TCP_PORT);
+        (0..4).for_each(|_| machine.send_input(player, &[1; 60_000]));
+        machine.apply_event(Event::Leave { player });
+    }
+    assert!(machine.restore_kernel() < 9 << 20);
+    let connection = run_syscall!(machine, SYS_accept, listener, 0, 0);
+    assert_eq!(machine.read_bytes(connection, 4).unwrap(), [1; 4]);
 }
 
 #[test]

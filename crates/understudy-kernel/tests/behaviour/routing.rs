@@ -84,12 +84,11 @@ fn spreads_the_players_of_a_port_whatever_joins_on_another() {
 }
 
 #[test]
-fn the_second_write_to_a_departed_player_fails_and_its_input_stays_readable() {
+fn a_write_to_a_departed_player_fails_and_its_input_stays_readable() {
     let mut machine = create_machine();
     let socket = machine.accept_player(0);
     machine.send_input(PLAYER, b"unread");
     machine.apply_event(Event::Leave { player: PLAYER });
-    assert_eq!(machine.write_bytes(socket, b"a"), 1);
     assert_eq!(machine.write_bytes(socket, b"b"), negate_errno(ECONNRESET));
     assert_eq!(machine.read_bytes(socket, 16).unwrap(), b"unread");
 }

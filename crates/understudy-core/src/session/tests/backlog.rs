@@ -6,7 +6,7 @@ use understudy_protocol::backlog::BacklogLimits;
 
 use super::game::Behavior;
 use super::network::Conditions;
-use super::world::{UDP_PORT, World};
+use super::world::{TCP_PORT, UDP_PORT, World};
 use crate::session::BacklogBudget;
 
 const PLAYER_COUNT: usize = 8;
@@ -83,4 +83,29 @@ fn a_successor_ends_the_memory_pressure_that_its_predecessor_has_logged() {
     assert!(world.backup.sessions.replicated.has_memory_pressure);
     world
         .run_until(Duration::from_secs(1), |it| !it.backup.sessions.replicated.has_memory_pressure);
+}
+
+#[test]
+fn the_unconsumed_inputs_of_a_match_are_bounded_and_all_arrive_later() {
+    for (port, player_count, max_mebibytes) in [(TCP_PORT, 128, 20), (UDP_PORT, 384, 72)] {
+        let behavior =
+            Behavior { tick_update_bytes: Some(1), reads_inputs: false, ..Behavior::TICKING };
+        let mut world = World::new(1, Conditions::PERFECT, behavior);
+        world.connect_players(port, player_count);
+        for player in &mut world.players {
+            (0..15).for_each(|_| player.send_input(Some(vec![1; 16_000])).unwrap());
+        }
+        world.run_for(Duration::from_secs(2));
+        let unconsumed_bytes = world.backup.sessions.replicated.get_unconsumed_bytes();
+        assert!(unconsumed_bytes <= max_mebibytes << 20, "{port:?}: {unconsumed_bytes}");
+
+        world.replace_backup();
+        assert_eq!(world.backup.sessions.replicated.get_unconsumed_bytes(), unconsumed_bytes);
+        world.get_primary().game.behavior.reads_inputs = true;
+        world.backup.game.behavior.reads_inputs = true;
+        world.run_until(Duration::from_secs(5), |world| {
+            world.players.iter().all(|player| player.are_inputs_acknowledged())
+        });
+        assert_eq!(world.backup.sessions.replicated.get_unconsumed_bytes(), 0);
+    }
 }

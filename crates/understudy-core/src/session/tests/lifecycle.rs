@@ -7,7 +7,7 @@ use understudy_protocol::player::LocateAnswer;
 use understudy_protocol::player::message::JoinCookie;
 use understudy_protocol::player::packet::SessionIdentity;
 
-use super::game::{Behavior, CLOSE_COMMAND};
+use super::game::{ABORT_COMMAND, Behavior, CLOSE_COMMAND};
 use super::network::Conditions;
 use super::world::{Player, TCP_PORT, UDP_PORT, World};
 
@@ -246,6 +246,19 @@ fn a_closed_session_ends_if_its_player_reads_nothing_and_is_blocked_in_a_send() 
         let reason = if is_blocked { CloseReason::TooSlow } else { CloseReason::ClosedByProgram };
         expect_close(&mut world, 0, reason);
     }
+}
+
+#[test]
+fn a_reset_session_ends_although_its_player_reads_nothing() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::ECHOING);
+    world.connect_players(TCP_PORT, 1);
+    world.players[0].reads_updates = false;
+    for input in vec![vec![1; 60_000]; 5].into_iter().chain([ABORT_COMMAND.to_vec()]) {
+        world.players[0].send_input(Some(input)).unwrap();
+        world.run_for(Duration::from_millis(200));
+    }
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.backup.sessions.get_player_count(), 0);
 }
 
 #[test]
