@@ -256,9 +256,6 @@ impl Context<'_> {
                 }
                 Peer::Backend(request) => context.send_segments(request, payload),
                 Peer::Closed => context.kernel.reset_connection(id),
-                Peer::Departed if context.kernel.machine_version >= MachineVersion::Third => {
-                    context.kernel.reset_connection(id)
-                }
                 _ => {}
             }
             Ok(())
