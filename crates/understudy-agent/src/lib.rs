@@ -5,6 +5,7 @@ mod claim_collector;
 mod clock;
 mod cpu_monitor;
 mod disk;
+mod eviction;
 pub mod first_release;
 mod gateway_directory;
 mod gateways;

@@ -93,11 +93,14 @@ fn find_count(load: &mut HostLoad, usage: Usage) -> Option<&mut u32> {
     }
 }
 
+fn get_available_bytes(memory: &Meminfo) -> u64 {
+    memory.mem_available.unwrap_or(memory.mem_free)
+}
+
 /// Returns whether the memory in use on this machine, with `added_bytes`, is within `limit`.
 fn has_available_memory(limit: SecondSpareLimit, added_bytes: u64) -> bool {
     Meminfo::current().is_ok_and(|memory| {
-        let available_bytes = memory.mem_available.unwrap_or(memory.mem_free);
-        let used_bytes = memory.mem_total.saturating_sub(available_bytes);
+        let used_bytes = memory.mem_total.saturating_sub(get_available_bytes(&memory));
         limit.allows_used_memory(used_bytes.saturating_add(added_bytes), memory.mem_total)
     })
 }
@@ -139,6 +142,28 @@ impl LoadTracker {
                 && load.memory_bytes.saturating_add(memory_bytes) <= self.memory_capacity_bytes;
             has_room.then(|| self.create_reservation(load, usage, memory_bytes))
         })
+    }
+
+    /// Reserves memory beyond the capacity, for the successor of a member on this host. Both exist only
+    /// until the claim. Returns `None` unless the machine has twice the memory of `process` available.
+    pub fn reserve_successor(
+        self: &Arc<Self>,
+        memory_bytes: u64,
+        process: ProcessLoad,
+    ) -> Option<Reservation> {
+        let memory = Meminfo::current().ok()?;
+        let has_room = process.private_bytes <= get_available_bytes(&memory) / 2
+            && memory_bytes <= self.memory_capacity_bytes;
+        self.update_load(|load| {
+            (has_room && !self.is_closed.load(Ordering::Relaxed))
+                .then(|| self.create_reservation(load, Usage::Spare, memory_bytes))
+        })
+    }
+
+    /// Returns by how much a reservation of `memory_bytes` would exceed the capacity.
+    pub fn get_missing_bytes(&self, memory_bytes: u64) -> u64 {
+        let total_bytes = self.load.lock().memory_bytes.saturating_add(memory_bytes);
+        total_bytes.saturating_sub(self.memory_capacity_bytes)
     }
 
     /// Returns `None` unless the host has ample room. `process` is that of the primary.
@@ -280,6 +305,14 @@ impl Reservation {
         matches!(self.usage, Usage::SecondSpare(_))
     }
 
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    fn get_spare_bytes(&self) -> u64 {
+        if self.usage == Usage::Spare { self.memory_bytes } else { 0 }
+    }
+
     pub fn set_process_id(&mut self, process_id: u32) {
         self.process_id = Some(process_id);
         self.tracker
@@ -328,6 +361,7 @@ impl Reservation {
         } else if let Some(count) = find_count(load, usage) {
             *count += 1;
             load.memory_bytes += memory_bytes;
+            load.spare_memory_bytes += self.get_spare_bytes();
             tracker.admission_count.fetch_add((usage != Usage::Spare).into(), Ordering::Relaxed);
         }
         tracker.load_increase.notify_one();
@@ -338,6 +372,7 @@ impl Reservation {
         if let Some(count) = find_count(load, self.usage) {
             *count -= 1;
             load.memory_bytes -= self.memory_bytes;
+            load.spare_memory_bytes -= self.get_spare_bytes();
         }
     }
 }

@@ -94,9 +94,18 @@ impl SparePool {
         let _process = self.0.lock().drop_pages(match_id, epoch);
     }
 
-    pub fn evict_second_spare(&self, match_id: MatchId) {
+    pub fn evict_process(&self, match_id: MatchId, is_evictable: fn(&Reservation) -> bool) {
         let _process =
-            self.0.lock().evict_process(match_id, |it| it.hosted.reservation.is_second_spare());
+            self.0.lock().evict_process(match_id, |it| is_evictable(&it.hosted.reservation));
+    }
+
+    /// Returns the match and the reserved memory of each first spare that no player waits for.
+    pub fn list_evictable_first_spares(&self) -> Vec<(MatchId, u64)> {
+        (self.0.lock().iterate_evictable_processes())
+            .map(|(match_id, pooled)| (match_id, &pooled.hosted.reservation))
+            .filter(|(_, reservation)| !reservation.is_second_spare())
+            .map(|(match_id, reservation)| (match_id, reservation.get_memory_bytes()))
+            .collect()
     }
 
     pub fn remove_expired(&self, is_draining: bool) {

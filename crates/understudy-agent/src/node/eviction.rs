@@ -1,6 +1,10 @@
 //! Ends second spares before this host runs short of memory or CPU.
 
+use understudy_core::replica::Replica;
+
 use super::Node;
+use crate::eviction::retire_spare;
+use crate::load::Reservation;
 
 impl Node {
     pub(super) async fn evict_second_spares(self) {
@@ -11,16 +15,8 @@ impl Node {
             let mut visited_ids = Vec::new();
             while let Some(match_id) = host.load.find_excess_second_spare(&visited_ids) {
                 visited_ids.push(match_id);
-                let removal =
-                    host.get_mailbox(match_id).visit_replicas(Some(match_id), |mut slots| {
-                        let mut slot = (&mut slots).find(|slot| slot.replica.is_second_spare())?;
-                        slot.replica.yield_process();
-                        Some(slot.watch_removal())
-                    });
-                if let Some(removal) = removal.await {
-                    let _ = removal.await;
-                }
-                host.spares.evict_second_spare(match_id);
+                retire_spare(host, match_id, Replica::is_second_spare).await;
+                host.spares.evict_process(match_id, Reservation::is_second_spare);
                 tracing::debug!(%match_id, "second spare evicted");
             }
         }

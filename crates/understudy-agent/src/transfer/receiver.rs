@@ -20,6 +20,7 @@ use super::messages::{
 };
 use super::runtime::send_runtime;
 use crate::clock::read_host_time;
+use crate::eviction::reserve_for_repair;
 use crate::host::{Host, run_blocking};
 use crate::load::{ProcessLoad, Usage};
 use crate::metrics::Traffic;
@@ -110,22 +111,29 @@ async fn acquire_process(
             is_draining,
             slots.iter_mut().map(|slot| &mut *slot.replica),
         )?;
+        let has_member = slots.iter().any(|slot| slot.replica.get_peer().is_some());
         let retired = slots.into_iter().find(|slot| slot.replica.get_completion().is_some());
-        Ok::<_, Refusal>(retired.map(|mut slot| slot.watch_removal()))
+        Ok::<_, Refusal>((has_member, retired.map(|mut slot| slot.watch_removal())))
     });
-    if let Some(removal) = check_slots.await? {
+    let (has_member, removal) = check_slots.await?;
+    if let Some(removal) = removal {
         let _ = removal.await;
     }
     if !host.spares.has_process(match_id) {
         let memory_bytes = descriptor.memory_request_bytes;
         let reservation = match transfer.kind {
-            TransferKind::SecondSpare => {
+            TransferKind::SecondSpare => Some(
                 (host.load.reserve_second_spare(match_id, memory_bytes, process_load))
-                    .ok_or(Refusal::NoRoom)?
-            }
-            _ => (host.load.reserve_process(Usage::Spare, memory_bytes))
-                .context("the host has no memory left")?,
+                    .ok_or(Refusal::NoRoom)?,
+            ),
+            TransferKind::Foreground => reserve_for_repair(host, memory_bytes).await,
+            _ => host.load.reserve_process(Usage::Spare, memory_bytes),
         };
+        let reservation = reservation
+            .or_else(|| {
+                has_member.then(|| host.load.reserve_successor(memory_bytes, process_load))?
+            })
+            .context("the host has no memory left")?;
         let hosted = HostedProcess::new(runtime.spawn_process(host).await?, reservation);
         host.spares.insert_process(descriptor, transfer.epoch, hosted);
     }

@@ -14,6 +14,7 @@ use super::cpu::refuses_new_match;
 use super::cpu_admission::{CpuShortage, find_cpu_shortage};
 use super::host::Host;
 use super::release::retain_preferred_release;
+use super::repair_memory::{has_memory_after_rack_loss, omit_reclaimable_memory};
 use super::sampling::{sample_by_capacity, sample_for_balance, sample_for_burst};
 use super::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::PeerHealth;
@@ -32,12 +33,12 @@ pub enum Purpose {
     MigratedBackup,
     /// A backup that replaces one in the rack of this host. It is never in that rack, or on a cordoned host.
     SeparatedBackup,
-    /// A backup that replaces the member on the host of this agent, and so needs only memory there.
+    /// A backup that replaces the member on the host of this agent, and takes over its slot and its memory.
     InPlaceBackup(AgentId),
     /// The backup in a migration, made from the spare on the host of this agent unless that is cordoned.
     PromotedSpare(AgentId),
     /// The backup for a repair, which holds the output of its match until it has a host. Its last
-    /// resorts are a cordoned host, then the rack of this host, then a draining host.
+    /// resorts are a cordoned host, then the rack of this host, then a draining host, then one that must end spares.
     Backup,
     /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
     Spare,
@@ -136,7 +137,8 @@ impl Placement {
     /// is reserved for the loss of a rack.
     pub fn admits_pinned_match(&self, memory_bytes: u64) -> bool {
         let hosts = self.list_running_hosts(self.list_compatible_hosts());
-        admits_match(&hosts.into_iter().map(|(host, _)| host).collect::<Vec<_>>(), memory_bytes)
+        let hosts: Vec<_> = hosts.into_iter().map(|(host, _)| host).collect();
+        admits_match(&hosts, memory_bytes) && has_memory_after_rack_loss(&hosts, memory_bytes)
     }
 
     /// Returns why this host lacks the CPU for a new match that the operator has placed on it.
@@ -211,6 +213,7 @@ impl Placement {
             class.retain(|(host, _)| Purpose::Primary.allows_host(host));
             if has_room_for_pair(&class, memory_bytes)
                 && admits_match(&running_hosts, memory_bytes)
+                && has_memory_after_rack_loss(&running_hosts, memory_bytes)
                 && find_cpu_shortage(&running_hosts).is_none()
             {
                 admitting_hosts.extend(class);
@@ -249,7 +252,10 @@ impl Placement {
         if purpose == Purpose::SeparatedBackup || (is_planned && hosts.iter().any(is_separate)) {
             hosts.retain(is_separate);
         }
-        hosts.retain(|(host, _)| host.has_room(host.get_reported_load(), purpose, memory_bytes));
+        hosts.retain(|(host, _)| {
+            let load = omit_reclaimable_memory(host.get_reported_load(), request);
+            host.has_room(load, purpose, memory_bytes)
+        });
         // A suspicion ends within the failure timeout, so it does not justify a last resort.
         let hosts = select_best_tier(hosts, |(host, _)| self.list_last_resorts(host, request));
         let hosts = hosts.into_iter().filter(|&(_, health)| health == PeerHealth::Alive);
@@ -267,8 +273,10 @@ impl Placement {
     }
 
     /// Returns the reasons to use `host` only if no other has room, most serious first.
-    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 3] {
-        [host.is_draining(), self.shares_member_rack(host, request), host.is_cordoned()]
+    fn list_last_resorts(&self, host: &Host, request: &PlacementRequest) -> [bool; 4] {
+        let must_evict =
+            !host.has_room(host.get_reported_load(), request.purpose, request.memory_bytes);
+        [must_evict, host.is_draining(), self.shares_member_rack(host, request), host.is_cordoned()]
     }
 
     /// Returns whether the choice of `host` would put both members in one rack.

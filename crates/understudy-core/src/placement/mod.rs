@@ -17,6 +17,7 @@ mod rebalance;
 mod rebalance_schedule;
 mod refusal;
 mod release;
+mod repair_memory;
 mod sampling;
 mod second_spares;
 
@@ -41,6 +42,7 @@ use self::imbalance::ImbalanceTracker;
 pub use self::rebalance::{MovableMember, RebalanceAdvice};
 use self::rebalance_schedule::RebalanceSchedule;
 pub use self::refusal::{RefusalReason, find_refusal_reason};
+pub use self::repair_memory::choose_evicted_spares;
 pub use self::second_spares::{SecondSpareLimit, SecondSpareLoad};
 use crate::detector::{Detector, PeerHealth, PeerReport};
 

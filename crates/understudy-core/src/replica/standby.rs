@@ -132,9 +132,14 @@ impl Replica {
             if state.candidacy.get_start_time().is_some_and(|since| now < since + SEALED_PEER_TIMEOUT))
     }
 
+    /// Returns whether this replica is a spare that no claim may name.
+    pub fn can_yield_process(&self) -> bool {
+        matches!(&self.role, RoleState::Spare(state) if !state.is_candidate())
+    }
+
     /// Retires this replica so that a transfer can use its process, unless it is or may become a member.
     pub fn yield_process(&mut self) {
-        if matches!(&self.role, RoleState::Spare(state) if !state.is_candidate()) {
+        if self.can_yield_process() {
             self.completion.get_or_insert(Completion::Retired);
         }
     }

@@ -222,6 +222,13 @@ impl<P> ProcessPool<P> {
         self.entries.remove(&match_id).map(|entry| entry.process)
     }
 
+    /// Returns each process that [`Self::evict_process`] may remove, with its match.
+    pub fn iterate_evictable_processes(&self) -> impl Iterator<Item = (MatchId, &P)> {
+        (self.entries.iter())
+            .filter(|(_, entry)| !entry.has_urgent_writer())
+            .map(|(match_id, entry)| (*match_id, &entry.process))
+    }
+
     /// Removes the processes that have expired, or on a draining host all that no repair writes to.
     pub fn remove_expired(&mut self, now: HostTime, is_draining: bool) -> Vec<P> {
         let is_expired = |_: &MatchId, entry: &mut Entry<P>| {

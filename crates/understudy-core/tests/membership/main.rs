@@ -7,6 +7,7 @@ mod cpu;
 mod cpu_meter;
 mod detection;
 mod fleet;
+mod large_matches;
 mod network;
 mod placement;
 mod storm;

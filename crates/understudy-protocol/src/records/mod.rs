@@ -148,6 +148,9 @@ pub struct HostLoad {
     /// The number of transfers of pages that the host is receiving.
     #[serde(default)]
     pub incoming_transfer_count: u32,
+    /// The part of `memory_bytes` that spares have reserved. The host frees it for a repair.
+    #[serde(default)]
+    pub spare_memory_bytes: u64,
 }
 
 /// Evidence that an agent runs. It expires unless the agent renews it, and no takeover depends on it.

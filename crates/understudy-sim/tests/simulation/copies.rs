@@ -110,3 +110,12 @@ fn pause_or_change_of_roles_needs_no_new_second_spare() {
         }
     }
 }
+
+#[test]
+fn host_gets_a_second_spare_as_soon_as_it_is_uncordoned() {
+    let mut faults = vec![plan_fault(0, Host(3), Fault::Cordon, SETTLED_TIME)];
+    let failure_time = SETTLED_TIME + 2_300;
+    faults.extend([Spare, Primary].map(|target| plan_fault(failure_time, target, Fault::Crash, 0)));
+    let outcomes = run_variants(4, &faults, configure_second_spare);
+    assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+}

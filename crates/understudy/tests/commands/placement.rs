@@ -120,3 +120,47 @@ fn saturated_hosts_refuse_starts_and_still_repair() {
     cluster.run_command("match stop heavy");
     wait_for_error("", "before the match was protected");
 }
+
+#[test]
+fn a_repair_that_finds_no_free_memory_ends_the_spare_of_another_match() {
+    let cluster =
+        TestCluster::start_cluster("--hosts 5 --memory-capacity 1000MiB --second-spares false");
+    // The hosts of the primary, the backup and the spare, and the hosts that are cordoned meanwhile.
+    let matches = [
+        ("large", 600, [1, 2, 3], [4, 5]),
+        ("one", 250, [1, 4, 5], [2, 3]),
+        ("two", 250, [2, 5, 4], [1, 3]),
+    ];
+    for (name, mebibytes, [primary, backup, spare], cordoned_numbers) in matches {
+        let run_on_hosts = |command| {
+            cordoned_numbers
+                .map(|number| cluster.run_command(&format!("host {command} host-{number}")))
+        };
+        run_on_hosts("cordon");
+        let options = format!(
+            "--memory {mebibytes}MiB --primary-host host-{primary} --backup-host host-{backup}"
+        );
+        assert_eq!(cluster.start_match(name, &options)["spare"], format!("host-{spare}"));
+        run_on_hosts("uncordon");
+    }
+    // Each other host has 500 MiB free, and 750 MiB without its spare.
+    cluster.signal_host("host-3", Signal::KILL);
+    cluster.signal_host("host-1", Signal::KILL);
+    for name in ["large", "one", "two"] {
+        cluster.wait_until_moved(name, "host-1");
+    }
+}
+
+#[test]
+fn a_backup_is_replaced_on_its_own_host_at_memory_capacity() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --memory-capacity 100MiB");
+    cluster.start_match("one", &format!("--memory 100MiB {PINNED_HOSTS}"));
+    cluster.signal_process("host-2", Signal::STOP);
+    let is_repaired = || {
+        let details = cluster.get_match("one");
+        details["state"] == "protected" && details["epoch"].as_u64() > Some(1)
+    };
+    wait_until(is_repaired, TIMEOUT);
+    let is_within_capacity = |host: &Value| host["memory_reserved_bytes"] == 100 << 20;
+    wait_until(|| cluster.list_items("host list").iter().all(is_within_capacity), TIMEOUT);
+}

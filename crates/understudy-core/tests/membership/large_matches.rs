@@ -1,0 +1,103 @@
+//! The memory for the repair of a match that is far larger than the mean.
+
+use std::sync::Arc;
+
+use understudy_core::detector::{PeerHealth, PeerReport};
+use understudy_core::placement::{Placement, PlacementRequest, Purpose, choose_evicted_spares};
+use understudy_protocol::heartbeat::HostStatus;
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::HostLoad;
+use understudy_protocol::time::HostTime;
+
+use crate::create_records;
+
+/// Returns the placement of host 0. Each host has 100 bytes of memory, and one of `counts`: its
+/// primaries, backups and spares, of 1 byte each.
+fn create_placement(rack_count: usize, counts: &[[u32; 3]]) -> Placement {
+    let mut records = create_records(counts.len(), rack_count);
+    records.iter_mut().for_each(|record| record.memory_capacity_bytes = 100);
+    let records: Vec<_> = records.into_iter().map(Arc::new).collect();
+    let get_status = |host: usize| {
+        let [primary_count, backup_count, spare_count] = counts[host];
+        let load = HostLoad {
+            primary_count,
+            backup_count,
+            spare_count,
+            memory_bytes: (primary_count + backup_count + spare_count).into(),
+            spare_memory_bytes: spare_count.into(),
+            ..HostLoad::default()
+        };
+        HostStatus::new(&records[host], load)
+    };
+    let mut placement = Placement::new(HostTime(0), records[0].clone(), 1);
+    placement.update_hosts(HostTime(0), records.iter().cloned());
+    placement.update_partners();
+    let reports = (1..counts.len()).map(|host| {
+        let status = Some(get_status(host));
+        (
+            records[host].identity.agent,
+            PeerReport { health: PeerHealth::Alive, status, is_unstable: false },
+        )
+    });
+    placement.observe_hosts(HostTime(0), get_status(0), reports);
+    placement
+}
+
+fn choose_host(placement: &mut Placement, purpose: Purpose, memory_bytes: u64) -> Option<u64> {
+    let request =
+        PlacementRequest { purpose, memory_bytes, avoid_racks: vec![], exclude_agents: vec![] };
+    placement.choose_host(HostTime(0), &request).map(|host| host.agent.0)
+}
+
+#[test]
+fn admits_a_match_only_if_two_hosts_have_its_memory_after_the_loss_of_any_rack() {
+    // The racks, the hosts of 12 that have 90 bytes free, and whether such a match is admitted.
+    for case @ (rack_count, free_count, expected) in
+        [(12, 2, false), (12, 3, true), (1, 2, false), (1, 3, true), (2, 3, false), (2, 4, true)]
+    {
+        let mut counts = [[4; 3]; 12];
+        counts[..free_count].fill([0; 3]);
+        let mut placement = create_placement(rack_count, &counts);
+        assert_eq!(placement.admits_pinned_match(90), expected, "{case:?}");
+        let primary = choose_host(&mut placement, Purpose::Primary, 90);
+        assert_eq!(primary.is_some(), expected, "{case:?}");
+    }
+}
+
+#[test]
+fn only_a_repair_takes_the_memory_of_spares_and_only_as_its_last_resort() {
+    // Host 2 is in the rack of host 0.
+    let counts = [[0; 3], [10, 10, 40], [25, 25, 0], [30, 30, 30]];
+    let cases = [
+        (Purpose::Backup, 50, Some(2)),
+        (Purpose::Backup, 80, Some(1)),
+        (Purpose::Backup, 81, None),
+        (Purpose::MigratedBackup, 80, None),
+        (Purpose::FirstBackup, 80, None),
+        (Purpose::Spare, 80, None),
+    ];
+    for case @ (purpose, memory_bytes, expected) in cases {
+        let actual = choose_host(&mut create_placement(2, &counts), purpose, memory_bytes);
+        assert_eq!(actual, expected, "{case:?}");
+    }
+}
+
+#[test]
+fn evicts_the_smallest_spares_that_suffice() {
+    let spares: Vec<_> = [0, 1, 2, 3, 50].map(|bytes| (MatchId(bytes), bytes)).into();
+    let cases: [(_, &[u64]); 6] =
+        [(0, &[]), (3, &[2, 1]), (6, &[3, 2, 1]), (7, &[50]), (56, &[50, 3, 2, 1]), (57, &[])];
+    for (missing_bytes, expected) in cases {
+        let actual = choose_evicted_spares(spares.clone(), missing_bytes);
+        assert!(actual.iter().map(|id| &id.0).eq(expected), "{missing_bytes}: {actual:?}");
+    }
+}
+
+/// A known failure; see `journal/bugs/K17-memory-for-a-repair.md`.
+#[test]
+#[should_panic(expected = "no host has the memory")]
+fn repairs_a_large_match_whose_spare_is_lost_after_small_members_have_filled_the_hosts() {
+    let mut placement = create_placement(2, &[[0; 3], [6, 6, 6], [6, 6, 6], [6, 6, 6]]);
+    let host = choose_host(&mut placement, Purpose::Backup, 90);
+    assert!(host.is_some(), "no host has the memory for the repair");
+}
