@@ -28,6 +28,10 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 /// only after one of more than 4 s.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
+/// The silence after which a match replaces its gateway. A pause is measured from the preceding iteration
+/// of the event loop, so one of 4 s can count as this long.
+const REPLACEMENT_PAUSE: Duration = Duration::from_secs(5);
+
 /// Room for a whole window of the session. The kernel counts about twice the payload.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 20;
 
@@ -59,6 +63,8 @@ struct Session {
     join_reply: Option<oneshot::Sender<InvitationReply>>,
     is_leaving: bool,
     confirmation: Confirmation,
+    /// The longest pause since the latest confirmation.
+    unconfirmed_pause: Duration,
     /// The start of the latest iteration of the event loop.
     polled_at: Instant,
 }
@@ -83,15 +89,9 @@ pub(crate) async fn join_match(
         ..ConnectOptions::default()
     };
     let (join_reply, join_result) = oneshot::channel();
-    let mut session = Session {
-        client: Client::connect(token, &options).map_err(|error| error.to_string())?,
-        relay: Relay::new(destinations, resources.clone()),
-        unsent_frame: None,
-        join_reply: Some(join_reply),
-        is_leaving: false,
-        confirmation: Confirmation::Received,
-        polled_at: Instant::now(),
-    };
+    let client = Client::connect(token, &options).map_err(|error| error.to_string())?;
+    let relay = Relay::new(destinations, resources.clone());
+    let mut session = Session::new(client, relay, Some(join_reply));
     resources.tasks.spawn(async move {
         if let Err(error) = session.run_to_end(phase).await {
             // The match continues with another gateway.
@@ -108,6 +108,23 @@ pub(crate) async fn join_match(
 }
 
 impl Session {
+    fn new(
+        client: Client,
+        relay: Relay,
+        join_reply: Option<oneshot::Sender<InvitationReply>>,
+    ) -> Self {
+        Self {
+            client,
+            relay,
+            unsent_frame: None,
+            join_reply,
+            is_leaving: false,
+            confirmation: Confirmation::Received,
+            unconfirmed_pause: Duration::ZERO,
+            polled_at: Instant::now(),
+        }
+    }
+
     async fn run_to_end(&mut self, mut phase: watch::Receiver<Phase>) -> Result<()> {
         SockRef::from(self.client.get_socket()).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let descriptor = self.client.get_socket().as_raw_fd();
@@ -155,7 +172,9 @@ impl Session {
     /// during a pause prove nothing, so only the acknowledgement of a later input confirms the session.
     fn renew_write_deadline(&mut self) -> Result<()> {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.polled_at, now) >= MAX_PAUSE {
+        let pause = now - std::mem::replace(&mut self.polled_at, now);
+        if pause >= MAX_PAUSE {
+            self.unconfirmed_pause = self.unconfirmed_pause.max(pause);
             self.confirmation = Confirmation::Needed;
         }
         let connection = self.client.get_connection();
@@ -169,7 +188,8 @@ impl Session {
             Confirmation::Requested(count) if connection.get_acknowledged_input_count() < count => {
             }
             Confirmation::Requested(_) | Confirmation::Received => {
-                self.confirmation = Confirmation::Received;
+                (self.confirmation, self.unconfirmed_pause) =
+                    (Confirmation::Received, Duration::ZERO);
                 self.relay.set_write_deadline(Some(now + MAX_PAUSE));
             }
         }
@@ -187,28 +207,43 @@ impl Session {
                 Event::Update(_) if self.is_leaving => {}
                 Event::Update(frame) => self.relay.handle_frame(frame).context("invalid frame")?,
                 Event::UpdateEnd => {}
-                // A primary gives this reason only to a session that it has kept until the exit.
-                Event::Disconnected(DisconnectReason::Closed(CloseReason::MatchEnded(_))) => {
-                    self.relay.set_write_deadline(None);
-                    return Ok(false);
+                Event::Disconnected(reason) => {
+                    let reason = reason.clone();
+                    return self.handle_disconnection(&reason).map(|()| false);
                 }
-                // The connections that the program has closed still deliver their data.
-                Event::Disconnected(
-                    reason @ (DisconnectReason::Closed(CloseReason::Left | CloseReason::MatchLost)
-                    | DisconnectReason::MatchEndedIncomplete(_)
-                    | DisconnectReason::SilenceTimeout),
-                ) if self.join_reply.is_none() => {
-                    if !self.is_leaving {
-                        let name = &self.client.get_connection().get_token().match_name;
-                        tracing::warn!(name, "the session with the match failed: {reason}");
-                    }
-                    self.relay.reset_streams();
-                    return Ok(false);
-                }
-                Event::Disconnected(reason) => bail!("{reason}"),
             }
         }
         Ok(true)
+    }
+
+    /// Decides which connections still deliver their data. With an error, none does.
+    fn handle_disconnection(&self, reason: &DisconnectReason) -> Result<()> {
+        match reason {
+            // A primary gives this reason only to a session that it has kept until the exit.
+            DisconnectReason::Closed(CloseReason::MatchEnded(_)) => {
+                self.relay.set_write_deadline(None);
+            }
+            // The connections that the program has closed still deliver their data.
+            DisconnectReason::Closed(
+                CloseReason::Left | CloseReason::MatchLost | CloseReason::UnknownSession,
+            )
+            | DisconnectReason::MatchEndedIncomplete(_)
+            | DisconnectReason::SilenceTimeout
+                if self.join_reply.is_none() =>
+            {
+                if !self.is_leaving {
+                    let name = &self.client.get_connection().get_token().match_name;
+                    tracing::warn!(name, "the session with the match failed: {reason}");
+                }
+                self.relay.reset_streams();
+                // No confirmation can follow, and a shorter pause has not made the match replace this gateway.
+                if self.unconfirmed_pause < REPLACEMENT_PAUSE {
+                    self.relay.set_write_deadline(None);
+                }
+            }
+            _ => bail!("{reason}"),
+        }
+        Ok(())
     }
 
     /// Sends the frames of the relay while the session has room. Once it takes none, they are discarded.
@@ -225,5 +260,69 @@ impl Session {
             self.client.send_input(&frame)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, UdpSocket};
+    use understudy_operator::gateway::GatewayLimits;
+    use understudy_protocol::codec::decode_value;
+    use understudy_protocol::gateway::{GATEWAY_CLAIMS, MatchFrame, RequestId, Target};
+    use understudy_protocol::ids::MatchId;
+    use understudy_protocol::program::{ExitStatus, Transport};
+    use understudy_protocol::token::ConnectToken;
+
+    use super::*;
+
+    /// Returns what a backend gets of a closed connection, if the session ends for `reason` after `pause`.
+    async fn read_closed_stream(pause: Duration, reason: &DisconnectReason) -> Option<Vec<u8>> {
+        let agent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let token = ConnectToken {
+            match_id: MatchId(1),
+            match_name: "duel".into(),
+            ports: vec![GATEWAY_PORT],
+            agents: vec![agent.local_addr().unwrap()],
+            claims: GATEWAY_CLAIMS,
+            secret: decode_value(&[0; 32]).unwrap(),
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let resources = Resources::new(&GatewayLimits::default());
+        let relay = Relay::new(vec![address.to_string().parse().unwrap()], resources);
+        let client = Client::connect(token, &ConnectOptions::default()).unwrap();
+        let mut session = Session::new(client, relay, None);
+        let request = RequestId(1);
+        let target = Target { transport: Transport::Tcp, destination_index: 0, address };
+        session.relay.handle_frame(&encode_value(&MatchFrame::Connect(request, target))).unwrap();
+        session.relay.receive_frame().await;
+        for frame in [MatchFrame::Data(request, b"result"), MatchFrame::Close(request)] {
+            session.relay.handle_frame(&encode_value(&frame)).unwrap();
+        }
+        tokio::time::pause();
+        session.polled_at = Instant::now() - pause;
+        session.relay.set_write_deadline(Some(session.polled_at + MAX_PAUSE));
+        session.renew_write_deadline().unwrap();
+        tokio::time::resume();
+        let _ = session.handle_disconnection(reason);
+        drop(session);
+        let (mut backend, mut bytes) = (listener.accept().await.unwrap().0, Vec::new());
+        backend.read_to_end(&mut bytes).await.ok().map(|_| bytes)
+    }
+
+    #[tokio::test]
+    async fn a_closed_connection_outlasts_a_short_pause_in_which_the_session_ends() {
+        for reason in [
+            DisconnectReason::MatchEndedIncomplete(ExitStatus::Exited(0)),
+            DisconnectReason::Closed(CloseReason::Left),
+            DisconnectReason::Closed(CloseReason::MatchLost),
+            DisconnectReason::Closed(CloseReason::UnknownSession),
+        ] {
+            for (pause_ms, expected) in [(4_900, Some(&b"result"[..])), (5_000, None)] {
+                let bytes = read_closed_stream(Duration::from_millis(pause_ms), &reason).await;
+                assert_eq!(bytes.as_deref(), expected, "{reason} after {pause_ms} ms");
+            }
+        }
     }
 }
