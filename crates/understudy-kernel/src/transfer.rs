@@ -136,12 +136,17 @@ impl Context<'_> {
         if self.kernel.machine_version >= MachineVersion::Third {
             let (input_node, input_offset) = self.resolve_copy_position(input)?;
             let (output_node, output_offset) = self.resolve_copy_position(output)?;
+            check_condition(!self.is_appending(output.0)?, EBADF)?;
             let input_size = self.kernel.file_system.get_data(input_node).size;
             length = length.min(input_size.saturating_sub(input_offset));
             let is_disjoint = input_offset.abs_diff(output_offset) >= length;
             check_condition(input_node != output_node || is_disjoint, EINVAL)?;
         }
         self.copy_file_data(input, output, length)
+    }
+
+    fn is_appending(&self, descriptor: i32) -> SyscallResult<bool> {
+        Ok(self.kernel.files[self.kernel.get_file(descriptor)?].flags & libc::O_APPEND != 0)
     }
 
     /// Returns the regular file and the offset of one side of `copy_file_range`.
@@ -178,6 +183,10 @@ impl Context<'_> {
         // A standard stream never blocks, so only this bounds the output of the call.
         let output_node = self.kernel.files[self.kernel.get_file(output.0)?].node;
         let output_kind = &self.kernel.file_system.nodes[output_node].kind;
+        if matches!(output_kind, NodeKind::Regular(_)) && self.is_appending(output.0)? {
+            let is_writable = self.kernel.files[self.kernel.get_file(output.0)?].is_writable();
+            return Err(if is_writable { EINVAL } else { EBADF });
+        }
         let is_pipe = matches!(output_kind, NodeKind::Pipe(_));
         let length = match output_kind {
             NodeKind::Device(_) | NodeKind::Pipe(_) => length.min(MAX_WRITE_BYTES as u64),

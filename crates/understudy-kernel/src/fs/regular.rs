@@ -1,5 +1,7 @@
 //! Reading, writing, seeking and resizing of regular files.
 
+use understudy_protocol::log::MachineVersion;
+
 use super::node::NodeKind;
 use super::resolve::{PathArgument, Target};
 use crate::buffers::{Buffers, Source};
@@ -169,6 +171,8 @@ impl Context<'_> {
         let end = decode_size(offset.saturating_add(length))?;
         if mode == 0 && end > data.size {
             self.resize_open_file(id, end);
+        } else if self.kernel.machine_version >= MachineVersion::Third {
+            self.kernel.report_file_change(id, libc::IN_MODIFY);
         }
         Ok(0)
     }

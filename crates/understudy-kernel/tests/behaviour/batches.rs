@@ -103,6 +103,28 @@ fn copy_file_range_within_one_file_never_reads_its_own_output() {
 }
 
 #[test]
+fn a_copy_to_a_file_that_appends_fails() {
+    let mut machine = create_machine();
+    let input = create_file(&mut machine, b"data");
+    let output = machine.open_path("/tmp/log", O_CREAT | O_WRONLY | O_APPEND);
+    assert_eq!(run_syscall!(machine, SYS_sendfile, output, input, 0, 4), negate_errno(EINVAL));
+    assert_eq!(
+        run_syscall!(machine, SYS_copy_file_range, input, 0, output, 0, 4),
+        negate_errno(EBADF)
+    );
+}
+
+#[test]
+fn an_allocation_that_keeps_the_size_is_reported_as_a_modification() {
+    let mut machine = create_machine();
+    let file = create_file(&mut machine, b"data");
+    let inotify = run_syscall!(machine, SYS_inotify_init1, IN_NONBLOCK);
+    run_syscall!(machine, SYS_inotify_add_watch, inotify, c"/tmp/map".as_ptr(), IN_MODIFY);
+    assert_eq!(run_syscall!(machine, SYS_fallocate, file, FALLOC_FL_KEEP_SIZE, 0, 4096), 0);
+    assert_eq!(machine.read_bytes(inotify, 64).unwrap()[4..8], IN_MODIFY.to_ne_bytes());
+}
+
+#[test]
 fn an_interrupted_sendfile_returns_the_count_by_which_the_offset_has_advanced() {
     let mut machine = create_machine();
     let socket = machine.accept_player(0);
