@@ -14,6 +14,15 @@ static void *set_flag(void *) {
 
 static void set_flag_in_handler(int, siginfo_t *, void *) { is_set = true; }
 
+// One round of an idle I/O thread of Redis.
+static void poll_then_lock(void) {
+    static _Atomic long job_count;
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    for (int index = 0; index < 1000000; index++)
+        if (job_count != 0) job_count = 0;
+    CHECK(pthread_mutex_lock(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+}
+
 int main(int, char **arguments) {
     if (strcmp(arguments[1], "signal") == 0) {
         install_handler(SIGALRM, set_flag_in_handler, 0);
@@ -30,6 +39,8 @@ int main(int, char **arguments) {
     else if (strcmp(arguments[1], "delay") == 0)
         while (!is_set)
             for (int index = 0; index < 4096; index++) asm volatile("nop");
+    else if (strcmp(arguments[1], "counted") == 0)
+        while (!is_set) poll_then_lock();
     else if (strcmp(arguments[1], "yield") == 0)
         while (!is_set) sched_yield();
     else if (strcmp(arguments[1], "rdtsc") == 0)

@@ -133,17 +133,28 @@ impl Executor<'_> {
     fn run_until_stop(&mut self) -> Stop {
         let task = &mut *self.task;
         cpu::set_instruction_traps(task.code.get_required_traps());
-        let thread = task.threads.get_current_mut();
+        let (thread, version) = (task.threads.get_current_mut(), task.machine_version);
         if let Some(length) = thread.spin_length.take() {
             let probe = match &thread.last_cycle {
-                Some(cycle) if task.machine_version >= MachineVersion::Third => {
-                    spin::repeat_cycle(&mut thread.context, self.memory, cycle)
+                Some(cycle) if version >= MachineVersion::Third => {
+                    spin::repeat_cycle(&mut thread.context, self.memory, cycle, version)
                 }
-                _ => Some(spin::find_register_cycle(&mut thread.context, self.memory, length)),
+                _ => Some(spin::find_register_cycle(
+                    &mut thread.context,
+                    self.memory,
+                    length,
+                    version,
+                )),
             };
             let may_have_written = probe.is_none();
             let probe = probe.unwrap_or_else(|| {
-                spin::find_spin(&mut thread.context, self.memory, length, &mut thread.last_cycle)
+                spin::find_spin(
+                    &mut thread.context,
+                    self.memory,
+                    length,
+                    &mut thread.last_cycle,
+                    version,
+                )
             });
             if may_have_written {
                 task.threads.record_progress();
@@ -224,8 +235,13 @@ impl Executor<'_> {
             true => select_probe_length(thread, self.memory, tick_count),
             false => tick_count * PROBE_LENGTH_PER_TICK,
         } as usize;
-        match spin::find_spin(&mut thread.context, self.memory, max_length, &mut thread.last_cycle)
-        {
+        match spin::find_spin(
+            &mut thread.context,
+            self.memory,
+            max_length,
+            &mut thread.last_cycle,
+            self.task.machine_version,
+        ) {
             Probe::Spinning(length) => {
                 self.task.threads.record_progress();
                 Some(Stop::Spinning(length))

@@ -8,9 +8,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+use understudy_protocol::log::MachineVersion;
 use zerocopy::IntoBytes;
 
-use crate::cpu::{Context, Exit, Fault, Registers, step_guest};
+use crate::cpu::{Context, Exit, Fault, Registers, skip_iterations, step_guest};
 use crate::memory::{AddressSpace, PAGE_BYTES, Protection, align_down, host};
 
 const PAUSE_ENCODING: [u8; 2] = [0xf3, 0x90];
@@ -33,6 +34,23 @@ fn extend_trace_hash(hash: u64, registers: &Registers) -> u64 {
     hash.wrapping_add(XxHash3_64::oneshot(registers.as_bytes()))
 }
 
+/// Skips most of a counted loop at whose backward branch `context` is, and returns whether it has.
+fn skip_loop(context: &mut Context, memory: &AddressSpace, version: MachineVersion) -> bool {
+    let registers =
+        (version >= MachineVersion::Third).then(|| skip_iterations(context.registers, memory));
+    registers.flatten().map(|registers| context.registers = registers).is_some()
+}
+
+/// Takes one step of a cycle: an instruction, or most of a counted loop. The step depends on the state alone,
+/// and never passes the end of a loop, so the steps from any point of a spin lead into the same cycle.
+fn step_cycle(
+    context: &mut Context,
+    memory: &mut AddressSpace,
+    version: MachineVersion,
+) -> Option<Exit> {
+    if skip_loop(context, memory, version) { None } else { step_guest(context, memory) }
+}
+
 /// Returns whether `context` has stopped close to a `pause` instruction, and so probably waits.
 pub fn is_near_pause(context: &Context, memory: &AddressSpace) -> bool {
     let start = context.registers.rip.wrapping_sub(PAUSE_DISTANCE_BYTES);
@@ -46,6 +64,7 @@ pub fn repeat_cycle(
     context: &mut Context,
     memory: &mut AddressSpace,
     cycle: &Cycle,
+    version: MachineVersion,
 ) -> Option<Probe> {
     let hash_state = |context: &mut Context, memory: &AddressSpace| {
         context.extended_state.clear_last_instruction();
@@ -57,7 +76,7 @@ pub fn repeat_cycle(
     };
     let (start, start_hash, mut trace_hash) = (context.registers, hash_state(context, memory), 0);
     for _ in 0..cycle.length {
-        if let Some(exit) = step_guest(context, memory) {
+        if let Some(exit) = step_cycle(context, memory, version) {
             return Some(Probe::Exited(exit));
         }
         if !cycle.instruction_addresses.contains(&context.registers.rip) {
@@ -87,11 +106,19 @@ pub fn find_register_cycle(
     context: &mut Context,
     memory: &mut AddressSpace,
     max_length: usize,
+    version: MachineVersion,
 ) -> Probe {
-    let start = context.registers;
-    for length in 1..=max_length {
-        if let Some(exit) = step_guest(context, memory) {
-            return Probe::Exited(exit);
+    let (mut start, mut length, mut has_skipped) = (context.registers, 0, false);
+    while length < max_length {
+        length += 1;
+        if !skip_loop(context, memory, version) {
+            if let Some(exit) = step_guest(context, memory) {
+                return Probe::Exited(exit);
+            }
+        } else if !std::mem::replace(&mut has_skipped, true) {
+            // The next round would skip a start within this loop.
+            (start, length) = (context.registers, 0);
+            continue;
         }
         if context.registers == start {
             return Probe::Spinning(length);
@@ -106,8 +133,9 @@ pub fn find_spin(
     memory: &mut AddressSpace,
     max_length: usize,
     cycle: &mut Option<Cycle>,
+    version: MachineVersion,
 ) -> Probe {
-    let length = match find_register_cycle(context, memory, max_length) {
+    let length = match find_register_cycle(context, memory, max_length, version) {
         Probe::Spinning(length) => length,
         probe => return probe,
     };
@@ -115,7 +143,7 @@ pub fn find_spin(
     let mut watch = WriteWatch::new(memory);
     let mut states = Vec::with_capacity(length);
     while states.len() < length {
-        match step_guest(context, watch.memory) {
+        match step_cycle(context, watch.memory, version) {
             None => states.push(context.registers),
             Some(Exit::Fault(fault)) if watch.allow_write(&fault) => {}
             Some(exit) => return Probe::Exited(exit),
@@ -130,7 +158,7 @@ pub fn find_spin(
         return Probe::Working;
     };
     for _ in 0..(index + 1) % length {
-        if let Some(exit) = step_guest(context, memory) {
+        if let Some(exit) = step_cycle(context, memory, version) {
             return Probe::Exited(exit);
         }
     }

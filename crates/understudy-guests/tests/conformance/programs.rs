@@ -58,6 +58,7 @@ define_tests! {
     spin_on_sched_yield: "waiting_loops.c yield",
     spin_with_backoff: "waiting_loops.c backoff",
     spin_with_a_delay_loop: "waiting_loops.c delay",
+    spin_with_a_million_polls_in_each_round: "waiting_loops.c counted",
     spin_that_starts_to_count: "changing_spin.c",
     spin_until_a_signal: "waiting_loops.c signal",
     spin_on_rdtsc: "waiting_loops.c rdtsc",

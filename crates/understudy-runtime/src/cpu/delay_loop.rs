@@ -3,8 +3,10 @@
 //! A spin with backoff consists of thousands of them, and a single step costs microseconds.
 
 use std::arch::asm;
+use std::ops::Range;
 
 use super::Registers;
+use crate::memory::AddressSpace;
 
 /// The length of the longest instruction that [`execute_instruction`] knows.
 pub const MAX_INSTRUCTION_BYTES: usize = 7;
@@ -16,15 +18,66 @@ const SIGN_FLAG: u64 = 0x80;
 const OVERFLOW_FLAG: u64 = 0x800;
 /// The flags above and the auxiliary carry flag.
 const ARITHMETIC_FLAGS: u64 = 0x8d5;
+const PARITY_CONDITION: u8 = 5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Operation {
+pub enum Operation {
     Add,
     Subtract,
     Compare,
     Test,
     Increment,
     Decrement,
+}
+
+/// An operation on the register `target`, with the register `source` or a constant.
+#[derive(Debug, Clone, Copy)]
+pub struct Arithmetic {
+    pub operation: Operation,
+    pub target: u8,
+    pub source: Option<u8>,
+    pub left: u64,
+    pub right: u64,
+    pub result: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum InstructionKind {
+    Pause,
+    Branch {
+        reads_parity: bool,
+    },
+    Arithmetic(Arithmetic),
+    /// Only [`super::counted_loop`] executes it.
+    Load {
+        target: u8,
+        base: Option<u8>,
+    },
+}
+
+/// An executed instruction, and the registers after it.
+pub struct Instruction {
+    pub registers: Registers,
+    pub kind: InstructionKind,
+}
+
+/// Returns the bytes at `address` if they are executable, and the addresses of their region.
+pub fn fetch_code(
+    memory: &AddressSpace,
+    address: u64,
+) -> Option<([u8; MAX_INSTRUCTION_BYTES], Range<u64>)> {
+    let region = memory.find_region(address).filter(|region| {
+        region.protection.is_executable() && region.end - address >= MAX_INSTRUCTION_BYTES as u64
+    })?;
+    Some((memory.read_value(address).ok()?, region.get_range()))
+}
+
+/// Returns the REX prefix of `code` or 0, and the bytes that follow.
+pub fn split_prefix(code: [u8; MAX_INSTRUCTION_BYTES]) -> (u8, [u8; MAX_INSTRUCTION_BYTES - 1]) {
+    match code {
+        [prefix @ 0x40..=0x4f, rest @ ..] => (prefix, rest),
+        [rest @ .., _] => (0, rest),
+    }
 }
 
 /// Returns the result and the flags of `operation`, as this CPU computes them.
@@ -56,47 +109,52 @@ fn is_condition_met(opcode: u8, flags: u64) -> bool {
         2 => flags & ZERO_FLAG != 0,
         3 => flags & (CARRY_FLAG | ZERO_FLAG) != 0,
         4 => flags & SIGN_FLAG != 0,
-        5 => flags & PARITY_FLAG != 0,
+        PARITY_CONDITION => flags & PARITY_FLAG != 0,
         6 => is_less,
         _ => is_less || flags & ZERO_FLAG != 0,
     };
     is_met != (opcode & 1 != 0)
 }
 
-/// Returns `registers` after the instruction at the start of `code`, or `None` if it is another kind.
+/// Executes the instruction at the start of `code`, or returns `None` if it is another kind.
 pub fn execute_instruction(
     mut registers: Registers,
     code: [u8; MAX_INSTRUCTION_BYTES],
-) -> Option<Registers> {
-    let select_offset =
-        |opcode, offset| if is_condition_met(opcode, registers.rflags) { offset } else { 0 };
-    let distance = match code {
-        [0xf3, 0x90, ..] => 2,
-        [0xeb, offset, ..] => 2 + i64::from(offset as i8),
-        [opcode @ 0x70..=0x7f, offset, ..] => 2 + select_offset(opcode, (offset as i8).into()),
-        [0x0f, opcode @ 0x80..=0x8f, offset @ .., _] => {
-            6 + select_offset(opcode, i32::from_le_bytes(offset).into())
+) -> Option<Instruction> {
+    let execute_branch = |opcode: u8, length: i64, offset: i64| {
+        let offset = if is_condition_met(opcode, registers.rflags) { offset } else { 0 };
+        (
+            length + offset,
+            InstructionKind::Branch { reads_parity: opcode >> 1 & 7 == PARITY_CONDITION },
+        )
+    };
+    let (distance, kind) = match code {
+        [0xf3, 0x90, ..] => (2, InstructionKind::Pause),
+        [0xeb, offset, ..] => {
+            (2 + i64::from(offset as i8), InstructionKind::Branch { reads_parity: false })
         }
-        [prefix @ 0x40..=0x4f, rest @ ..] => 1 + execute_arithmetic(&mut registers, prefix, rest)?,
-        [rest @ .., _] => execute_arithmetic(&mut registers, 0, rest)?,
+        [opcode @ 0x70..=0x7f, offset, ..] => execute_branch(opcode, 2, (offset as i8).into()),
+        [0x0f, opcode @ 0x80..=0x8f, offset @ .., _] => {
+            execute_branch(opcode, 6, i32::from_le_bytes(offset).into())
+        }
+        _ => execute_arithmetic(&mut registers, code)?,
     };
     registers.rip = registers.rip.wrapping_add_signed(distance);
-    Some(registers)
+    Some(Instruction { registers, kind })
 }
 
-/// Executes the instruction that follows the REX `prefix`, and returns its length without that.
+/// Executes `code` except for its effect on `rip`, and returns its length and kind.
 fn execute_arithmetic(
     registers: &mut Registers,
-    prefix: u8,
-    code: [u8; MAX_INSTRUCTION_BYTES - 1],
-) -> Option<i64> {
-    let [opcode, operands, immediate @ ..] = code;
+    code: [u8; MAX_INSTRUCTION_BYTES],
+) -> Option<(i64, InstructionKind)> {
+    let (prefix, [opcode, operands, immediate @ ..]) = split_prefix(code);
     // Both operands must be registers.
     if operands >> 6 != 3 {
         return None;
     }
     let (target, extension) = (operands & 7 | (prefix & 1) << 3, operands >> 3 & 7);
-    let source = registers.get_by_number(extension | (prefix & 4) << 1);
+    let source = (opcode < 0x80 || opcode == 0x85).then_some(extension | (prefix & 4) << 1);
     let operation = match (opcode, extension) {
         (0x01, _) | (0x81 | 0x83, 0) => Operation::Add,
         (0x29, _) | (0x81 | 0x83, 5) => Operation::Subtract,
@@ -110,15 +168,16 @@ fn execute_arithmetic(
         0x81 => (i32::from_le_bytes(immediate) as u64, 6, ARITHMETIC_FLAGS),
         0x83 => (immediate[0] as i8 as u64, 3, ARITHMETIC_FLAGS),
         0xff => (1, 2, ARITHMETIC_FLAGS & !CARRY_FLAG),
-        _ => (source, 2, ARITHMETIC_FLAGS),
+        _ => (registers.get_by_number(source?), 2, ARITHMETIC_FLAGS),
     };
-    let (result, flags) =
-        compute_result(operation, registers.get_by_number(target), right, prefix & 8 != 0);
+    let left = registers.get_by_number(target);
+    let (result, flags) = compute_result(operation, left, right, prefix & 8 != 0);
     if !matches!(operation, Operation::Compare | Operation::Test) {
         registers.set_by_number(target, result);
     }
     registers.rflags = registers.rflags & !changed_flags | flags & changed_flags;
-    Some(length)
+    let arithmetic = Arithmetic { operation, target, source, left, right, result };
+    Some((length + i64::from(prefix != 0), InstructionKind::Arithmetic(arithmetic)))
 }
 
 #[cfg(test)]
@@ -176,12 +235,16 @@ mod tests {
             let mut code = [0; MAX_INSTRUCTION_BYTES];
             code[..instruction.len()].copy_from_slice(instruction);
             let expected = execute_natively(registers, instruction);
-            assert_eq!(execute_instruction(registers, code), Some(expected), "{instruction:x?}");
+            assert_eq!(
+                execute_instruction(registers, code).map(|instruction| instruction.registers),
+                Some(expected),
+                "{instruction:x?}"
+            );
         }
     }
 
     #[test]
     fn an_instruction_with_a_memory_operand_is_left_to_the_cpu() {
-        assert_eq!(execute_instruction(Registers::default(), [0x83, 0x00, 1, 0, 0, 0, 0]), None);
+        assert!(execute_instruction(Registers::default(), [0x83, 0x00, 1, 0, 0, 0, 0]).is_none());
     }
 }

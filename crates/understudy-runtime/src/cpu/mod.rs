@@ -1,6 +1,7 @@
 //! Running guest code on the host CPU, and getting control back.
 
 mod context;
+mod counted_loop;
 pub mod cpuid;
 mod delay_loop;
 pub mod description;
@@ -9,6 +10,7 @@ mod setup;
 mod switch;
 
 pub use context::{Context, Registers};
+pub use counted_loop::skip_iterations;
 pub use extended_state::{EXTENDED_STATE_BYTES, ExtendedState};
 pub use setup::{
     ARCH_SET_CPUID, HWCAP2_FSGSBASE, InstructionTraps, TICK_INTERVAL, get_cpu_nanoseconds,

@@ -9,7 +9,7 @@ use std::arch::global_asm;
 use std::mem::offset_of;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
-use super::delay_loop::{MAX_INSTRUCTION_BYTES, execute_instruction};
+use super::delay_loop::{execute_instruction, fetch_code};
 use super::{Context, Registers};
 use crate::memory::{AddressSpace, GUEST_END};
 
@@ -154,12 +154,9 @@ pub fn step_guest(context: &mut Context, memory: &mut AddressSpace) -> Option<Ex
 
 /// Returns `registers` after the next instruction, if that belongs to a delay loop and cannot fault.
 fn emulate_step(registers: Registers, memory: &AddressSpace) -> Option<Registers> {
-    let region = memory.find_region(registers.rip).filter(|region| {
-        region.protection.is_executable()
-            && region.end - registers.rip >= MAX_INSTRUCTION_BYTES as u64
-    })?;
-    execute_instruction(registers, memory.read_value(registers.rip).ok()?)
-        .filter(|registers| region.get_range().contains(&registers.rip))
+    let (code, region) = fetch_code(memory, registers.rip)?;
+    let registers = execute_instruction(registers, code)?.registers;
+    region.contains(&registers.rip).then_some(registers)
 }
 
 fn enter_guest(
