@@ -52,7 +52,7 @@ def measure_slow_failover(directory, spare_mode, should_kill_spare):
 
 def run_k3(directory):
     """B19: a match resumes within 3 s. Trigger: 64 MiB, links of 100 Mbit/s, and the spare dies 0.5 s before the primary.
-    Cause: the whole snapshot is sent while the output is held."""
+    Cause: the copy for the second spare is incomplete, so a whole snapshot is sent while the output is held."""
     return measure_slow_failover(directory, "replay", not IS_CONTROL)
 
 

@@ -5,6 +5,7 @@ suspended P5 for all matches, and any fault restarted the 3 s of all.
 
 **The fleet.** Two tests check every freeze against 3 s. With pauses and one spare, seeds 0, 3, 4 and 12 of the first 16 had freezes of 4.4, 4.8, 3.04 and 3.04 s at `2dc5325`.
 With [a second spare](K2-K3-second-spare.md), all 64 seeds pass. If the only surviving member is paused several times in a row, the test counts one pause, since P5 needs a running member.
+One of the 64 seeds needs that rule: seed 38 had a freeze of 4.4 s, and no other exceeded 2.8 s.
 
 **Generated scenarios.** A fault restarts the 3 s only for its match, or for the matches that use its host. An impaired path suspends P5 only if the match uses both ends: the arbiter,
 the players, and the hosts of its replicas and transfers. The stricter check found no violation in 50,000 seeds.

@@ -25,6 +25,8 @@
 | Incremental copies could starve whole ones | One whole copy always runs | `incremental_transfers_do_not_starve_a_whole_copy` |
 | A backup that retired within a batch left its process with deferred outputs | A completed replica starts no deferral | None; found by reading, and not reproduced |
 
+The random campaign with seed 605 had left a drifting match without a spare for 32 s. With drift, seeds 605 to 607 now end with a spare for every match.
+
 **Tests.** `repairs_of_one_host_complete_one_after_another`, `copy_of_a_withdrawn_repair_is_continued_for_the_next_spare`, and those in `transfer/repairs.rs`.
 The case of F6 froze for 2.1 to 2.4 s in five runs of a debug build. Before, five of nine runs exceeded 3 s.
 

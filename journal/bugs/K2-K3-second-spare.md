@@ -12,6 +12,7 @@ causes no refused start, and its host ends it before memory or CPU run short. A 
 | 12 hosts, 288 matches of 32 MiB, 160 Mbit/s, constant pauses of 2 s, the loss of a rack and then of a host | 3 to 20 takeovers over 3 s in each of 6 runs, up to 26 s | None in 3 runs, and at most 1.1 s. In two runs, 3 other freezes lasted up to 3.2 s; they were not traced |
 | The spare pauses, the primary crashes, and the backup pauses; 4 matches, 400 Mbit/s | 3.9 to 4.0 s | At most 1.5 s in 5 runs |
 | K3: 64 MiB, 100 Mbit/s from the start of the match on, and the spare and the primary die 2 s later | 5.4 s | 5.4 s |
+| The same, but they die 20 s later | Not run | Under 0.3 s in 2 runs |
 
 **Still open (K3).** The copy for the second spare takes 5.4 s on that link, so it is incomplete at the crash. P1 allows no output without a second copy, and no order of copies moves 64 MiB in 3 s.
 The same holds for a cluster of three hosts, or one without room. A start that waited for the second spare would pass this case. It was rejected: starts would queue behind the copies of the
