@@ -35,7 +35,12 @@ groups:
           summary: "{{ $value }} matches on {{ $labels.instance }} are waiting for a new backup."
 
       - alert: UnderstudyMatchLost
-        expr: sum(increase(understudy_match_ends_total{outcome="lost"}[10m])) > 0
+        # A restarted agent can record a loss before its first scrape, which `increase` misses.
+        expr: |
+          sum(increase(understudy_match_ends_total{outcome="lost"}[10m])) > 0
+            or sum(understudy_match_ends_total{outcome="lost"}
+              unless understudy_match_ends_total{outcome="lost"} offset 10m) > 0
+            or max(understudy_unrecorded_losses) > 0
         labels:
           severity: critical
         annotations:
@@ -103,8 +108,9 @@ groups:
         expr: |
           sum(understudy_replicas{role!="spare"})
             / sum(understudy_replica_capacity and understudy_cordoned == 0) > 0.85
+            or max(understudy_capacity_low) > 0
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: Replicas use more than 85% of the capacity of the uncordoned hosts.
+          summary: Matches use more than 85% of the capacity that admission allows.

@@ -26,6 +26,24 @@ tests:
     promql_expr_test:
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: [] }
 
+  - name: a loss raises its alert while its hosts are down, and when a restarted one records it
+    interval: 1m
+    input_series:
+      - { series: 'understudy_unrecorded_losses{instance="a"}', values: 0x9 1x19 0x29 }
+      - { series: 'understudy_match_ends_total{instance="b",outcome="lost"}', values: 0x9 _x20 1x29 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 5m, exp_samples: [] }
+      - { expr: count(ALERTS), eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: count(ALERTS), eval_time: 35m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: count(ALERTS), eval_time: 50m, exp_samples: [] }
+
+  - name: the reserve for a rack counts against the capacity
+    interval: 1m
+    input_series:
+      - { series: 'understudy_capacity_low{instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: [{ labels: "{}", value: 1 }] }
+
   - name: each condition raises its alert
     interval: 1m
     input_series:

@@ -98,6 +98,8 @@ pub struct HostSample {
     /// Whether the host refuses new replicas.
     pub is_cordoned: bool,
     pub is_unusable: bool,
+    /// Whether the compatibility class of the host refuses new matches, or will soon.
+    pub is_capacity_low: bool,
     /// The largest number of primaries and backups together.
     pub replica_capacity: u32,
     /// The memory that replicas and spares may reserve.
@@ -122,6 +124,8 @@ pub struct Metrics {
     partners: Gauge,
     cordoned: Gauge,
     unusable: Gauge,
+    capacity_low: Gauge,
+    unrecorded_losses: Gauge,
     replica_capacity: Gauge,
     memory_capacity_bytes: Gauge,
     memory_reserved_bytes: Gauge,
@@ -198,6 +202,8 @@ impl Default for Metrics {
             partners: "Other hosts in the cell of this one",
             cordoned: "Whether this host refuses new matches",
             unusable: "Whether this host cannot run matches",
+            capacity_low: "Whether the compatibility class of this host refuses new matches, or will soon",
+            unrecorded_losses: "Matches of the fleet that are listed as lost without a recorded end, on the host that counts them",
             replica_capacity: "Largest number of primaries and backups together",
             memory_capacity_bytes: "Memory that replicas and spares may reserve",
             memory_reserved_bytes: "Memory that replicas and spares have reserved",
@@ -259,6 +265,11 @@ impl Metrics {
             MatchOutcome::Lost => "lost",
         };
         self.match_ends.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    /// Sets the number of matches that are listed as lost without a recorded end.
+    pub fn set_unrecorded_losses(&self, match_count: usize) {
+        set_gauge(&self.unrecorded_losses, match_count);
     }
 
     /// Counts a response of the operator API.
@@ -341,6 +352,7 @@ impl Metrics {
         set_gauge(&self.partners, sample.partner_count);
         set_gauge(&self.cordoned, sample.is_cordoned);
         set_gauge(&self.unusable, sample.is_unusable);
+        set_gauge(&self.capacity_low, sample.is_capacity_low);
         set_gauge(&self.replica_capacity, sample.replica_capacity);
         set_gauge(&self.memory_capacity_bytes, sample.memory_capacity_bytes);
         let mut text = String::new();

@@ -144,6 +144,7 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
         partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,
         is_unusable: record.fault.is_some(),
+        is_capacity_low: state.node.get_membership().is_capacity_low(),
         replica_capacity: record.replica_capacity,
         memory_capacity_bytes: record.memory_capacity_bytes,
     };

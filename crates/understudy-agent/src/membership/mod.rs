@@ -292,6 +292,11 @@ impl Membership {
         self.work.shared.lock_placement().admits_pinned_match(memory_bytes)
     }
 
+    /// Returns whether the compatibility class of this host refuses new matches, or will soon.
+    pub fn is_capacity_low(&self) -> bool {
+        self.work.shared.lock_placement().is_capacity_low()
+    }
+
     /// Returns why this host lacks the CPU for a new match that the operator has placed on it.
     pub fn find_pinned_cpu_shortage(&self) -> Option<CpuShortage> {
         self.work.shared.lock_placement().find_pinned_cpu_shortage()

@@ -371,7 +371,7 @@ impl Slot {
                 );
                 self.replica.get_record().inspect(|record| host.store.report_end(record));
                 if let Some(end) = self.replica.get_record().and_then(|record| record.end.as_ref())
-                    && self.replica.get_role() == Role::Primary
+                    && self.replica.has_recorded_end()
                 {
                     host.metrics.record_match_end(&end.outcome);
                 }

@@ -5,7 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use super::Placement;
+use super::cpu_admission::find_cpu_shortage;
 use super::host::{Host, count_processes, count_replicas};
+
+/// The capacity is low once admission would refuse a match with only this share of it.
+const LOW_CAPACITY_SHARE: f64 = 0.85;
 
 /// A set of hosts that holds at most one member of a match: a rack, or a host if there is one rack.
 #[derive(Debug, Clone, Copy, Default)]
@@ -22,6 +27,8 @@ struct Demand {
     member_bytes: f64,
     /// The memory request of the new match.
     request_bytes: u64,
+    /// The share of each host that counts.
+    capacity_share: f64,
 }
 
 impl Demand {
@@ -40,7 +47,7 @@ impl Demand {
         let match_count = earlier_count + 1.0;
         let match_bytes = (earlier_bytes + request_bytes as f64) / match_count;
         let member_bytes = match_bytes * hosts.len().min(3) as f64 / 2.0;
-        Self { match_count, member_bytes, request_bytes }
+        Self { match_count, member_bytes, request_bytes, capacity_share: 1.0 }
     }
 
     fn measure_host(&self, host: &Host) -> FailureDomain {
@@ -49,7 +56,8 @@ impl Demand {
         FailureDomain {
             // `min` ignores the NaN of 0 / 0.
             capacity: f64::from(host.record.replica_capacity)
-                .min(usable_bytes as f64 / self.member_bytes),
+                .min(usable_bytes as f64 / self.member_bytes)
+                * self.capacity_share,
             replica_count: count_replicas(host.get_expected_load()) as f64,
         }
     }
@@ -74,7 +82,20 @@ impl Demand {
 /// rack. Where only one rack remains, each of its hosts counts as a rack. Nothing is reserved
 /// where fewer than two hosts remain, since no match can be repaired then.
 pub(super) fn admits_match(hosts: &[&Host], memory_bytes: u64) -> bool {
-    let demand = Demand::new(hosts, memory_bytes);
+    fits_demand(hosts, &Demand::new(hosts, memory_bytes))
+}
+
+impl Placement {
+    /// Returns whether the compatibility class of this host refuses new matches, or will soon.
+    pub fn is_capacity_low(&self) -> bool {
+        let hosts = self.list_running_hosts(self.list_compatible_hosts());
+        let hosts: Vec<_> = hosts.into_iter().map(|(host, _)| host).collect();
+        let demand = Demand { capacity_share: LOW_CAPACITY_SHARE, ..Demand::new(&hosts, 0) };
+        !fits_demand(&hosts, &demand) || find_cpu_shortage(&hosts).is_some()
+    }
+}
+
+fn fits_demand(hosts: &[&Host], demand: &Demand) -> bool {
     let mut racks: BTreeMap<u64, Vec<FailureDomain>> = BTreeMap::new();
     // The matches of a draining host need room on the others.
     for host in hosts.iter().filter(|host| !host.is_draining() && !host.is_unusable()) {

@@ -70,6 +70,8 @@ pub(super) struct Ending {
     pub console_tail: Option<(u64, Vec<u8>)>,
     /// The last step whose output that claim includes.
     pub claimed_step: Step,
+    /// Whether the recorded end is the claim of this replica.
+    pub has_recorded_end: bool,
 }
 
 impl Replica {
@@ -80,6 +82,11 @@ impl Replica {
         let is_accepted = self.is_abort_due(frozen_timeout) || self.is_claiming_end();
         self.ending.abort_timeout = is_accepted.then_some(frozen_timeout);
         is_accepted
+    }
+
+    /// Returns whether this replica has recorded the end of its match.
+    pub fn has_recorded_end(&self) -> bool {
+        self.ending.has_recorded_end
     }
 
     fn is_abort_due(&self, frozen_timeout: Duration) -> bool {

@@ -184,6 +184,7 @@ impl Replica {
 
     /// Completes a member of a match whose end is recorded.
     pub(super) fn finish_match(&mut self, environment: &mut impl Environment, is_own_claim: bool) {
+        self.ending.has_recorded_end = is_own_claim;
         let end = self.arbiter.get_current_record().and_then(|record| record.end.as_ref());
         if let Some(MatchEnd {
             outcome: MatchOutcome::Ended(recorded_status), final_replica, ..

@@ -114,6 +114,26 @@ fn admits_nearly_all_that_fits_after_the_loss_of_a_rack() {
     }
 }
 
+#[test]
+fn reports_low_capacity_before_it_refuses_a_match() {
+    for (host_count, rack_count) in [(2, 2), (3, 3), (4, 4), (8, 3), (40, 20)] {
+        for is_memory_scarce in [false, true] {
+            let mut records = create_records(host_count, rack_count);
+            records.iter_mut().for_each(|record| match is_memory_scarce {
+                true => record.memory_capacity_bytes = 60 * MATCH_MEMORY_BYTES,
+                false => record.replica_capacity = 40,
+            });
+            let (mut fleet, mut unreported_count) = (Fleet::new(records, 1), 0);
+            while fleet.start_match(fleet.matches.len() % host_count) {
+                fleet.exchange_heartbeats(Duration::from_secs(1));
+                unreported_count += usize::from(!fleet.placements[0].is_capacity_low());
+            }
+            let percent = 100 * unreported_count / fleet.matches.len();
+            assert!((75..90).contains(&percent), "{percent}% on {host_count} hosts");
+        }
+    }
+}
+
 /// Returns the hosts that host 0 chooses one after another, as each refuses.
 fn list_fallbacks(fleet: &mut Fleet, purpose: Purpose) -> Vec<usize> {
     fleet.exchange_heartbeats(Duration::from_secs(1));

@@ -5,8 +5,9 @@ use std::{fs, thread};
 
 use rustix::process::Signal;
 use understudy_protocol::records::{HostLiveness, MatchRecord};
-use understudy_testing::{wait_until, wait_until_async};
+use understudy_testing::{expect_success, wait_until, wait_until_async};
 
+use crate::api::create_curl_command;
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 const MEMBER_OPTIONS: &str = "--primary-host host-1 --backup-host host-2";
@@ -72,6 +73,31 @@ fn a_member_without_a_process_records_the_loss_once_the_other_host_is_removed() 
     let remove_host = || cluster.create_command("host remove host-1").output().unwrap();
     wait_until(|| remove_host().status.success(), TIMEOUT);
     wait_until(|| cluster.get_match("one")["state"] == "lost", TIMEOUT);
+}
+
+/// Waits until the metrics of host-1 have `line`.
+fn wait_for_metric(cluster: &TestCluster, line: &str) {
+    let read_metrics = || expect_success(&mut create_curl_command(cluster, "GET /metrics", ""));
+    wait_until(|| read_metrics().lines().any(|it| it == line), 2 * TIMEOUT);
+}
+
+#[test]
+fn a_metric_counts_a_loss_that_is_not_recorded() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    cluster.start_match("one", "--primary-host host-2 --backup-host host-3");
+    for host in ["host-2", "host-3"] {
+        cluster.signal_host(host, Signal::STOP);
+    }
+    wait_for_metric(&cluster, "understudy_unrecorded_losses 1");
+}
+
+#[test]
+fn a_backup_counts_the_end_that_it_records() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "--primary-host host-2 --backup-host host-1");
+    cluster.signal_host("host-2", Signal::KILL);
+    cluster.run_command("match stop one --timeout 1s");
+    wait_for_metric(&cluster, r#"understudy_match_ends_total{outcome="ended"} 1"#);
 }
 
 #[test]
