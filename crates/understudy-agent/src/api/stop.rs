@@ -74,8 +74,15 @@ async fn end_match(
             view = state.reread_match(&view).await?;
             view = abort_match(&state, view, Some(command), frozen_timeout).await?;
         }
-        view = wait_for_end(&state, view, exit_timeout).await?;
-        if view.require_running().is_err() {
+        let deadline = Instant::now() + exit_timeout;
+        while view.get_record().end.is_none() && Instant::now() < deadline {
+            view = wait_for_end(&state, view, deadline - Instant::now()).await?;
+            // A match that is only listed as lost can resume, and then keeps its time to exit.
+            if view.require_running().is_err() {
+                view = abort_match(&state, view, Some(command), frozen_timeout).await?;
+            }
+        }
+        if view.get_record().end.is_some() {
             break;
         }
     }

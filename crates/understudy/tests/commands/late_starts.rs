@@ -56,6 +56,14 @@ fn a_host_that_pauses_during_a_start_does_not_recreate_the_removed_match() {
     cluster.start_match("one", "");
 }
 
+#[test]
+fn a_start_on_a_paused_host_says_that_the_match_may_still_start() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.signal_host("host-3", Signal::STOP);
+    let arguments = "match start --name one --udp 7000 --primary-host host-3 -- ./counter handling";
+    cluster.expect_failure(arguments, "the match may still start");
+}
+
 #[tokio::test]
 async fn a_request_from_before_a_removal_is_refused_by_every_agent() {
     let cluster = TestCluster::start_cluster("--hosts 2");

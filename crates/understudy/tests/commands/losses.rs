@@ -1,13 +1,14 @@
 //! When a host or a match is given up, and what remains of a lost match.
 
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::Signal;
 use understudy_protocol::records::{HostLiveness, MatchRecord};
-use understudy_testing::{expect_success, wait_until, wait_until_async};
+use understudy_testing::{assert_success, expect_success, wait_until, wait_until_async};
 
-use crate::api::create_curl_command;
+use crate::api::{create_curl_command, load_admin_config};
 use crate::support::{TIMEOUT, TestCluster, get_text, is_process_alive};
 
 const MEMBER_OPTIONS: &str = "--primary-host host-1 --backup-host host-2";
@@ -42,6 +43,33 @@ async fn an_early_expiry_of_liveness_records_gives_up_no_host_or_match_before_10
             });
         }
     });
+}
+
+#[tokio::test]
+async fn a_stop_sends_sigkill_after_its_match_was_listed_as_lost_and_has_resumed() {
+    const ABSENCE_DURATION: Duration = Duration::from_secs(3);
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 1s");
+    let hosts = ["host-2", "host-3"];
+    let options = "--udp 7000 --primary-host host-2 --backup-host host-3";
+    cluster.run_command(&format!("match start --name one {options} -- ./counter reporting"));
+    let arbiter = cluster.connect_arbiter().await;
+    let token = load_admin_config(&cluster).token;
+    let mut stop = create_curl_command(&cluster, "POST /v1/matches/one/stop", &token);
+    stop.args(["--data-raw", r#"{"timeout_seconds": 12}"#]).stdout(Stdio::piped());
+    let stop = stop.spawn().unwrap();
+    wait_until(|| cluster.run_command("match logs one").contains("SIGTERM"), TIMEOUT);
+    for host in hosts {
+        cluster.signal_host(host, Signal::STOP);
+    }
+    for host in hosts {
+        arbiter.delete_record::<HostLiveness>(host, None).await.unwrap();
+    }
+    tokio::time::sleep(ABSENCE_DURATION).await;
+    for host in hosts {
+        cluster.signal_host(host, Signal::CONT);
+    }
+    let response = assert_success(stop.wait_with_output().unwrap());
+    assert!(response.contains(r#""signaled":9"#), "{response}");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! `understudy match start`.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use understudy_operator::ApiClient;
@@ -83,6 +83,11 @@ pub async fn start_match(client: &ApiClient, arguments: StartArguments) -> Resul
         destinations: arguments.destinations,
         spare_mode: arguments.spare_mode,
     };
-    let summary = client.start_match(&request).await?;
+    let summary = match client.start_match(&request).await {
+        Err(error) if error.is_transient() => {
+            bail!("{error}; the match may still start, so repeat the command or check `match list`")
+        }
+        result => result?,
+    };
     if arguments.json { print_json(&summary) } else { print_line(describe_match(&summary)) }
 }
