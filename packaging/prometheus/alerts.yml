@@ -106,7 +106,7 @@ groups:
 
       - alert: UnderstudyCapacityLow
         expr: |
-          sum(understudy_replicas{role!="spare"})
+          sum(understudy_replicas{role=~"primary|backup"})
             / sum(understudy_replica_capacity and understudy_cordoned == 0) > 0.85
             or max(understudy_capacity_low) > 0
         for: 5m

@@ -273,13 +273,13 @@ impl World {
     }
 
     /// Returns whether the backup was asked to abort, and has exited in a step that the primary has been
-    /// given and has not finished. It cannot know that, so it must record the exit.
+    /// given and has not finished, or has crashed alone. It cannot know either, so it must record the exit.
     fn is_exit_of_aborted_backup(&self, members: [usize; 2]) -> bool {
         let [primary, backup] = members.map(|slot| &self.slots[slot]);
         let exit_step = backup.process.program.step;
         backup.history.is_abort_requested
             && backup.process.program.exit_status.is_some()
-            && primary.process.program.step < exit_step
+            && (primary.process.program.step < exit_step || backup.process.program.is_crashing)
             && exit_step <= primary.process.get_submitted_step()
     }
 

@@ -120,6 +120,18 @@ fn aborted_backup_records_the_exit_that_the_players_were_sent() {
     assert_each(&run_with_sigterm(&faults), has_recorded_signal);
 }
 
+/// The backup receives the same messages as if both had crashed, and the players had been told so.
+#[test]
+fn aborted_backup_that_is_cut_off_records_its_own_crash() {
+    let cut = Fault::Network(Remote::Hosts, Direction::Outbound, Impairment::PARTITION);
+    let faults = [
+        plan_fault(START, Backup, Fault::CrashProgram, 0),
+        plan_fault(START, Backup, cut, 3_000),
+        plan_fault(START + 200, Backup, Fault::Abort, 0),
+    ];
+    assert!(run_faults(2, &faults).iter().any(has_recorded_signal));
+}
+
 #[test]
 fn match_does_not_play_on_while_its_abort_is_claimed() {
     let impair_arbiter = |impairment| Fault::Network(Remote::Arbiter, Direction::Both, impairment);
