@@ -311,7 +311,7 @@ impl Placement {
     ///
     /// Liveness records outlast a failure by seconds. Until then, a host that is not watched is
     /// presumed to be as healthy as the healthiest watched host of its rack.
-    fn list_running_hosts<'a>(
+    pub(super) fn list_running_hosts<'a>(
         &'a self,
         hosts: impl Iterator<Item = &'a Host>,
     ) -> Vec<(&'a Host, PeerHealth)> {
