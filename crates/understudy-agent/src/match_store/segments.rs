@@ -15,7 +15,8 @@ use std::path::{Path, PathBuf};
 use super::RUN_NAME;
 use super::checksums::{OpenSegment, parse_checksum_name, recover_segment, remove_empty_segment};
 
-/// The bound on the segments of one file. A write that would need another one fails.
+/// The bound on the segments of one file. A write after a further gap fails. One that continues a segment
+/// of an earlier run succeeds, so that a repair can fill each gap.
 const MAX_SEGMENT_COUNT: usize = 256;
 
 fn split_path(path: &Path) -> io::Result<(&Path, &str)> {
@@ -129,13 +130,14 @@ pub(super) fn write_segment(path: &Path, offset: u64, bytes: &[u8]) -> io::Resul
     else {
         return Ok(false);
     };
-    let mut adjacent_ranges = segments.0.iter().filter(|range| range.end == start);
+    let mut adjacent_ranges = segments.0.iter().filter(|range| range.end == start).peekable();
+    let follows_gap = start > 0 && adjacent_ranges.peek().is_none();
     if let Some(result) =
         adjacent_ranges.find_map(|range| extend_segment(path, range.start, start, bytes))
     {
         return result.map(|()| false);
     }
-    if segments.0.len() >= MAX_SEGMENT_COUNT {
+    if follows_gap && segments.0.len() >= MAX_SEGMENT_COUNT {
         return Err(io::Error::other(format!("the copy has {MAX_SEGMENT_COUNT} gaps already")));
     }
     let segment_path = get_segment_path(path, start)?;
@@ -231,6 +233,22 @@ mod tests {
             simulate_restart(directory.path());
             assert_eq!(read_prefix(&path), [CONTENT, b"end"].concat(), "{name} {content:?}");
         }
+    }
+
+    #[test]
+    fn a_later_run_fills_the_gaps_of_a_copy_with_the_maximum_segment_count() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("console");
+        let end = 2 * MAX_SEGMENT_COUNT as u64;
+        for offset in (1..end).step_by(2) {
+            write_segment(&path, offset, b"x").unwrap();
+        }
+        simulate_restart(directory.path());
+        write_segment(&path, end + 1, b"x").unwrap_err();
+        for offset in [0, 2, end, end + 1] {
+            write_segment(&path, offset, b"x").unwrap();
+        }
+        assert_eq!(read_prefix(&path), b"xxxx");
     }
 
     #[test]

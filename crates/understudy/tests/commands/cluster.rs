@@ -62,6 +62,12 @@ fn starts_group_leaders_in_racks_and_protects_secrets() {
 }
 
 #[test]
+fn the_unit_lets_an_agent_write_to_any_state_directory_of_its_user() {
+    let unit = include_str!("../../../../packaging/debian/understudy.service");
+    assert!(unit.contains("\nProtectSystem=full\n") && !unit.contains("\nProtectHome="));
+}
+
+#[test]
 fn agent_reports_its_readiness_to_systemd() {
     assert!(
         include_str!("../../../../packaging/debian/understudy.service").contains("\nType=notify\n")
