@@ -14,6 +14,12 @@ pub fn is_first_release(class: &str) -> bool {
     matches!(class.split('-').next(), Some("peer1" | "peer2"))
 }
 
+/// Returns whether `class` is of release 0.2.0 or an earlier one. Their agents truncate the modification
+/// times of copied files, and drop `final_replica` from a match record that they write.
+pub fn is_second_release_or_earlier(class: &str) -> bool {
+    is_first_release(class) || class.starts_with("peer3-")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,9 +2,11 @@
 
 mod first_release;
 
-use understudy_protocol::records::{HostLiveness, HostRecord};
+use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
+use understudy_testing::wait_until;
 
-use crate::support::TestCluster;
+use crate::results::{MEMBER_OPTIONS, kill_hosts};
+use crate::support::{TIMEOUT, TestCluster};
 
 /// Writes the records of the running host `other`, whose class differs from that of `host-1`.
 async fn register_host_of_other_class(cluster: &TestCluster) {
@@ -16,6 +18,39 @@ async fn register_host_of_other_class(cluster: &TestCluster) {
     let liveness = HostLiveness { agent: record.identity.agent, load: Default::default() };
     arbiter.put_record("other", &record).await.unwrap();
     arbiter.put_record("other", &liveness).await.unwrap();
+}
+
+/// Returns a cluster with the ended match `one`, in which the record of host-3 has the class of release 0.2.0.
+async fn start_with_earlier_release(host_count: usize) -> TestCluster {
+    let cluster = TestCluster::start_cluster(&format!("--hosts {host_count}"));
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    wait_until(|| cluster.count_replicas() == 0, TIMEOUT);
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record: HostRecord = arbiter.get_record("host-3").await.unwrap().unwrap().value;
+    record.compatibility_class = "peer3-runtime2-cpu-b".into();
+    arbiter.put_record("host-3", &record).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn a_drain_prefers_a_host_that_keeps_modification_times() {
+    let cluster = start_with_earlier_release(4).await;
+    cluster.run_command("host cordon host-4");
+    cluster.run_command("host drain host-1");
+    let record = cluster.connect_arbiter().await.get_record::<MatchRecord>("one").await;
+    assert_eq!(record.unwrap().unwrap().value.end.unwrap().copy_hosts, ["host-4"]);
+}
+
+#[tokio::test]
+async fn a_drain_gives_an_aborted_match_to_no_host_that_would_drop_its_final_replica() {
+    let cluster = start_with_earlier_release(3).await;
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record: MatchRecord = arbiter.get_record("one").await.unwrap().unwrap().value;
+    record.end.as_mut().unwrap().final_replica = Some(record.primary.replica);
+    arbiter.put_record("one", &record).await.unwrap();
+    kill_hosts(&cluster, &["host-2"]);
+    cluster.expect_failure("host drain host-1", "could not be copied");
 }
 
 #[tokio::test]

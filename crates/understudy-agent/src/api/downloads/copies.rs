@@ -14,6 +14,7 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::ErrorCode;
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
+use understudy_protocol::compatibility::is_second_release_or_earlier;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchRecord};
 use utoipa::{IntoParams, ToSchema};
@@ -136,7 +137,7 @@ fn refuse_during_drain(state: &ApiState) -> ApiResult<()> {
     }
 }
 
-/// Returns the hosts to ask, in order: holders, then open hosts in racks without one.
+/// Returns the hosts to ask, in order: holders, then open hosts of this release in racks without one.
 fn choose_targets<'a>(
     record: &MatchRecord,
     hosts: &'a HostTable,
@@ -148,6 +149,11 @@ fn choose_targets<'a>(
         .filter(|host| host.identity.name != own_name && !host.is_draining)
         .collect();
     let is_holder = |host: &HostRecord| list_holders(record).any(|it| *it == host.identity.name);
+    let is_earlier = |host: &HostRecord| is_second_release_or_earlier(&host.compatibility_class);
+    // Such a host would drop the field when it adds itself to the record.
+    if record.end.as_ref().is_some_and(|end| end.final_replica.is_some()) {
+        targets.retain(|host| !is_earlier(host));
+    }
     let holder_racks: Vec<_> =
         targets.iter().filter(|host| is_holder(host)).map(|host| &host.identity.rack).collect();
     fastrand::shuffle(&mut targets);
@@ -155,6 +161,7 @@ fn choose_targets<'a>(
         (
             !is_holder(host),
             host.fault.is_some(),
+            is_earlier(host),
             host.is_cordoned,
             holder_racks.contains(&&host.identity.rack),
         )
@@ -379,7 +386,8 @@ impl ApiState {
             |reason: &dyn Display, is_transient| HandOverError::new(record, reason, is_transient);
         let mut hosts = Cow::Borrowed(hosts);
         let (copy_count, reason) = loop {
-            let (mut copy_count, mut reason) = (0, "no other host is up".to_owned());
+            let (mut copy_count, mut reason) =
+                (0, "no other host is up and can take them".to_owned());
             let mut refusing_hosts = Vec::new();
             for target in choose_targets(record, &hosts, &self.host_name) {
                 match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
