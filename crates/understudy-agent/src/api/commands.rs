@@ -1,19 +1,21 @@
 //! The handlers that migrate and remove a match.
 
+use std::time::Instant;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MigrateRequest, validate_name};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::{ApiRequest, decode_body};
-use understudy_protocol::records::MatchRecord;
+use understudy_protocol::records::{MatchRecord, Member, ReconfigurationCause};
 
-use super::SharedState;
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, JsonBody, PathName, UrlQuery};
+use super::extract::{EmptyBody, IsForwarded, JsonBody, PathName, UrlQuery};
 use super::forward::LONG_PROBE_TIMEOUT;
 use super::host_table::require_same_class;
 use super::records::MatchView;
+use super::{ApiState, PAUSE_TIMEOUT, POLL_INTERVAL, SharedState};
 use crate::node::CommandError;
 
 /// Move a member of a match off its host.
@@ -22,7 +24,7 @@ use crate::node::CommandError;
 #[utoipa::path(
     post, path = "/v1/matches/{name}/migrate", params(("name" = String, Path), MatchQuery),
     request_body = MigrateRequest,
-    responses((status = OK, description = "The member has left", body = MatchInfo)),
+    responses((status = OK, description = "A migration has moved the member", body = MatchInfo)),
 )]
 pub(super) async fn migrate_match(
     State(state): SharedState,
@@ -39,11 +41,13 @@ pub(super) async fn migrate_match(
     view.require_running()?;
     let source = state.read_host(from_host).await?;
     let record = view.get_record();
-    if !has_member_on(record, from_host) {
-        return report_migration(&view, &request);
-    }
+    let Some(member) = find_member(record, from_host) else {
+        // The request may be a retry of one that has moved the member.
+        let cause = find_departure_cause(&state, view.clone(), from_host).await?;
+        return report_migration(&view, &request, cause);
+    };
     if let Some(host) = to_host {
-        if has_member_on(record, host) {
+        if find_member(record, host).is_some() {
             let message = format!("host {host} already holds a member of match {name}");
             return Err(RequestError::new(ErrorCode::Conflict, message));
         }
@@ -57,41 +61,75 @@ pub(super) async fn migrate_match(
         return Ok(Json(decode_body(response.await?.body())?));
     }
     let result = state.node.migrate_replica(record.descriptor.id, to_host.clone()).await;
-    let view = state.reread_match(&view).await?;
-    view.require_running()?;
-    match result {
-        // A duplicate of the request may have moved the member.
-        Err(error) if has_member_on(view.get_record(), from_host) => {
-            let code = match error {
-                CommandError::MigrationTimeout => ErrorCode::Timeout,
-                _ => ErrorCode::Conflict,
-            };
-            let message = format!("cannot move match {name} off host {from_host}: {error}");
-            Err(RequestError::new(code, message))
+    let later_view = state.reread_match(&view).await?;
+    later_view.require_running()?;
+    let later_record = later_view.get_record();
+    // A duplicate of the request may have moved the member, and a failure also removes a replica.
+    let Some(later_member) = find_member(later_record, from_host) else {
+        let cause = match later_record.epoch == record.epoch.get_next() {
+            true => Some(later_record.cause),
+            false => find_departure_cause(&state, later_view.clone(), from_host).await?,
+        };
+        // The member has left during the request, also if its report is missing.
+        let cause = cause.or(Some(ReconfigurationCause::Migration));
+        return report_migration(&later_view, &request, cause);
+    };
+    let (code, reason) = match result {
+        _ if later_member.replica != member.replica => {
+            (ErrorCode::Conflict, "its member was replaced, but the host has one again".into())
         }
-        _ => report_migration(&view, &request),
+        Ok(()) => (ErrorCode::Conflict, "its member has failed, and is not replaced yet".into()),
+        Err(error @ CommandError::MigrationTimeout) => (ErrorCode::Timeout, error.to_string()),
+        Err(error) => (ErrorCode::Conflict, error.to_string()),
+    };
+    Err(RequestError::new(code, format!("cannot move match {name} off host {from_host}: {reason}")))
+}
+
+fn find_member<'a>(record: &'a MatchRecord, host: &str) -> Option<&'a Member> {
+    [&record.primary, &record.backup].into_iter().find(|member| member.host.name == host)
+}
+
+/// Returns why the latest member on `host` was replaced, if the status of the match reports it.
+async fn find_departure_cause(
+    state: &ApiState,
+    mut view: MatchView,
+    host: &str,
+) -> ApiResult<Option<ReconfigurationCause>> {
+    let (epoch, started_at) = (view.get_record().epoch, Instant::now());
+    loop {
+        let reports = || view.stored.status.iter().flat_map(|status| &status.history);
+        // The status follows the record by up to 2 s.
+        if reports().any(|report| report.epoch >= epoch) || started_at.elapsed() > PAUSE_TIMEOUT {
+            let report = reports().rfind(|report| report.replaced_host.as_deref() == Some(host));
+            return Ok(report.map(|report| report.cause));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        view = state.reread_match(&view).await?;
     }
 }
 
-fn has_member_on(record: &MatchRecord, host: &str) -> bool {
-    [&record.primary, &record.backup].iter().any(|member| member.host.name == host)
-}
-
-/// Answers `request` once its member has left. A failover may have replaced that member on another host.
-fn report_migration(view: &MatchView, request: &MigrateRequest) -> ApiResult<Json<MatchInfo>> {
+/// Answers `request` for a match that has no member on its `from_host`. The latest one left for `cause`.
+fn report_migration(
+    view: &MatchView,
+    MigrateRequest { from_host, to_host }: &MigrateRequest,
+    cause: Option<ReconfigurationCause>,
+) -> ApiResult<Json<MatchInfo>> {
     let record = view.get_record();
-    match &request.to_host {
-        Some(to_host) if !has_member_on(record, to_host) => {
-            let (name, from_host) = (&record.descriptor.name, &request.from_host);
-            let message = format!(
-                "match {name} has no member on host {from_host} to move to {to_host}: its members \
-                 are on {} and {}",
-                record.primary.host.name, record.backup.host.name
-            );
-            Err(RequestError::new(ErrorCode::Conflict, message))
+    let problem = match (cause, to_host) {
+        (Some(ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost), _) => {
+            ", since a failover has replaced it".into()
         }
-        _ => Ok(Json(view.summarize_match())),
-    }
+        (_, Some(to_host)) if find_member(record, to_host).is_none() => {
+            format!(" to move to {to_host}")
+        }
+        (None, _) => String::new(),
+        (Some(_), _) => return Ok(Json(view.summarize_match())),
+    };
+    let message = format!(
+        "match {} has no member on host {from_host}{problem}: its members are on {} and {}",
+        record.descriptor.name, record.primary.host.name, record.backup.host.name
+    );
+    Err(RequestError::new(ErrorCode::Conflict, message))
 }
 
 /// Remove a match whose end or loss is recorded, which frees its name.
@@ -103,6 +141,7 @@ pub(super) async fn remove_match(
     State(state): SharedState,
     PathName(name): PathName,
     UrlQuery(query): UrlQuery<MatchQuery>,
+    _: EmptyBody,
 ) -> ApiResult<StatusCode> {
     let mut view = state.read_match(&name, query.id.as_deref()).await?;
     while view.get_record().end.is_some() {

@@ -34,10 +34,13 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for UrlQuery<T> {
     }
 }
 
-/// The query of a route that has no parameters.
+/// The query or the body of a route that has no parameters there.
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct EmptyQuery {}
+
+/// Rejects a body with any field.
+pub(super) type EmptyBody = JsonBody<EmptyQuery>;
 
 /// A JSON body, whatever its declared content type. An empty body is an empty object.
 pub(super) struct JsonBody<T>(pub(super) T);

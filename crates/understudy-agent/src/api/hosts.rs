@@ -18,7 +18,7 @@ use understudy_operator::client::transport::ApiRequest;
 use understudy_protocol::records::{HostLoad, HostRecord};
 
 use super::error::{ApiResult, RequestError};
-use super::extract::{IsForwarded, PathName};
+use super::extract::{EmptyBody, IsForwarded, PathName};
 use super::forward::LONG_PROBE_TIMEOUT;
 use super::host_table::{AgentCondition, HostEntry, HostTable};
 use super::{ApiState, POLL_INTERVAL, SharedState};
@@ -153,6 +153,7 @@ pub(super) async fn drain_host(
     State(state): SharedState,
     PathName(name): PathName,
     is_forwarded: IsForwarded,
+    _: EmptyBody,
 ) -> ApiResult<Response> {
     if let Some(response) =
         state.forward_to_host(&name, is_forwarded, Method::POST, "/drain").await?
@@ -212,6 +213,7 @@ pub(super) async fn cordon_host(
     State(state): SharedState,
     PathName(name): PathName,
     is_forwarded: IsForwarded,
+    _: EmptyBody,
 ) -> ApiResult<Response> {
     if let Some(response) =
         state.forward_to_host(&name, is_forwarded, Method::POST, "/cordon").await?
@@ -231,6 +233,7 @@ pub(super) async fn uncordon_host(
     State(state): SharedState,
     PathName(name): PathName,
     is_forwarded: IsForwarded,
+    _: EmptyBody,
 ) -> ApiResult<Response> {
     if let Some(response) =
         state.forward_to_host(&name, is_forwarded, Method::POST, "/uncordon").await?
@@ -255,6 +258,7 @@ pub(super) async fn uncordon_host(
 pub(super) async fn remove_host(
     State(state): SharedState,
     PathName(name): PathName,
+    _: EmptyBody,
 ) -> ApiResult<StatusCode> {
     let mut host = state.read_host(&name).await?;
     if host.condition == AgentCondition::Expired {

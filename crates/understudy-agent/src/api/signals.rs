@@ -10,7 +10,7 @@ use understudy_core::replica::SignalCommand;
 use understudy_operator::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, MatchQuery, SignalRequest};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::ids::SignalId;
+use understudy_protocol::ids::{MatchId, SignalId};
 use understudy_protocol::records::Member;
 
 use super::error::{ApiResult, RequestError};
@@ -60,11 +60,20 @@ pub(super) async fn signal_match(
         return Err(RequestError::reject_request("the query and the body have different ids"));
     }
     let key = headers.get(IDEMPOTENCY_KEY_HEADER);
-    let view = state.read_match(&name, query.id.as_deref().or(request.id.as_deref())).await?;
+    let expected_id = query.id.as_deref().or(request.id.as_deref());
     // The key of a forwarded request is the identifier that the first agent has derived.
     let forwarded_id = key.filter(|_| is_forwarded).and_then(|key| key.to_str().ok()?.parse().ok());
     let derive_id = || derive_signal_id(key.map(|key| key.as_bytes()), number);
     let command = SignalCommand { id: forwarded_id.map_or_else(derive_id, SignalId), number };
+    // The first agent has read the record, and a primary plays on while its host cannot.
+    let match_id = expected_id.and_then(|id| u64::from_str_radix(id, 16).ok());
+    if let Some(match_id) = match_id.filter(|_| forwarded_id.is_some()) {
+        match state.node.signal_match(MatchId(match_id), command).await {
+            Err(CommandError::NotHosted) => {}
+            result => return result.map(|()| StatusCode::NO_CONTENT).map_err(convert_error),
+        }
+    }
+    let view = state.read_match(&name, expected_id).await?;
     if !is_forwarded {
         deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
     } else if key.is_none() {
@@ -104,11 +113,14 @@ async fn signal_locally(
     view: &MatchView,
     command: SignalCommand,
 ) -> ApiResult<()> {
-    let result = state.node.signal_match(view.get_record().descriptor.id, command).await;
-    result.map_err(|error| match error {
+    state.node.signal_match(view.get_record().descriptor.id, command).await.map_err(convert_error)
+}
+
+fn convert_error(error: CommandError) -> RequestError {
+    match error {
         CommandError::TooManySignals => RequestError::new(ErrorCode::Conflict, error),
         _ => RequestError::new(ErrorCode::HostUnavailable, error),
-    })
+    }
 }
 
 /// Gives `command` to the host of `member`. That of the backup passes it to the primary.
@@ -163,7 +175,10 @@ pub(super) async fn deliver_signal(
         // This agent may be cut off from a primary that plays.
         for member in [&record.primary, &record.backup] {
             match signal_member(state, &view, member, command).await {
-                Err(error) if error.has_code(ErrorCode::HostUnavailable) => {}
+                // A host without the arbiter and without the primary cannot pass the signal on.
+                Err(error)
+                    if error.has_code(ErrorCode::HostUnavailable)
+                        || error.has_code(ErrorCode::ArbiterUnavailable) => {}
                 result => return result,
             }
         }

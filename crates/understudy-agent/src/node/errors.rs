@@ -91,7 +91,7 @@ pub enum CommandError {
     /// The host for the new backup failed during a rebalancing move. The match continues unchanged.
     #[error("the target host of the migration has failed")]
     MigrationTargetFailed,
-    /// A repair replaced the other member during a rebalancing move, which is then withdrawn.
+    /// A repair replaced the other member during a move to a named host, which is then withdrawn.
     #[error("the other member was replaced during the migration")]
     MigrationSuperseded,
     /// The host was uncordoned before it was empty.

@@ -8,12 +8,11 @@ use futures_util::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
-use understudy_core::replica::ReplicaEvent;
 use understudy_protocol::ids::MatchId;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
-use crate::shard::{Command, SlotView, collect_from_replicas};
+use crate::shard::{SlotView, collect_from_replicas};
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -77,7 +76,21 @@ impl Node {
         id: MatchId,
         target_host: Option<String>,
     ) -> Result<(), CommandError> {
-        self.migrate_until(id, target_host, std::future::pending()).await
+        let (host, target) = (self.host.clone(), target_host.clone());
+        // A failover can put the other member on the target, and the request would then block others.
+        let withdrawal = async move {
+            loop {
+                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+                let peer_host = host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+                    let mut peers = slots.filter_map(|slot| Some(slot.replica.get_peer()?.clone()));
+                    peers.next().map(|peer| peer.host.name)
+                });
+                if target.is_some() && peer_host.await == target {
+                    return CommandError::MigrationSuperseded;
+                }
+            }
+        };
+        self.migrate_until(id, target_host, withdrawal).await
     }
 
     /// Does the same, and withdraws the request when `withdrawal` returns the reason.
@@ -92,9 +105,7 @@ impl Node {
             .visit_replicas(Some(id), |slots| {
                 let mut slot = (slots.filter(|slot| slot.is_member_or_candidate()))
                     .min_by_key(|slot| slot.replica.is_candidate())?;
-                slot.replica
-                    .handle_event(read_host_time(), ReplicaEvent::RequestMigration(target_host));
-                Some((slot.replica.get_id(), slot.watch_removal()))
+                Some((slot.replica.get_id(), slot.request_migration(target_host)))
             })
             .await
             .ok_or(CommandError::NotHosted)?;
@@ -106,9 +117,11 @@ impl Node {
                 () = tokio::time::sleep(MIGRATION_TIMEOUT) => Err(CommandError::MigrationTimeout),
                 error = withdrawal => Err(error),
             };
-            host.get_mailbox(id)
-                .send_command(Command::Event(replica, ReplicaEvent::CancelMigration))
-                .await;
+            let update = host.get_mailbox(id).visit_replicas(Some(id), move |slots| {
+                let slots = slots.filter(|slot| slot.replica.get_id() == replica);
+                slots.for_each(|mut slot| slot.update_migration())
+            });
+            update.await;
             result
         });
         migration.await.unwrap_or(Err(CommandError::MigrationTimeout))

@@ -17,7 +17,7 @@ use understudy_supervisor::{ProcessError, SnapshotPort, StepChannel};
 use super::deferred_packets::DeferredPackets;
 use super::environment::{HostStateCache, Outbox, ShardEnvironment};
 use super::mailbox::StartReply;
-use super::slot_view::SlotView;
+use super::slot_view::{MigrationWaiter, SlotView};
 use super::tick_groups::{GroupMembership, TickGroups};
 use crate::claim_collector::ExpectedClaim;
 use crate::clock::{read_host_time, read_wall_time};
@@ -63,6 +63,8 @@ pub(super) struct Slot {
     pub(super) hosted: Option<HostedProcess>,
     /// Told when the replica is removed, by being dropped. Closed ones are removed on each push.
     removal_waiters: Vec<oneshot::Sender<()>>,
+    /// Oldest first. Withdrawn ones are removed on each change.
+    migration_waiters: Vec<MigrationWaiter>,
     pub(super) start_reply: Option<StartReply>,
     gateway_search: GatewaySearch,
     expected_claim: Option<ExpectedClaim>,
@@ -99,6 +101,7 @@ impl Slot {
             replica,
             hosted: Some(hosted),
             removal_waiters: Vec::new(),
+            migration_waiters: Vec::new(),
             start_reply,
             gateway_search: GatewaySearch::default(),
             expected_claim: None,
@@ -129,6 +132,7 @@ impl Slot {
             is_starting: self.start_reply.is_some(),
             hosted: self.hosted.as_ref(),
             removal_waiters: &mut self.removal_waiters,
+            migration_waiters: &mut self.migration_waiters,
         }
     }
 

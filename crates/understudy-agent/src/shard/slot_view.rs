@@ -1,10 +1,17 @@
 //! The part of a slot that the commands of other threads can use.
 
 use tokio::sync::oneshot;
-use understudy_core::replica::{Replica, Role};
+use understudy_core::replica::{Replica, ReplicaEvent, Role};
 use understudy_supervisor::SnapshotPort;
 
+use crate::clock::read_host_time;
 use crate::spare_pool::HostedProcess;
+
+/// A request to move a replica. It is withdrawn once the receiver of `removal` is dropped.
+pub(super) struct MigrationWaiter {
+    removal: oneshot::Sender<()>,
+    target_host: Option<String>,
+}
 
 pub(crate) struct SlotView<'a> {
     pub replica: &'a mut Replica,
@@ -12,6 +19,7 @@ pub(crate) struct SlotView<'a> {
     pub is_starting: bool,
     pub(super) hosted: Option<&'a HostedProcess>,
     pub(super) removal_waiters: &'a mut Vec<oneshot::Sender<()>>,
+    pub(super) migration_waiters: &'a mut Vec<MigrationWaiter>,
 }
 
 impl SlotView<'_> {
@@ -34,5 +42,23 @@ impl SlotView<'_> {
         self.removal_waiters.retain(|waiter| !waiter.is_closed());
         self.removal_waiters.push(waiter);
         removal
+    }
+
+    /// Asks for the replacement of this replica. Returns a receiver that closes when it is removed.
+    pub fn request_migration(&mut self, target_host: Option<String>) -> oneshot::Receiver<()> {
+        let (removal, receiver) = oneshot::channel();
+        self.migration_waiters.push(MigrationWaiter { removal, target_host });
+        self.update_migration();
+        receiver
+    }
+
+    /// Gives the replica the latest request that is not withdrawn, or cancels its migration.
+    pub fn update_migration(&mut self) {
+        self.migration_waiters.retain(|waiter| !waiter.removal.is_closed());
+        let event = match self.migration_waiters.last() {
+            Some(waiter) => ReplicaEvent::RequestMigration(waiter.target_host.clone()),
+            None => ReplicaEvent::CancelMigration,
+        };
+        self.replica.handle_event(read_host_time(), event);
     }
 }

@@ -19,6 +19,9 @@ const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The delivery ends once no player has answered for this long. A gateway has its own timeout.
 const FINAL_SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// The backup records an exit this much later than the primary would, whose host may have lost the arbiter.
+const BACKUP_CLAIM_DELAY: Duration = Duration::from_secs(5);
+
 /// The least time in which players can answer a new primary, which does not know who was silent.
 const MIN_DELIVERY_TIME: Duration = Duration::from_secs(1);
 
@@ -141,7 +144,16 @@ impl Replica {
         self.advance_abort(context);
         let Some(status) = self.execution.metadata.status.exit_status.clone() else { return };
         self.export_files_once(context.environment);
-        if self.get_role() != Role::Primary || !self.is_exit_committed() {
+        if self.get_role() == Role::Spare || !self.is_exit_committed() {
+            return;
+        }
+        if self.get_role() == Role::Backup {
+            let times = &self.execution.metadata.delivery_times;
+            let is_overdue = times.total >= FINAL_DELIVERY_TIMEOUT + BACKUP_CLAIM_DELAY
+                || times.silence >= FINAL_SILENCE_TIMEOUT + BACKUP_CLAIM_DELAY;
+            if is_overdue && context.is_due(self.epoch_started_at + BACKUP_CLAIM_DELAY) {
+                self.claim_end(context, MatchOutcome::Ended(status));
+            }
             return;
         }
         let delivery_time = *self.ending.delivery_time.get_or_insert_with(|| {

@@ -291,7 +291,8 @@ pub struct SignalRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MigrateRequest {
-    /// The host that the member leaves. If the match has no member there, nothing changes.
+    /// The host that the member leaves. Without a member there, the request succeeds only if a recent
+    /// migration has moved one away.
     pub from_host: String,
     /// The host of the new replica. By default the cluster chooses.
     pub to_host: Option<String>,

@@ -57,6 +57,25 @@ fn fetch_json(cluster: &TestCluster, request: &str, body: &str) -> (u16, Value) 
 }
 
 #[test]
+fn a_command_without_a_body_rejects_any_field_in_one() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "");
+    cluster.run_command("match stop one");
+    for request in [
+        "DELETE /v1/matches/one",
+        "DELETE /v1/hosts/host-2",
+        "POST /v1/hosts/host-2/drain",
+        "POST /v1/hosts/host-2/cordon",
+        "POST /v1/hosts/host-2/uncordon",
+    ] {
+        let (status, error) = fetch_json(&cluster, request, r#"{"id":"0"}"#);
+        assert_eq!((status, get_text(&error["code"])), (400, "invalid_request"), "{request}");
+    }
+    let token = load_admin_config(&cluster).token;
+    assert_eq!(send_request(&cluster, "DELETE /v1/matches/one", &token, "{}").0, 204);
+}
+
+#[test]
 fn delegate_chooses_the_primary_within_its_cell() {
     let cluster = TestCluster::start_cluster("--hosts 3");
     cluster.run_command("host cordon host-1");

@@ -2,6 +2,7 @@
 
 mod api;
 mod api_limits;
+mod arbiter_partition;
 mod browser;
 mod classes;
 mod cluster;
@@ -12,6 +13,7 @@ mod hosts;
 mod late_starts;
 mod losses;
 mod matches;
+mod migrations;
 mod placement;
 mod results;
 mod second_spares;

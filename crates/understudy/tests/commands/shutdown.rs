@@ -27,7 +27,7 @@ impl<'a> ChildAgent<'a> {
     }
 
     /// Kills the agent of `host`, which must have no replica, and starts its successor.
-    fn replace_agent(cluster: &'a TestCluster, host: &str) -> Self {
+    pub fn replace_agent(cluster: &'a TestCluster, host: &str) -> Self {
         cluster.signal_host(host, Signal::KILL);
         let agent = Self::spawn_agent(cluster, &format!("cluster/hosts/{host}/agent.toml"));
         agent.wait_for_log("agent is ready");

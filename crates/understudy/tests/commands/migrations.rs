@@ -1,0 +1,61 @@
+//! `match migrate` succeeds only if a migration has moved the member.
+
+use std::thread;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use understudy_testing::wait_until;
+
+use crate::results::MEMBER_OPTIONS;
+use crate::support::{TIMEOUT, TestCluster};
+
+/// The time in which a command reaches its replica, which shows no sign of the request.
+const REQUEST_DELAY: Duration = Duration::from_secs(2);
+
+#[test]
+fn fails_if_a_repair_returns_the_member_to_its_host() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    thread::scope(|scope| {
+        // The migration has no target.
+        let migration =
+            scope.spawn(|| cluster.create_command("match migrate one --from host-1").output());
+        // A repair that precedes the request does not end it.
+        while !migration.is_finished() {
+            thread::sleep(REQUEST_DELAY);
+            cluster.signal_process("host-1", Signal::KILL);
+            thread::sleep(REQUEST_DELAY);
+        }
+        let output = migration.join().unwrap().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains("match one"), "{output:?}");
+    });
+}
+
+#[test]
+fn fails_if_no_migration_has_moved_the_member() {
+    let cluster = TestCluster::start_cluster("--hosts 4");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.expect_failure("match migrate one --from host-4", "has no member on host host-4");
+    cluster.signal_host("host-1", Signal::KILL);
+    cluster.wait_until_moved("one", "host-1");
+    cluster.expect_failure("match migrate one --from host-1", "a failover has replaced");
+}
+
+#[test]
+fn continues_when_another_request_for_the_member_is_withdrawn() {
+    // The long timeout keeps the stopped host-3 as the only target.
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 60s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.signal_host("host-3", Signal::STOP);
+    thread::scope(|scope| {
+        let migration = scope.spawn(|| cluster.run_command("match migrate one"));
+        let drain = scope.spawn(|| cluster.expect_failure("host drain host-1", "uncordoned"));
+        wait_until(|| cluster.get_host_state("host-1") == "cordoned", TIMEOUT);
+        thread::sleep(REQUEST_DELAY);
+        cluster.run_command("host uncordon host-1");
+        drain.join().unwrap();
+        cluster.signal_host("host-3", Signal::CONT);
+        wait_until(|| migration.is_finished(), TIMEOUT / 2);
+    });
+}
