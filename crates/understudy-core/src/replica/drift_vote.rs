@@ -24,11 +24,11 @@ use super::advance_context::AdvanceContext;
 use super::arbitration::ArbiterAccess;
 use super::environment::Environment;
 use super::follower::FollowerProgress;
-use super::role::RoleState;
+use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{
     CRASH_TAKEOVER_TIMEOUT, DRIFT_BACKOFF_RESET_TIME, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT,
-    FIRST_DRIFT_VOTE_TIMEOUT,
+    FIRST_DRIFT_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
 };
 
 /// The interval at which a [`VoteTimer`] reads the record. Each answer counts for at most twice this.
@@ -59,6 +59,8 @@ pub(super) struct DriftVote {
     timer: Option<VoteTimer>,
     /// Whether it began soon after a repair for drift. The program is then probably not deterministic.
     is_repeated: bool,
+    /// Whether a migration has changed `verdict`. That happens once.
+    has_offered_hand_over: bool,
 }
 
 /// Measures only time in which the arbiter answers, since no member can be replaced without it.
@@ -135,6 +137,13 @@ impl Replica {
         })
     }
 
+    /// Returns the drift backoff for the successor of this primary. After a migration it starts anew, since
+    /// players would otherwise not hear that successor for long enough to report it.
+    pub(super) fn get_successor_backoff(&self) -> Duration {
+        let is_migrating = self.get_drift_vote().is_some_and(|vote| vote.has_offered_hand_over);
+        if is_migrating { Duration::ZERO } else { self.drift_backoff }
+    }
+
     /// Returns whether a spare that differs from this primary may be right, and so must be kept.
     pub(super) fn is_state_disputed(&self) -> bool {
         self.get_drift_verdict().is_some_and(|verdict| verdict != Verdict::BackupDrifted)
@@ -209,7 +218,8 @@ impl Replica {
             Tally::BackupNotConfirmed => Verdict::BackupDrifted,
         };
         if let Tally::BackupConfirmed(agent) = tally {
-            self.prefer_voter(context, agent);
+            // Any other spare may have the damage of this primary.
+            self.designate_next_backup(context, agent);
         }
         verdict
     }
@@ -238,6 +248,7 @@ impl Replica {
                     verdict: Verdict::Pending,
                     timer: None,
                     is_repeated,
+                    has_offered_hand_over: false,
                 })
             });
         // After a preemption the replicas differ without a fault.
@@ -248,12 +259,56 @@ impl Replica {
             vote.verdict = self.decide_vote(context, &mut vote.difference);
             vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
+        self.offer_hand_over(context, &mut vote);
         if self.has_vote_expired(context, &mut vote) {
             vote.verdict = Verdict::BackupDrifted;
         }
         if let RoleState::Primary(state) = &mut self.role {
             state.drift_vote = Some(vote);
         }
+    }
+
+    /// Lets a backup that has not won `vote` take over, while this primary cannot leave otherwise.
+    fn offer_hand_over<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+        vote: &mut DriftVote,
+    ) {
+        if vote.has_offered_hand_over {
+            if self.migration_request.is_none() {
+                vote.verdict = Verdict::BackupDrifted;
+            }
+        } else if vote.verdict == Verdict::BackupDrifted
+            && let Some(agent) = self.find_hand_over_target()
+            && context.is_due(self.epoch_started_at + self.drift_backoff)
+        {
+            let timeout = DRIFT_TAKEOVER_TIMEOUT + 2 * self.estimate_snapshot_time();
+            (vote.verdict, vote.timer) = (Verdict::PrimaryDrifted(timeout), None);
+            vote.has_offered_hand_over = true;
+            self.designate_next_backup(context, agent);
+        }
+    }
+
+    /// Returns the host for the next backup, if this primary must leave, and its backup is a fresh copy whose
+    /// output differs like that of its predecessor on another host. The cause is then the program or this host.
+    fn find_hand_over_target(&self) -> Option<AgentId> {
+        let RoleState::Primary(state) = &self.role else { return None };
+        let plan =
+            self.migration_plan.as_ref().filter(|it| it.get_leaving_role() == Role::Primary)?;
+        let agent = plan.target.as_ref()?.agent;
+        // The backup learns of that host as the location of the spare.
+        let has_spare = (self.spares.spares.iter().map(|spare| &spare.host))
+            .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
+            .any(|host| host.agent == agent);
+        (has_spare
+            && state.progress.drift_step.is_some()
+            && state.has_previous_host_drifted
+            && state.backup_snapshot_step > Some(plan.start_step)
+            && self.drift_backoff >= MAX_DRIFT_BACKOFF
+            && self.stage.is_stable()
+            && self.preempted_step.is_none()
+            && !state.progress.was_preempted())
+        .then_some(agent)
     }
 
     /// Runs the timer of a `vote` that holds output, and returns whether it has expired.

@@ -150,7 +150,7 @@ impl Replica {
         } else {
             let request = self.migration_request.as_ref();
             let target_host = request.and_then(|request| request.target_host.as_deref());
-            let drift_backoff = has_drifted.then_some(self.drift_backoff);
+            let drift_backoff = has_drifted.then(|| self.get_successor_backoff());
             PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff }
         };
         self.send_to_peer(context.environment, body);

@@ -437,7 +437,7 @@ impl Replica {
             .map_or(Duration::ZERO, |step| self.execution.sum_work_after(step))
     }
 
-    fn estimate_snapshot_time(&self) -> Duration {
+    pub(super) fn estimate_snapshot_time(&self) -> Duration {
         let size_bytes =
             self.execution.metadata.memory_scan.estimate_size(self.descriptor.memory_request_bytes);
         STALL_TIMEOUT + Duration::from_millis(size_bytes / SNAPSHOT_BYTES_PER_MILLISECOND)

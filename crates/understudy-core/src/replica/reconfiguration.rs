@@ -430,6 +430,8 @@ impl Replica {
             unreachable!("the spares do not change during a claim");
         };
         let drift_step = self.role.get_backup_progress().and_then(|backup| backup.drift_step);
+        let has_previous_host_drifted =
+            drift_step.is_some() && self.get_peer().is_some_and(|it| it.host.name != host.name);
         let report = ReconfigurationReport {
             epoch,
             cause: timeline.cause,
@@ -495,6 +497,7 @@ impl Replica {
             progress: *progress,
             backup_snapshot_step: snapshot_step,
             is_backup_host_named,
+            has_previous_host_drifted,
             drift_vote: None,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),

@@ -43,6 +43,8 @@ pub(super) struct PrimaryState {
     pub backup_snapshot_step: Option<Step>,
     /// Whether a command has named the host of the backup, which then stays even in the local rack.
     pub is_backup_host_named: bool,
+    /// Whether the output of the previous backup has differed too, on another host.
+    pub has_previous_host_drifted: bool,
     /// Present once the backup is known to differ.
     pub drift_vote: Option<Box<DriftVote>>,
     /// The primary that this replica has replaced, which can return its lease.

@@ -262,3 +262,25 @@ fn backlog_of_a_dead_spare_does_not_prolong_a_vote() {
     // The tick takes up to 2.4 s.
     assert_freeze(&outcomes, 4_000);
 }
+
+#[test]
+fn primary_that_drifts_in_every_tick_can_migrate() {
+    for (host_count, destination) in [(3, None), (5, None), (5, Some(4))] {
+        let faults = [
+            plan_fault(START, Primary, Fault::PersistentDrift, 20_000),
+            plan_fault(START + 1_000, Primary, Fault::Migrate { destination }, 15_000),
+        ];
+        for spare_mode in [SpareMode::Auto, SpareMode::Replay, SpareMode::Pages] {
+            let outcomes =
+                run_variants(host_count, &faults, |it| it.matches[0].spare_mode = spare_mode);
+            assert_each(&outcomes, |it| {
+                let primary = it.records[0].member_hosts[0];
+                it.records.iter().find(|it| it.member_hosts[0] != primary).is_some_and(|record| {
+                    record.stored_at < 16 * SECOND
+                        && !record.member_hosts.contains(&primary)
+                        && destination.is_none_or(|host| record.member_hosts.contains(&host))
+                })
+            });
+        }
+    }
+}

@@ -67,9 +67,8 @@ impl Replica {
         self.list_voters().filter_map(Spare::get_replica)
     }
 
-    /// Makes the spare on the host of `agent`, which has outvoted this primary, the next backup. Any
-    /// other may have the damage of this primary.
-    pub(in crate::replica) fn prefer_voter<E: Environment>(
+    /// Frees all spares but that on the host of `agent`, so that the successor of this primary names it.
+    pub(super) fn designate_next_backup<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
         agent: AgentId,
