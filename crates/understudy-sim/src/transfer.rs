@@ -330,7 +330,8 @@ impl World {
         if is_present && !self.has_defect(Defect::MissingContent) {
             self.hosts[transfer.source.0].disk.contents.insert(hash);
         }
-        self.deliver_event(transfer.slot, ReplicaEvent::ContentFetched { hash, is_present });
+        let event = ReplicaEvent::ContentFetched { hash, source: transfer.target.1, is_present };
+        self.deliver_event(transfer.slot, event);
     }
 
     fn open_transfer(&mut self, transfer: Box<Transfer>, request: IncomingTransfer) {

@@ -92,7 +92,11 @@ impl Slot {
                             "cannot fetch content: {error:#}"
                         );
                     }
-                    ReplicaEvent::ContentFetched { hash, is_present: result.is_ok() }
+                    ReplicaEvent::ContentFetched {
+                        hash,
+                        source: source.agent,
+                        is_present: result.is_ok(),
+                    }
                 });
             }
             Action::StartTransfer(request) => {

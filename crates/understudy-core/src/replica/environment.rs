@@ -230,6 +230,8 @@ pub enum ReplicaEvent {
     ContentFetched {
         /// The hash of the content.
         hash: ContentHash,
+        /// The agent of the `source` in that action.
+        source: AgentId,
         /// Whether the cache now holds the content.
         is_present: bool,
     },

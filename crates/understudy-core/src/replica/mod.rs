@@ -374,8 +374,8 @@ impl Replica {
             ReplicaEvent::ArbiterReply(reply) => self.arbiter.reply = Some(reply),
             ReplicaEvent::WriteProbed { is_stored } => self.arbiter.probe_result = Some(is_stored),
             ReplicaEvent::FileResolved(result) => self.sequencer.files.handle_result(now, result),
-            ReplicaEvent::ContentFetched { hash, is_present } => {
-                self.handle_content_fetched(now, hash, is_present)
+            ReplicaEvent::ContentFetched { hash, source, is_present } => {
+                self.handle_content_fetched(now, hash, source, is_present)
             }
             ReplicaEvent::Transfer(replica, progress) => {
                 self.handle_transfer_progress(now, replica, progress)

@@ -55,8 +55,6 @@ pub(super) struct Replay {
     /// The arrival and the `match_time` of the latest append.
     leader_time: Option<(HostTime, GuestTime)>,
     content_fetch: ContentFetch,
-    /// The fetches without a result. One from an earlier leader may still run.
-    running_fetch_count: u32,
     /// The agent from which the latest fetch has failed.
     failed_source: Option<AgentId>,
     /// Whether a step was preempted here. A slower host may preempt a step that the leader did not.
@@ -102,16 +100,16 @@ impl Replica {
         &mut self,
         now: HostTime,
         hash: ContentHash,
+        source: AgentId,
         is_present: bool,
     ) {
         let Some(replay) = self.role.get_replay_mut() else { return };
-        replay.running_fetch_count = replay.running_fetch_count.saturating_sub(1);
-        let ContentFetch::Running(content, source) = &replay.content_fetch else { return };
-        let is_present = is_present && content.hash == hash;
-        if !is_present && replay.running_fetch_count > 0 {
+        let ContentFetch::Running(content, latest_source) = &replay.content_fetch else { return };
+        // A fetch from an earlier leader may end at any time, and counts only if it supplies `content`.
+        if content.hash != hash || (!is_present && source != *latest_source) {
             return;
         }
-        replay.failed_source = (!is_present).then_some(*source);
+        replay.failed_source = (!is_present).then_some(source);
         replay.content_fetch = if is_present {
             self.execution.metadata.insert_content(content.clone());
             ContentFetch::Idle
@@ -178,7 +176,6 @@ impl Replica {
         };
         if should_fetch {
             replay.content_fetch = ContentFetch::Running(content.clone(), source.agent);
-            replay.running_fetch_count += 1;
             context.environment.perform_action(Action::FetchContent { source, content });
         }
     }

@@ -328,9 +328,11 @@ impl Cluster {
                 self.read_record()
             }
             Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
-            Action::FetchContent { content, .. } => {
-                ReplicaEvent::ContentFetched { hash: content.hash, is_present: false }
-            }
+            Action::FetchContent { source, content } => ReplicaEvent::ContentFetched {
+                hash: content.hash,
+                source: source.agent,
+                is_present: false,
+            },
             Action::StartTransfer(request)
                 if self.is_transfer_queue_blocked && request.kind.is_queued() =>
             {

@@ -148,3 +148,20 @@ fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_blocked_backup() {
     // The tick takes up to 6 s.
     assert_freeze(&outcomes, 7_500);
 }
+
+/// The race of seed 433484.
+#[test]
+fn fetch_from_a_paused_primary_does_not_hide_the_failure_of_the_next_fetch() {
+    // At some of these times the spare waits for content from the primary.
+    for time in (START..START + 100).step_by(20) {
+        let faults = [
+            plan_fault(time, Primary, Fault::Pause, 8_000),
+            plan_fault(time, Backup, Fault::StallTransfers, 400),
+        ];
+        let outcomes = run_variants(4, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.ticks_per_file) = (SpareMode::Replay, Some(1));
+        });
+        assert_freeze(&outcomes, 1_500);
+    }
+}
