@@ -189,6 +189,8 @@ pub struct Configuration {
     pub drift_count: u32,
     /// The `preemption_count` of that record.
     pub preemption_count: u32,
+    /// The least duration of the epoch before the reports of players cause a takeover.
+    pub player_report_delay: Duration,
     /// The best spare.
     pub spare: Option<SpareLocation>,
     /// The spare for a takeover that cannot use `spare`.

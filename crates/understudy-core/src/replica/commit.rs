@@ -161,6 +161,7 @@ impl Replica {
                 cause: record.cause,
                 drift_count: record.drift_count,
                 preemption_count: record.preemption_count,
+                player_report_delay: self.player_report_delay,
                 spare: self.provisioning.published_spare.clone(),
                 second_spare: self.provisioning.published_second_spare.clone(),
             };

@@ -13,11 +13,15 @@ use super::environment::Environment;
 use super::follower::FollowerProgress;
 use super::role::{Role, RoleState};
 use super::timeouts::{
-    DRIFT_BACKOFF_RESET_TIME, MAX_DRIFT_BACKOFF, MIN_DRIFT_BACKOFF, PLAYER_REPORT_DELAY,
-    SEALED_PEER_TIMEOUT, SILENCE_TIMEOUT, STALL_TIMEOUT,
+    DRIFT_BACKOFF_RESET_TIME, MAX_DRIFT_BACKOFF, MAX_PLAYER_REPORT_DELAY, MIN_DRIFT_BACKOFF,
+    MIN_PLAYER_REPORT_DELAY, PLAYER_REPORT_RESET_TIME, SEALED_PEER_TIMEOUT, SILENCE_TIMEOUT,
+    STALL_TIMEOUT,
 };
 use super::transfer::Transfer;
 use crate::detector::PeerHealth;
+
+/// The evidence for a takeover that only the reports of players cause.
+const PLAYER_EVIDENCE: &str = "unreachable_for_players";
 
 /// A reason to replace the other member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -97,9 +101,9 @@ impl Replica {
             Some("backup_lagging")
         } else if self.get_role() == Role::Backup
             && self.sessions.is_primary_unreachable(context.now)
-            && context.is_due(self.epoch_started_at + PLAYER_REPORT_DELAY)
+            && context.is_due(self.epoch_started_at + self.player_report_delay)
         {
-            Some("unreachable_for_players")
+            Some(PLAYER_EVIDENCE)
         } else {
             None
         }
@@ -154,6 +158,18 @@ impl Replica {
             PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff }
         };
         self.send_to_peer(context.environment, body);
+    }
+
+    /// Returns the least duration of the next epoch before the reports of players cause a takeover, if
+    /// this epoch ends now because of `evidence`.
+    pub(super) fn get_next_report_delay(&self, now: HostTime, evidence: Option<&str>) -> Duration {
+        if evidence != Some(PLAYER_EVIDENCE) {
+            MIN_PLAYER_REPORT_DELAY
+        } else if now - self.epoch_started_at >= PLAYER_REPORT_RESET_TIME {
+            2 * MIN_PLAYER_REPORT_DELAY
+        } else {
+            (2 * self.player_report_delay).min(MAX_PLAYER_REPORT_DELAY)
+        }
     }
 
     /// Returns the least duration of the next epoch before its backup is replaced for drift.

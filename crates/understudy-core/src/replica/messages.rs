@@ -9,6 +9,7 @@ use super::Replica;
 use super::channel::Sender;
 use super::environment::Environment;
 use super::role::{ReplacementRequest, RoleState};
+use super::timeouts::MAX_PLAYER_REPORT_DELAY;
 
 /// Returns whether the sender of `body` waits for an answer. Refusals get none, so they cannot loop.
 pub(super) fn expects_answer(body: &PeerBody<'_>) -> bool {
@@ -191,6 +192,7 @@ impl Replica {
             return;
         }
         state.configuration_version = configuration.version;
+        self.player_report_delay = configuration.player_report_delay.min(MAX_PLAYER_REPORT_DELAY);
         // A primary that suspects this replica may prepare its successor on this host. A takeover with
         // that spare would put both members on one host.
         state.spare = configuration.spare.filter(|it| it.host.name != self.identity.host.name);

@@ -174,6 +174,8 @@ pub struct Replica {
     /// The latest preempted step that the backup did not receive in its snapshot.
     preempted_step: Option<Step>,
     drift_backoff: Duration,
+    /// The least duration of this epoch before the reports of players cause a takeover.
+    player_report_delay: Duration,
     memory_drift_backoff: MemoryDriftBackoff,
     /// The report of the primary on the current epoch, which it may not live to publish.
     inherited_report: Option<ReconfigurationReport>,
@@ -298,6 +300,7 @@ impl Replica {
             migration_plan: None,
             preempted_step: None,
             drift_backoff: Duration::ZERO,
+            player_report_delay: timeouts::MIN_PLAYER_REPORT_DELAY,
             memory_drift_backoff: MemoryDriftBackoff::default(),
             inherited_report: None,
             observing_since: now,

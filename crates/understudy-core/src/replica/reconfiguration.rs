@@ -33,6 +33,8 @@ pub(super) struct Timeline {
     /// A claim relies only on answers to requests from this time on, none of which releases the spare.
     noticed_at: HostTime,
     decided_at: Option<HostTime>,
+    /// Why the other member counted as lost at `decided_at`.
+    evidence: Option<&'static str>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
     min_snapshot_step: Option<Step>,
 }
@@ -226,6 +228,7 @@ impl Replica {
             self.provisioning.next_attempt_at = now;
             let peer_host = self.get_peer().map(|peer| peer.host.name.as_str());
             let evidence = self.find_loss_evidence(context);
+            timeline.evidence = evidence;
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
         } else if !reason.is_decided {
             (timeline.cause, timeline.decided_at) = (cause, None);
@@ -272,7 +275,14 @@ impl Replica {
         let is_loss =
             matches!(cause, ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost);
         let started_at = self.role.get_peer().filter(|_| is_loss).map_or(now, |peer| peer.heard_at);
-        Timeline { cause, started_at, noticed_at: now, decided_at: None, min_snapshot_step: None }
+        Timeline {
+            cause,
+            started_at,
+            noticed_at: now,
+            decided_at: None,
+            evidence: None,
+            min_snapshot_step: None,
+        }
     }
 
     /// Lets a backup ask the spare of a migration again. It makes no copy, since the primary keeps that spare.
@@ -456,6 +466,7 @@ impl Replica {
             frozen_at: self.committed_at,
         }));
 
+        self.player_report_delay = self.get_next_report_delay(now, timeline.evidence);
         self.drift_backoff = self.get_next_drift_backoff(now, timeline.cause);
         self.preempted_step = self.preempted_step.filter(|step| Some(*step) > snapshot_step);
         self.provisioning = Provisioning {

@@ -10,6 +10,7 @@ mod gateways;
 mod migrations;
 mod pauses;
 mod plans;
+mod players;
 mod scenarios;
 mod spares;
 mod stalls;
