@@ -197,7 +197,7 @@ impl Default for Metrics {
             overloaded_primaries: "Primaries on this host that have recently not kept up with real time, by cause",
             overload_longest_step_seconds: "CPU time of the longest step of the overloaded primaries, by cause",
             overload_clock_lag_ratio: "Largest share of real time that the clocks of an overloaded primary lost, by cause",
-            arbiter_reachable: "Whether the arbiter answered a read during this scrape",
+            arbiter_reachable: "Whether the arbiter answered a read during this scrape, and has no alarm NOSPACE",
             etcd_requests: "Requests sent to etcd, with resends and status probes",
             partners: "Other hosts in the cell of this one",
             cordoned: "Whether this host refuses new matches",

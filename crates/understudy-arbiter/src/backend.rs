@@ -55,6 +55,10 @@ impl Backend {
         }
     }
 
+    pub(crate) fn has_space_alarm(&self) -> bool {
+        matches!(self, Self::Etcd(client) if client.has_space_alarm())
+    }
+
     /// Returns each endpoint with its latest failure.
     pub(crate) fn describe_endpoints(&self) -> String {
         match self {

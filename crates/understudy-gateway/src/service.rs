@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use understudy_arbiter::Arbiter;
 use understudy_network::accept::EvictingListener;
@@ -86,13 +87,16 @@ async fn serve_until_drained(config: &GatewayConfig) -> Result<()> {
         if let Err(error) = notify_readiness() {
             tracing::warn!(%error, "cannot report readiness to NOTIFY_SOCKET");
         }
+        let (renewed_at, renewal_receiver) = watch::channel(Instant::now());
         let _metrics_server = AbortOnDropHandle::new(tokio::spawn(serve_metrics(
             metrics_listener,
             resources.clone(),
+            renewal_receiver,
         )));
         loop {
             sleep(RENEWAL_INTERVAL).await;
             renew_registration(&mut arbiter, config, &record).await;
+            renewed_at.send_replace(Instant::now());
         }
     };
     tokio::select! {
@@ -137,10 +141,22 @@ async fn renew_registration(arbiter: &mut Arbiter, config: &GatewayConfig, recor
 }
 
 /// Serves `/metrics` and `/readyz`, from the first registration until the drain.
-async fn serve_metrics(listener: tokio::net::TcpListener, resources: Arc<Resources>) {
+async fn serve_metrics(
+    listener: tokio::net::TcpListener,
+    resources: Arc<Resources>,
+    renewed_at: watch::Receiver<Instant>,
+) {
     let get_metrics =
         async move || ([(CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], resources.encode_metrics());
-    let router = Router::new().route("/metrics", get(get_metrics)).route("/readyz", get("ok\n"));
+    let check_readiness = async move || {
+        if renewed_at.borrow().elapsed() < REGISTRATION_TIME_TO_LIVE {
+            (StatusCode::OK, "ok\n")
+        } else {
+            (StatusCode::SERVICE_UNAVAILABLE, "the gateway cannot renew its registration\n")
+        }
+    };
+    let router =
+        Router::new().route("/metrics", get(get_metrics)).route("/readyz", get(check_readiness));
     let mut listener = EvictingListener::new(listener, MAX_METRICS_CONNECTION_COUNT);
     loop {
         let (stream, _, slot) = listener.accept_connection().await;

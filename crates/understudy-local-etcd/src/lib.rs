@@ -3,7 +3,7 @@
 mod certificates;
 
 use std::fs::{File, Permissions};
-use std::io;
+use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -62,6 +62,7 @@ pub struct LocalEtcd {
 
 struct LocalMember {
     client_url: String,
+    peer_url: String,
     command: Command,
     log_path: PathBuf,
     /// `None` while the member is killed.
@@ -120,7 +121,7 @@ impl LocalEtcd {
             }
             let log_path = directory.path().join(format!("{name}.log"));
             command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log_path)?);
-            members.push(LocalMember { client_url, command, log_path, process: None });
+            members.push(LocalMember { client_url, peer_url, command, log_path, process: None });
         }
 
         let mut etcd =
@@ -130,6 +131,23 @@ impl LocalEtcd {
         }
         etcd.wait_for_leader(options.member_count).await?;
         Ok(etcd)
+    }
+
+    /// Returns the URL at which the other members reach the member `index`.
+    pub fn get_peer_url(&self, index: usize) -> String {
+        self.members[index].peer_url.clone()
+    }
+
+    /// Raises the alarm `NOSPACE`, as an exhausted quota does. The cluster must not use TLS.
+    pub fn raise_space_alarm(&self) -> io::Result<()> {
+        let address = self.members[0].client_url.trim_start_matches("http://");
+        let body = r#"{"action":"ACTIVATE","memberID":1,"alarm":"NOSPACE"}"#;
+        let header =
+            format!("POST /v3/maintenance/alarm HTTP/1.0\r\nContent-Length: {}", body.len());
+        let mut stream = std::net::TcpStream::connect(address)?;
+        stream.write_all(format!("{header}\r\n\r\n{body}").as_bytes())?;
+        let response = io::read_to_string(stream)?;
+        if response.contains("NOSPACE") { Ok(()) } else { Err(io::Error::other(response)) }
     }
 
     /// Returns the configuration of a client of all members.

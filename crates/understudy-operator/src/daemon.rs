@@ -1,6 +1,10 @@
 //! The limits, signals and readiness of a long-running process, such as an agent or a proxy.
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -14,7 +18,16 @@ pub fn raise_descriptor_limit() -> io::Result<u64> {
 
 /// Completes the start of the systemd unit of this process, if it has one.
 pub fn notify_readiness() -> io::Result<()> {
-    sd_notify::notify(&[sd_notify::NotifyState::Ready])
+    std::env::var_os("NOTIFY_SOCKET").map_or(Ok(()), |address| send_readiness(&address))
+}
+
+/// `address` is a path, or `@` and a name in the abstract namespace.
+fn send_readiness(address: &OsStr) -> io::Result<()> {
+    let address = match address.as_bytes().strip_prefix(b"@") {
+        Some(name) => SocketAddr::from_abstract_name(name)?,
+        None => SocketAddr::from_pathname(address)?,
+    };
+    UnixDatagram::unbound()?.send_to_addr(b"READY=1\n", &address).map(drop)
 }
 
 /// SIGTERM and SIGINT.
@@ -36,5 +49,21 @@ impl TerminationSignals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_readiness_to_an_abstract_address() {
+        let name = format!("understudy-notify-test-{}", std::process::id());
+        let socket =
+            UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+        send_readiness(format!("@{name}").as_ref()).unwrap();
+        let mut buffer = [0; 16];
+        let length = socket.recv(&mut buffer).unwrap();
+        assert_eq!(&buffer[..length], b"READY=1\n");
     }
 }

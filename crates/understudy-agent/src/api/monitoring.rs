@@ -87,6 +87,10 @@ async fn compute_readiness(state: &ApiState, must_converge: bool) -> ApiResult<&
     if state.node.get_membership().get_local_record().fault.is_some() {
         return refuse("the host cannot run matches; `understudy host list` gives the reason");
     }
+    if state.arbiter.has_space_alarm() {
+        let message = "etcd has the alarm NOSPACE, and refuses registrations";
+        return Err(RequestError::new(ErrorCode::ArbiterUnavailable, message));
+    }
     // The cause names the addresses of the arbiter, and this route is not authenticated.
     let hide_cause = |_| RequestError::new(ErrorCode::ArbiterUnavailable, "arbiter unavailable");
     state.arbiter.check_added_shards().await.map_err(RequestError::from).map_err(hide_cause)?;
@@ -139,7 +143,9 @@ async fn encode_metrics(state: &ApiState) -> Bytes {
             })
             .collect(),
         player_count: primaries.map(|replica| replica.player_count).sum(),
-        is_arbiter_reachable: liveness.is_ok() && added_shards.is_ok(),
+        is_arbiter_reachable: liveness.is_ok()
+            && added_shards.is_ok()
+            && !state.arbiter.has_space_alarm(),
         etcd_request_count: state.arbiter.count_etcd_requests(),
         partner_count: state.node.get_membership().count_partners(),
         is_cordoned: record.is_cordoned,

@@ -65,6 +65,10 @@ impl EtcdClient {
         self.cluster.describe_endpoints()
     }
 
+    pub(crate) fn has_space_alarm(&self) -> bool {
+        self.cluster.has_space_alarm()
+    }
+
     pub(crate) fn count_requests(&self) -> u64 {
         self.cluster.count_requests()
     }

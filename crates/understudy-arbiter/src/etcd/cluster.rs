@@ -3,6 +3,7 @@
 //! A request is resent at once after an election, and otherwise only if another member is much faster.
 //! Earlier attempts stay open in case they are only slow.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -57,6 +58,8 @@ struct Shared {
     route: Mutex<Route>,
     congestion: Congestion,
     identity: ClusterIdentity,
+    /// Whether the latest probe of a member with a leader has shown the alarm `NOSPACE`.
+    has_space_alarm: AtomicBool,
     /// Ends the wait of each member before its next probe.
     probe_request: Notify,
     /// Shortens that wait to `REPROBE_DELAY`.
@@ -99,6 +102,7 @@ impl Cluster {
             route: Mutex::new(Route::new(preference)),
             congestion: Congestion::new(members.len()),
             identity,
+            has_space_alarm: AtomicBool::new(false),
             probe_request: Notify::new(),
             route_changed: Notify::new(),
             election: Notify::new(),
@@ -112,6 +116,10 @@ impl Cluster {
 
     pub(super) fn count_requests(&self) -> u64 {
         self.members.iter().map(|member| member.get_request_count()).sum()
+    }
+
+    pub(super) fn has_space_alarm(&self) -> bool {
+        self.shared.has_space_alarm.load(Ordering::Relaxed)
     }
 
     pub(super) fn describe_endpoints(&self) -> String {
@@ -284,6 +292,7 @@ async fn probe_member(member: &Member, index: usize, shared: &Shared) -> bool {
         member.record_failure("no leader");
         return true;
     }
+    shared.has_space_alarm.store(status.has_space_alarm(), Ordering::Relaxed);
     shared.lock_route().record_response(index);
     if let Some(term) = status.get_leader_term() {
         // Requests that the election interrupts are resent to the member that this selects.

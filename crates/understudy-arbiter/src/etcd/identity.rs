@@ -99,3 +99,16 @@ pub(crate) async fn find_cluster_mismatch(members: &[Member]) -> Option<[&str; 2
     let (other_url, _) = answers.find(|(_, cluster_id)| *cluster_id != first_id)?;
     Some([first_url, other_url])
 }
+
+/// Returns the URL of one of `members` that its cluster lists for peers and not for clients. etcd 3.4 answers
+/// clients there without TLS, so a successful request does not show the mistake.
+pub(crate) async fn find_peer_url(members: &[Member]) -> Option<&str> {
+    let requests =
+        members.iter().map(|it| timeout(CALL_TIMEOUT, it.send_request(MemberListRequest {})));
+    let lists = join_all(requests).await.into_iter().flatten().flatten();
+    let entries: Vec<_> = lists.flat_map(|list| list.members).collect();
+    members.iter().map(|member| member.url.as_str()).find(|url| {
+        let is_listed = |urls: &[String]| urls.iter().any(|it| it == url.trim_end_matches('/'));
+        entries.iter().any(|entry| is_listed(&entry.peer_urls) && !is_listed(&entry.client_urls))
+    })
+}

@@ -241,6 +241,8 @@ pub(super) struct MemberListResponse {
 /// `Member` upstream.
 #[derive(Clone, Message)]
 pub(super) struct MemberEntry {
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,
 }
@@ -267,9 +269,16 @@ pub(super) struct StatusResponse {
     pub leader: u64,
     #[prost(uint64, tag = "6")]
     pub raft_term: u64,
+    /// It includes the alarms of the whole cluster.
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
 }
 
 impl StatusResponse {
+    pub(super) fn has_space_alarm(&self) -> bool {
+        self.errors.iter().any(|error| error.contains("NOSPACE"))
+    }
+
     /// Returns the term of the member if it is the leader.
     pub(super) fn get_leader_term(&self) -> Option<u64> {
         (self.leader == self.header.member_id).then_some(self.raft_term)

@@ -11,7 +11,7 @@ mod messages;
 mod route;
 
 pub(crate) use client::EtcdClient;
-pub(crate) use identity::find_cluster_mismatch;
+pub(crate) use identity::{find_cluster_mismatch, find_peer_url};
 pub use member::{Member, create_members};
 
 /// Scales `duration` by 0.9 to 1.1, so that clients that saw the same failure drift apart.

@@ -151,6 +151,12 @@ impl Arbiter {
         }
     }
 
+    /// Returns whether a known shard has etcd's alarm `NOSPACE`, under which it answers reads and refuses
+    /// registrations. It sends no request, and follows a change within the 18 s between two probes.
+    pub fn has_space_alarm(&self) -> bool {
+        self.shards.stores.borrow().iter().any(|store| store.has_space_alarm())
+    }
+
     /// Tests that each known shard after the root answers a linearizable read.
     pub async fn check_added_shards(&self) -> Result<(), ArbiterError> {
         let stores = self.shards.stores.borrow().clone();

@@ -11,7 +11,7 @@ use crate::ArbiterConfig;
 use crate::availability::Availability;
 use crate::client::{Arbiter, Versioned, decode_entry};
 use crate::error::ArbiterError;
-use crate::etcd::{create_members, find_cluster_mismatch};
+use crate::etcd::{create_members, find_cluster_mismatch, find_peer_url};
 use crate::request::{Outcome, Scan, Selection};
 use crate::store::{Call, Queue, Store};
 
@@ -100,13 +100,20 @@ impl Arbiter {
         let create_call = || Call::new(Queue::Background);
         let root = &self.shards.root;
         let store = self.shards.connect_shard(endpoints, Arc::new(Availability::new())).await?;
-        if let ArbiterConfig::Etcd { tls, .. } = &self.shards.root_config
-            && let Some([first, second]) =
-                find_cluster_mismatch(&create_members(endpoints, tls.as_ref()).await?).await
-        {
-            return Err(ArbiterError::InvalidRequest(format!(
-                "{first} and {second} belong to different etcd clusters"
-            )));
+        if let ArbiterConfig::Etcd { tls, .. } = &self.shards.root_config {
+            let members = create_members(endpoints, tls.as_ref()).await?;
+            let (mismatch, peer_url) =
+                tokio::join!(find_cluster_mismatch(&members), find_peer_url(&members));
+            if let Some([first, second]) = mismatch {
+                return Err(ArbiterError::InvalidRequest(format!(
+                    "{first} and {second} belong to different etcd clusters"
+                )));
+            }
+            if let Some(url) = peer_url {
+                return Err(ArbiterError::InvalidRequest(format!(
+                    "{url} is the peer URL of an etcd member; expected its client URL"
+                )));
+            }
         }
         let (root_id, store_id) = (fastrand::u64(..), fastrand::u64(..));
         let root_identity = ShardIdentity { store_id: root_id, root_id };

@@ -117,6 +117,10 @@ impl Store {
         })
     }
 
+    pub(crate) fn has_space_alarm(&self) -> bool {
+        self.backend.has_space_alarm()
+    }
+
     pub(crate) fn count_etcd_requests(&self) -> u64 {
         self.backend.count_etcd_requests()
     }

@@ -231,6 +231,15 @@ async fn refuses_the_endpoints_of_two_clusters_as_one_shard() {
 }
 
 #[tokio::test]
+async fn refuses_a_peer_url_as_an_endpoint() {
+    let clusters = start_clusters(2).await;
+    let arbiter = connect_client(&clusters[0].get_config()).await;
+    let endpoints = [clusters[1].get_endpoints(), vec![clusters[1].get_peer_url(0)]].concat();
+    let error = arbiter.add_shard(&endpoints).await.unwrap_err();
+    assert!(error.to_string().contains("is the peer URL"), "{error}");
+}
+
+#[tokio::test]
 async fn refuses_creation_in_a_shard_from_before_a_removal() {
     let (_clusters, arbiter) = start_shards().await;
     assert_removal_refuses_creation(&arbiter, &Sharded { shard_index: 1, epoch: 1 }).await;

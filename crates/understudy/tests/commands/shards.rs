@@ -1,6 +1,7 @@
 //! An arbiter that consists of several etcd clusters.
 
 use std::fs;
+use std::io::Write;
 
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -8,10 +9,12 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use understudy_local_etcd::{LocalEtcd, LocalEtcdOptions};
+use understudy_operator::gateway::GatewayConfig;
 use understudy_protocol::gateway::GatewayRecord;
 use understudy_protocol::records::MatchRecord;
-use understudy_testing::{expect_failure, expect_success};
+use understudy_testing::{expect_failure, expect_success, wait_until};
 
+use crate::api::create_curl_command;
 use crate::support::*;
 
 const AGENT_CONFIG: &str = "--agent-config cluster/hosts/host-1/agent.toml";
@@ -120,4 +123,27 @@ async fn a_gateway_registers_in_the_etcd_cluster_that_replaces_its_own() {
         }
     };
     tokio::time::timeout(TIMEOUT, wait_for_registration).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readiness_fails_under_a_space_alarm_and_without_a_registration() {
+    let options = LocalEtcdOptions { member_count: 1, ..LocalEtcdOptions::default() };
+    let mut etcd = LocalEtcd::start_cluster(options).await.unwrap();
+    let cluster =
+        TestCluster::start_cluster(&format!("--hosts 1 --etcd {}", etcd.get_endpoints()[0]));
+    let fetch_text = |request| expect_success(&mut create_curl_command(&cluster, request, ""));
+    assert!(fetch_text("GET /metrics").contains("understudy_arbiter_reachable 1"));
+    etcd.raise_space_alarm().unwrap();
+    wait_until(|| fetch_text("GET /readyz").contains("NOSPACE"), TIMEOUT);
+    assert!(fetch_text("GET /metrics").contains("understudy_arbiter_reachable 0"));
+
+    etcd.kill_member(0).unwrap();
+    let config_path = cluster.get_path("cluster/gateways/gateway-1/gateway.toml");
+    let address = GatewayConfig::load_file(config_path).unwrap().metrics_address;
+    let is_gateway_unready = || {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 503")
+    };
+    wait_until(is_gateway_unready, TIMEOUT);
 }
