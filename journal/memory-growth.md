@@ -180,3 +180,7 @@ arena. `malloc_trim` then merges them all into that end, and releases only the e
 
 A test that frees small chunks after 28 MiB of blocks kept the memory in 49 of 50 runs, and in none of 50 with `M_MXFAST` at 0,
 which is now set. The thread cache still serves small allocations without a lock. The effect on CPU was not measured.
+
+## An hour of fast churn
+
+[K28](bugs/K28-memory-after-an-hour.md) has the figures at `92c286b`: the ended sessions level off, and each restart of a partner adds about 4 KiB up to a bound.
