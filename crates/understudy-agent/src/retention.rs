@@ -9,8 +9,9 @@ use std::{fs, io};
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_protocol::records::{HostRecord, MatchRecord, MatchStatus};
 
+use crate::api::list_holders;
 use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
@@ -158,8 +159,8 @@ impl Sweeper {
 
     /// Returns whether the copy on this host, which has no replica, may be part of the results of `record`.
     async fn is_retained(&self, record: &MatchRecord) -> Result<bool, ArbiterError> {
-        if let Some(end) = &record.end {
-            return Ok(read_wall_time() < end.ended_at + self.retention);
+        if record.end.is_some() {
+            return Ok(!has_expired(&self.host.arbiter, record, self.retention).await?);
         }
         // A match that still names this host may be lost.
         let own_name = &self.host.identity.name;
@@ -169,6 +170,33 @@ impl Sweeper {
         let status = self.host.arbiter.get_record::<MatchStatus>(&record.descriptor.name).await?;
         Ok(status.is_some_and(|status| status.value.spare_host.as_ref() == Some(own_name)))
     }
+}
+
+/// Returns whether the end of `record` is older than `own_retention` and than the retention of `holders`.
+pub(crate) fn is_past_retention<'a>(
+    record: &MatchRecord,
+    own_retention: Duration,
+    holders: impl IntoIterator<Item = &'a HostRecord>,
+) -> bool {
+    let retentions = holders.into_iter().map(|host| Duration::from_secs(host.retention_seconds));
+    let retention = retentions.fold(own_retention, Duration::max);
+    record.end.as_ref().is_some_and(|end| read_wall_time() - end.ended_at >= retention)
+}
+
+/// Does the same for the registered holders of `record`. Without the record, they cannot serve their copies.
+pub(crate) async fn has_expired(
+    arbiter: &Arbiter,
+    record: &MatchRecord,
+    own_retention: Duration,
+) -> Result<bool, ArbiterError> {
+    if !is_past_retention(record, own_retention, []) {
+        return Ok(false);
+    }
+    let mut holders = Vec::new();
+    for name in list_holders(record) {
+        holders.extend(arbiter.get_record::<HostRecord>(name).await?.map(|host| host.value));
+    }
+    Ok(is_past_retention(record, own_retention, &holders))
 }
 
 /// Returns the time since the latest change of `directory` or of one of its entries.

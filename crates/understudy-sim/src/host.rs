@@ -180,6 +180,7 @@ impl World {
             is_cordoned: false,
             is_draining: false,
             fault: None,
+            retention_seconds: 0,
         };
         let clock = Clock::new(&mut self.random, self.scenario.cluster.max_clock_rate_error);
         let now = clock.get_host_time(self.now);

@@ -317,6 +317,7 @@ fn generate_host(index: usize) -> HostRecord {
         is_cordoned: false,
         is_draining: false,
         fault: None,
+        retention_seconds: 0,
     }
 }
 

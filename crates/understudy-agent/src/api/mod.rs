@@ -40,6 +40,7 @@ use understudy_operator::credentials::HostCredentials;
 use understudy_operator::{AgentConfig, ClientError};
 use understudy_protocol::token::ClusterKey;
 
+pub(crate) use self::downloads::list_holders;
 pub use self::downloads::run_repairs;
 use self::monitoring::MonitoringSamples;
 use self::probe_failures::ProbeFailures;

@@ -4,13 +4,13 @@ use understudy_arbiter::Versioned;
 use understudy_operator::api::{ErrorCode, MatchInfo, MatchQuery, MatchState};
 use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
 
-use super::ApiState;
 use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostTable};
 use super::state_changes::describe_members;
 use super::summary::{derive_state, rank_members, summarize_match};
+use super::{ApiState, list_holders};
 use crate::clock::read_wall_time;
-use crate::retention::delete_status;
+use crate::retention::{delete_status, has_expired, is_past_retention};
 
 /// The records of one match.
 #[derive(Clone)]
@@ -104,8 +104,10 @@ impl ApiState {
         match &record.end {
             None => best_condition == AgentCondition::Replaced,
             Some(end) => {
+                let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
+                let holders = holders.map(|host| &host.record.value);
                 (best_condition >= AgentCondition::Expired || end.outcome == MatchOutcome::Lost)
-                    && end.ended_at + self.retention < read_wall_time()
+                    && is_past_retention(record, self.retention, holders)
             }
         }
     }
@@ -122,7 +124,10 @@ impl ApiState {
             return Ok(Some(stored));
         }
         if record.end.is_some() {
-            return Ok((!self.delete_match(&stored.record).await?).then_some(stored));
+            // `hosts` may lack the holders that are no members.
+            let is_deleted = has_expired(&self.arbiter, record, self.retention).await?
+                && self.delete_match(&stored.record).await?;
+            return Ok((!is_deleted).then_some(stored));
         }
         let current = self.record_loss(&stored.record, hosts).await?;
         let status = stored.status.filter(|status| {

@@ -109,6 +109,7 @@ impl Node {
             is_cordoned: false,
             is_draining: false,
             fault: None,
+            retention_seconds: limits.get_retention().as_secs(),
         };
         let (mailboxes, command_queues): (Vec<_>, Vec<_>) =
             (0..shard_count).map(|_| Mailbox::new()).collect::<std::io::Result<_>>()?;

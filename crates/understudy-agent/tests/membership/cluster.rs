@@ -88,6 +88,7 @@ impl Cluster {
                 is_cordoned: false,
                 is_draining: false,
                 fault: None,
+                retention_seconds: 0,
             },
             cluster_key: self.cluster_key.clone(),
             heartbeat_socket: sockets.heartbeat_socket,

@@ -168,6 +168,7 @@ fn create_host_record(index: usize) -> HostRecord {
         is_cordoned: false,
         is_draining: false,
         fault: None,
+        retention_seconds: 0,
     }
 }
 

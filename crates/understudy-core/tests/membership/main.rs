@@ -39,6 +39,7 @@ fn create_records(host_count: usize, rack_count: usize) -> Vec<HostRecord> {
             is_cordoned: false,
             is_draining: false,
             fault: None,
+            retention_seconds: 0,
         }
     };
     (0..host_count).map(create_record).collect()

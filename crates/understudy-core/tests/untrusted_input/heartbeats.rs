@@ -22,6 +22,7 @@ fn create_detector(index: u64) -> Detector {
         is_cordoned: false,
         is_draining: false,
         fault: None,
+        retention_seconds: 0,
     };
     let mut detector = Detector::new(HostTime(0), record, DEFAULT_FAILURE_TIMEOUT);
     detector.watch_host(HostTime(0), &create_host(1 - index));

@@ -125,6 +125,9 @@ pub struct HostRecord {
     /// Why the host cannot run matches at present.
     #[serde(default)]
     pub fault: Option<String>,
+    /// How long the host keeps the results of an ended match. It is 0 if the agent does not publish that.
+    #[serde(default)]
+    pub retention_seconds: u64,
 }
 
 impl StoredRecord for HostRecord {

@@ -213,6 +213,11 @@ async fn drain_host(client: &ApiClient, host: &str, timeout: humantime::Duration
         never = track_progress(client, host, &progress_bar) => match never {},
         () = sleep(*timeout) => {
             let remaining_count = replica_count - progress_bar.position();
+            anyhow::ensure!(
+                remaining_count > 0,
+                "host {host} has not copied its results to other hosts after {timeout}. The drain \
+                 continues; repeat the command to learn its outcome"
+            );
             bail!(
                 "host {host} still holds {remaining_count} replicas after {timeout}. A match needs \
                  2 other hosts of the same compatibility class with room (see `understudy host \

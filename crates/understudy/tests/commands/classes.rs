@@ -42,6 +42,17 @@ async fn a_drain_prefers_a_host_that_keeps_modification_times() {
     assert_eq!(record.unwrap().unwrap().value.end.unwrap().copy_hosts, ["host-4"]);
 }
 
+/// WO6: if no upgraded host is left, the copy goes to one that truncates modification times.
+#[tokio::test]
+#[should_panic(expected = "a host of release 0.2.0 has a copy")]
+async fn a_drain_never_uses_a_host_that_truncates_modification_times() {
+    let cluster = start_with_earlier_release(3).await;
+    cluster.run_command("host drain host-1");
+    let record = cluster.connect_arbiter().await.get_record::<MatchRecord>("one").await;
+    let copy_hosts = record.unwrap().unwrap().value.end.unwrap().copy_hosts;
+    assert!(copy_hosts.is_empty(), "a host of release 0.2.0 has a copy");
+}
+
 #[tokio::test]
 async fn a_drain_gives_an_aborted_match_to_no_host_that_would_drop_its_final_replica() {
     let cluster = start_with_earlier_release(3).await;

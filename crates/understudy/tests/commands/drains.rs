@@ -1,11 +1,14 @@
-//! The output of a running match outlives the hosts that the match has left.
+//! The output of a match outlives the hosts that the match has left, and their retention times.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
+use understudy_operator::AgentConfig;
 use understudy_testing::wait_until;
 
 use crate::results::{MEMBER_OPTIONS, break_directory, get_match_directory, kill_hosts};
+use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster};
 
 /// Returns a cluster in which only host-2, which has the backup, can store the results of `one`.
@@ -77,6 +80,29 @@ fn a_member_fills_its_gap_when_a_former_member_returns() {
     cluster.restart_dead_agents();
     let read_copy = || fs::read(directory.join("console")).unwrap_or_default();
     wait_until(|| read_copy().len() >= output.len() / 2, TIMEOUT);
+}
+
+#[test]
+fn a_host_with_a_shorter_retention_removes_no_results_of_other_hosts() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    let id = cluster.start_match("one", MEMBER_OPTIONS)["id"].clone();
+    cluster.run_command("match stop one");
+    let spare_directory = get_match_directory(&cluster, "host-3");
+    // Only host-3 then answers. It has the copy of the spare.
+    kill_hosts(&cluster, &["host-1", "host-2", "host-3"]);
+    let config_path = cluster.get_path("cluster/hosts/host-3/agent.toml");
+    let mut config = AgentConfig::load_file(&config_path).unwrap();
+    config.limits.retention = Some(Duration::from_secs(1));
+    config.save_file(&config_path).unwrap();
+    let _agent = ChildAgent::spawn_agent(&cluster, "cluster/hosts/host-3/agent.toml");
+    // The removal of this directory shows a sweep.
+    let expired_path = spare_directory.with_file_name("0123456789abcdef");
+    fs::create_dir(&expired_path).unwrap();
+    wait_until(|| !expired_path.exists(), TIMEOUT);
+    let remove_host = || cluster.create_command("host remove host-1").output().unwrap();
+    wait_until(|| remove_host().status.success(), TIMEOUT);
+    assert_eq!(cluster.list_items("match list").len(), 1);
+    assert_eq!(cluster.get_match("one")["id"], id);
 }
 
 /// K14: without a spare, output has one copy from the loss of a member's disk until its repair.

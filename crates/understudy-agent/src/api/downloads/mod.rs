@@ -26,6 +26,7 @@ pub(super) use self::copies::{__path_copy_results, copy_results};
 use self::limits::DownloadPermit;
 pub use self::repairs::run_repairs;
 use self::sources::Sources;
+pub(crate) use self::sources::list_holders;
 use super::error::{ApiResult, RequestError};
 use super::extract::{IsForwarded, PathName, UrlQuery};
 use super::records::MatchView;

@@ -20,7 +20,7 @@ use crate::api::records::MatchView;
 
 /// Returns the hosts that are expected to have all results. Files outlive a restart of the agent, so
 /// hosts are identified by name.
-pub(super) fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String> {
+pub(crate) fn list_holders(record: &MatchRecord) -> impl Iterator<Item = &String> {
     let copy_hosts = record.end.iter().flat_map(|end| end.copy_hosts.iter().rev());
     [&record.primary.host.name, &record.backup.host.name].into_iter().chain(copy_hosts)
 }
