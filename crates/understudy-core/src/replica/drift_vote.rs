@@ -324,7 +324,14 @@ impl Replica {
                 (DRIFT_VOTE_TIMEOUT, context.now)
             }
             Verdict::Pending => (FIRST_DRIFT_VOTE_TIMEOUT, context.now),
-            Verdict::PrimaryDrifted(timeout) => {
+            Verdict::PrimaryDrifted(mut timeout) => {
+                // The backup and its spare then lack only a path to each other or to the arbiter.
+                if !vote.is_repeated
+                    && state.progress.get_acknowledgement().is_some_and(|it| !it.is_blocked)
+                    && self.list_voters().any(Spare::is_responsive)
+                {
+                    timeout = timeout.max(FIRST_DRIFT_VOTE_TIMEOUT);
+                }
                 (timeout, context.now.max(self.epoch_started_at + self.drift_backoff))
             }
             Verdict::BackupDrifted => return false,

@@ -125,6 +125,7 @@ pub(super) const DRIFT_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const FIRST_DRIFT_VOTE_TIMEOUT: Duration = LOG_RETENTION;
 
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
+/// At a first drift, a backup that runs and has a spare gets `FIRST_DRIFT_VOTE_TIMEOUT`.
 pub(super) const DRIFT_TAKEOVER_TIMEOUT: Duration = from_milliseconds(1_200);
 
 /// The same if the program has crashed on that primary, whose state would only end the match.

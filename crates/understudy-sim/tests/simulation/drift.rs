@@ -48,15 +48,34 @@ fn crash_of_the_program_on_one_member_needs_no_spare_to_be_survived() {
     }
 }
 
+const ARBITER_PARTITION: Fault =
+    Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+
 #[test]
-fn outvoted_primary_continues_if_its_backup_cannot_claim() {
-    let partition = Fault::Network(Remote::Arbiter, Direction::Both, Impairment::PARTITION);
+fn outvoted_primary_waits_15_s_for_a_backup_that_cannot_claim() {
+    for (partition_milliseconds, member_index, max_freeze_milliseconds) in
+        [(10_000, 0, 11_000), (25_000, 1, 15_800)]
+    {
+        let faults = [
+            plan_fault(START, Backup, ARBITER_PARTITION, partition_milliseconds),
+            plan_fault(START + 1_000, Primary, Fault::Drift, 0),
+        ];
+        let outcomes = run_with_replaying_spare(&faults);
+        assert_replacement(&outcomes, member_index);
+        assert_freeze(&outcomes, max_freeze_milliseconds);
+    }
+}
+
+#[test]
+fn outvoted_primary_continues_after_repeated_drift_if_its_backup_cannot_claim() {
     let faults = [
-        plan_fault(START, Backup, partition, 10_000),
-        plan_fault(START + 1_000, Primary, Fault::Drift, 0),
+        plan_fault(START, Backup, Fault::Drift, 0),
+        plan_fault(START + 2_000, Backup, ARBITER_PARTITION, 10_000),
+        plan_fault(START + 3_000, Primary, Fault::Drift, 0),
     ];
     let outcomes = run_faults(4, &faults);
-    assert_replacement(&outcomes, 1);
+    assert_reconfigurations(&outcomes, 2);
+    assert_each(&outcomes, |it| it.records[2].replaced_host == Some(it.records[1].member_hosts[1]));
     assert_freeze(&outcomes, 2_000);
 }
 
