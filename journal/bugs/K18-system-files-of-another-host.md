@@ -10,5 +10,5 @@
 - **What remains.** Until it has, a file of a package with an equal size and time passes as equal. Files that only `--read /` or `--read /usr` shows are not compared.
 - **Tests.** `host_files::tests` in the supervisor, `refuses_the_system_files_and_listings_that_differ_from_those_of_the_first_primary`, and
   `a_later_primary_refuses_only_the_system_files_that_differ` on a cluster.
-- **Cost.** A match that needs a differing file gets an error, also during a rolling upgrade of the hosts. With 148,000 entries the index has 1.8 MB, and the first start on an agent
-  waits for a scan. A lookup on a later primary reads the index from the state disk.
+- **Cost.** A match that needs a differing file gets an error, also during a rolling upgrade of the hosts. With 148,000 entries the index has about 5 MB, and the first start on an agent
+  waits for a scan. The first lookup on a later primary reads the index from the state disk.

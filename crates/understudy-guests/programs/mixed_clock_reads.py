@@ -7,8 +7,8 @@ import sys
 import time
 
 
-def read_time() -> float:
-    return time.monotonic()
+def read_time(wrapper_count: int = 4) -> float:
+    return read_time(wrapper_count - 1) if wrapper_count else time.monotonic()
 
 
 def run_jobs() -> int:

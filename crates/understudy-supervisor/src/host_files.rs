@@ -26,7 +26,6 @@ use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
 
 use self::comparison::{Comparison, SystemBaseline};
-use crate::system_index::ListingHash;
 use crate::tree_capture::capture_tree;
 use crate::visibility::{Access, CaptureScope, Visibility};
 use crate::{ContentCache, Progress};
@@ -234,29 +233,19 @@ impl HostFiles {
         }
         let (mut entries, mut encoded_bytes) = (BTreeMap::new(), 0);
         let mut first_omitted_name: Option<Vec<u8>> = None;
-        let mut listing_hash = ListingHash::default();
-        read_directory(&handle, progress, |entry, metadata| {
-            let entry_path = convert_path(path).join(entry.file_name());
-            if comparison.is_some_and(|comparison| comparison.index.contains_path(&entry_path)) {
-                listing_hash.add_name(&entry.file_name());
-            }
-            let name = entry.file_name().into_vec();
+        let list_stale_entries = |it| Comparison::list_stale_entries(it, convert_path(path));
+        let Some(mut missing_entries) =
+            comparison.map_or(Some(BTreeMap::new()), list_stale_entries)
+        else {
+            return Ok(FileResult::Error(libc::ESTALE));
+        };
+        let mut add_entry = |name: Vec<u8>, read_metadata: &dyn Fn() -> Option<FileMetadata>| {
             if name.as_slice() <= previous_name
                 || first_omitted_name.as_ref().is_some_and(|omitted| name >= *omitted)
             {
-                return Ok(());
+                return true;
             }
-            let access = self.visibility.get_access(&entry_path);
-            let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
-            let Ok(mut metadata) = convert_metadata(&metadata, access, read_target) else {
-                return Ok(());
-            };
-            if access == Access::Full {
-                mark_unreadable_directory(&entry.path(), &mut metadata);
-            }
-            if comparison.is_some_and(|it| !it.check_metadata(&entry_path, &mut metadata)) {
-                return Ok(());
-            }
+            let Some(metadata) = read_metadata() else { return false };
             let entry = DirectoryEntry { name: name.clone(), metadata };
             encoded_bytes += encode_value(&entry).len();
             entries.insert(name, entry);
@@ -266,10 +255,32 @@ impl HostFiles {
                 encoded_bytes -= encode_value(&entry).len();
                 first_omitted_name = Some(name);
             }
+            true
+        };
+        read_directory(&handle, progress, |entry, metadata| {
+            let name = entry.file_name();
+            let read_metadata = || {
+                let entry_path = convert_path(path).join(&name);
+                let access = self.visibility.get_access(&entry_path);
+                let read_target = || Ok(entry.path().read_link()?.into_os_string().into_vec());
+                let mut metadata = convert_metadata(&metadata, access, read_target).ok()?;
+                if access == Access::Full {
+                    mark_unreadable_directory(&entry.path(), &mut metadata);
+                }
+                comparison
+                    .is_none_or(|it| it.check_metadata(&entry_path, &mut metadata))
+                    .then_some(metadata)
+            };
+            // A name that is not visible here counts as missing.
+            if add_entry(name.as_bytes().to_vec(), &read_metadata) {
+                missing_entries.remove(name.as_bytes());
+            }
             Ok(())
         })?;
-        if comparison.is_some_and(|it| it.lacks_entries(path, &metadata, &listing_hash)) {
-            return Ok(FileResult::Error(libc::ESTALE));
+        for (name, metadata) in missing_entries {
+            let entry_path = convert_path(path).join(convert_path(name));
+            comparison.inspect(|comparison| comparison.report_difference(&entry_path, "ESTALE"));
+            add_entry(name.to_vec(), &|| Some(metadata.clone()));
         }
         let entries = entries.into_values().collect();
         Ok(match first_omitted_name {

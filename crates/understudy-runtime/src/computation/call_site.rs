@@ -3,7 +3,7 @@
 //! Two loops in one function call the same wrappers at the same stack pointer, so only a return address
 //! further up the stack distinguishes them. The runtime does not unwind. It takes the words near the
 //! stack pointer that point to code, and those of the frame pointer chain, which Go has on another stack.
-//! In CPython, the instruction pointers of the interpreter's frames replace that chain.
+//! In CPython, the instruction pointers of the interpreter's frames replace that chain, and then the other words.
 
 use std::collections::BTreeMap;
 
@@ -62,7 +62,7 @@ impl SiteFinder {
         let (frame_slots, scanned_slots) = slots.split_at_mut(FRAME_COUNT);
 
         let mut frame_pointer = registers.rbp;
-        for slot in &mut *frame_slots {
+        for slot in frame_slots {
             let Ok(next_pointer) = memory.read_value::<u64>(frame_pointer) else { break };
             if !(1..=MAX_FRAME_BYTES).contains(&next_pointer.wrapping_sub(frame_pointer))
                 || !holds_code_address(memory, frame_pointer + 8)
@@ -77,10 +77,6 @@ impl SiteFinder {
         }
         let (mask, frame_mask) =
             self.scan_masks.entry(stack_pointer).or_insert((u64::MAX, CandidateMask::MAX));
-        if let Some(frame) = python_frames::find_running_frame(registers, memory, frame_mask) {
-            let mut addresses = python_frames::iterate_instruction_slots(memory, frame);
-            frame_slots.fill_with(|| addresses.next().unwrap_or(stack_pointer));
-        }
         let code_slots = (0..u64::from(u64::BITS)).filter_map(|index| {
             let slot = stack_pointer.wrapping_add(8 * (index + 1));
             let is_code = *mask >> index & 1 != 0 && holds_code_address(memory, slot);
@@ -88,6 +84,12 @@ impl SiteFinder {
             is_code.then_some(slot)
         });
         scanned_slots.iter_mut().zip(code_slots).for_each(|(slot, address)| *slot = address);
+
+        if let Some(frame) = python_frames::find_running_frame(registers, memory, frame_mask) {
+            slots[..FRAME_COUNT].fill(stack_pointer);
+            let addresses = python_frames::iterate_instruction_slots(memory, frame);
+            slots.iter_mut().zip(addresses).for_each(|(slot, address)| *slot = address);
+        }
 
         let words = slots.iter().map(|&slot| memory.read_value(slot).unwrap_or(0));
         let checksum = words.fold(0, u64::wrapping_add);

@@ -1,14 +1,16 @@
 //! Compares the answers of a later primary with the system index of the first one.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use understudy_protocol::files::{
     ContentReference, FileKind, FileMetadata, FileRequest, FileResult, InodeMetadata,
 };
 
 use super::{HostFiles, convert_path};
-use crate::system_index::{ListingHash, SystemIndex};
+use crate::system_index::SystemIndex;
 use crate::visibility::Access;
 
 const STALE_INODE: InodeMetadata =
@@ -32,14 +34,14 @@ pub(super) struct SystemBaseline {
 
 /// The state for one request.
 pub(super) struct Comparison<'a> {
-    pub index: SystemIndex,
+    index: Arc<SystemIndex>,
     files: &'a HostFiles,
     match_name: &'a str,
 }
 
 impl<'a> Comparison<'a> {
     pub fn new(files: &'a HostFiles, baseline: &'a SystemBaseline) -> io::Result<Self> {
-        let index = SystemIndex::read_index(&files.cache, &baseline.index)?;
+        let index = SystemIndex::load_index(&files.cache, &baseline.index)?;
         Ok(Self { index, files, match_name: &baseline.match_name })
     }
 
@@ -96,17 +98,13 @@ impl<'a> Comparison<'a> {
         true
     }
 
-    /// Returns whether the first primary had more names in `directory` than the indexed ones in `listing`.
-    pub fn lacks_entries(
-        &self,
-        directory: &[u8],
-        metadata: &FileMetadata,
-        listing: &ListingHash,
-    ) -> bool {
-        let directory = convert_path(directory);
-        self.files.visibility.is_in_system_tree(directory)
-            && self.index.contains_path(directory)
-            && !self.index.has_equal_listing(directory, metadata, listing)
+    /// Returns the entries that `directory` had on the first primary, each as a stale one. Gives `None` if
+    /// they are unknown.
+    pub fn list_stale_entries(&self, directory: &Path) -> Option<BTreeMap<&[u8], FileMetadata>> {
+        let entries = self.index.iterate_listing(directory);
+        (!self.index.omits_entries(directory)).then(|| {
+            entries.map(|(name, kind)| (name, FileMetadata { kind, ..MISSING_FILE })).collect()
+        })
     }
 
     /// Returns whether the index would contain `path`, which it lacks, if the first primary had had it.
@@ -128,7 +126,7 @@ impl<'a> Comparison<'a> {
         })
     }
 
-    fn report_difference(&self, path: &Path, errno: &str) {
+    pub fn report_difference(&self, path: &Path, errno: &str) {
         tracing::warn!(
             name = self.match_name,
             ?path,

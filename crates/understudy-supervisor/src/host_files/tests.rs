@@ -116,7 +116,7 @@ fn only_the_system_files_that_differ_are_stale() {
 }
 
 #[test]
-fn a_system_file_that_only_the_first_primary_had_is_stale_with_its_listing() {
+fn a_system_file_that_only_the_first_primary_had_is_listed_as_stale() {
     let host = Host::new();
     host.write_file("removed", "a", PACKAGE_TIME);
     fs::create_dir(host.get_path("__pycache__")).unwrap();
@@ -124,7 +124,8 @@ fn a_system_file_that_only_the_first_primary_had_is_stale_with_its_listing() {
     fs::remove_dir(host.get_path("__pycache__")).unwrap();
     assert!(host.list_entries(&files).is_some());
     fs::remove_file(host.get_path("removed")).unwrap();
-    assert_eq!(host.list_entries(&files), None);
+    host.write_file("added", "a", UPGRADE_TIME);
+    assert_eq!(host.list_entries(&files), Some(vec![("removed".to_owned(), true)]));
     assert_eq!(host.is_stale(&files, "removed"), Some(true));
     assert!(!host.can_open(&files, "removed"));
 }
@@ -167,6 +168,7 @@ fn a_directory_beyond_a_limit_of_the_scan_is_stale_and_the_others_are_not() {
         ScanLimits { entry_count: 4, ..SCAN_LIMITS },
         ScanLimits { entry_count_per_directory: 2, ..SCAN_LIMITS },
         ScanLimits { directory_count: 2, ..SCAN_LIMITS },
+        ScanLimits { name_bytes: 18, ..SCAN_LIMITS },
     ] {
         let host = Host::with_limits(limits);
         fs::create_dir(host.get_path("large")).unwrap();
@@ -199,4 +201,47 @@ fn a_system_file_with_an_equal_size_and_time_is_stale_before_it_is_hashed() {
     let files = host.start_match();
     host.write_file("different", "b", PACKAGE_TIME);
     assert!(!host.can_open(&files, "different"), "K18: the match got the other version");
+}
+
+#[test]
+fn a_request_does_not_read_the_index_again() {
+    // The other tests may evict the index between the two calls.
+    let is_in_memory = |_| {
+        let host = Host::new();
+        let files = host.start_match();
+        host.list_entries(&files).unwrap();
+        let index = &files.baseline.as_ref().unwrap().index;
+        let load_index =
+            || crate::system_index::SystemIndex::load_index(&host.cache, index).unwrap();
+        Arc::ptr_eq(&load_index(), &load_index())
+    };
+    assert!((0..10).any(is_in_memory));
+}
+
+#[test]
+#[should_panic(expected = "WR1")]
+fn a_match_that_starts_after_an_edit_in_place_gets_the_edited_file() {
+    let host = Host::new();
+    host.write_file("edited", "a", PACKAGE_TIME);
+    host.start_match();
+    host.write_file("edited", "aa", UPGRADE_TIME);
+    assert!(host.can_open(&host.start_match(), "edited"), "WR1: the index is outdated");
+}
+
+#[test]
+#[should_panic(expected = "WR3")]
+fn a_file_that_only_a_read_path_above_the_system_directories_shows_is_compared() {
+    let host = Host::new();
+    let path = host.root.path().join("configuration");
+    fs::write(&path, "a").unwrap();
+    let program =
+        ProgramSpec { read_paths: vec!["/".into()], ..ProgramSpec::new("/bin/true", Vec::new()) };
+    let files = HostFiles {
+        visibility: Visibility::new(&program, std::iter::empty()),
+        ..host.start_match()
+    };
+    fs::write(&path, "bb").unwrap();
+    let result =
+        files.resolve_request(&FileRequest::Content(path.into_os_string().into_vec())).unwrap();
+    assert!(result == STALE, "WR3: the match got the other version");
 }

@@ -3,11 +3,13 @@
 
 mod scanner;
 
+use std::collections::VecDeque;
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{File, FileType};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
 use understudy_protocol::files::{ContentReference, FileKind, FileMetadata};
 use understudy_protocol::ids::ContentHash;
@@ -24,10 +26,14 @@ const ENTRY_BYTES: usize = KEY_BYTES + 2 * FINGERPRINT_BYTES;
 /// The bytes that [`hash_prefix`] covers.
 const PREFIX_BYTES: u64 = 64 << 10;
 
+/// The indexes that stay in memory, since every request of a later primary needs one.
+const MAX_LOADED_INDEX_COUNT: usize = 4;
+
 type Fingerprint = [u8; FINGERPRINT_BYTES];
 
-/// The hash of the path, the fingerprint of the metadata and that of the content or of the listing. An index
-/// is a sorted array of them. Two paths can share a key.
+/// The hash of the path, the fingerprint of the metadata and that of the content. Two paths can share a key.
+///
+/// An index is the number of entries, the sorted entries and the [`Listing`] of each directory.
 type Entry = [u8; ENTRY_BYTES];
 
 fn hash_parts<const LENGTH: usize>(parts: &[&[u8]]) -> [u8; LENGTH] {
@@ -74,37 +80,99 @@ fn encode_omission(directory: &Path) -> Entry {
     [hash_path(directory), hash_parts(&[b"omitted"])].concat().as_chunks().0[0]
 }
 
-/// A hash of the names in a directory that does not depend on their order.
-#[derive(Debug, Default)]
-pub(crate) struct ListingHash(u64);
+fn hash_listing_path(directory: &Path) -> [u8; KEY_BYTES] {
+    hash_parts(&[b"listing", directory.as_os_str().as_bytes()])
+}
 
-impl ListingHash {
-    pub fn add_name(&mut self, name: &OsStr) {
-        // CPython creates it on demand, so it differs between hosts with equal packages.
-        if name != "__pycache__" {
-            self.0 = self.0.wrapping_add(u64::from_le_bytes(hash_parts(&[name.as_bytes()])));
-        }
-    }
+/// The key of a directory, and for each of its entries a type, the name and a NUL. Another NUL ends them.
+type Listing = ([u8; KEY_BYTES], Vec<u8>);
 
-    fn get_fingerprint(&self) -> Fingerprint {
-        self.0.to_le_bytes().as_chunks().0[0]
+fn encode_listed_name(name: &OsStr, file_type: FileType) -> Vec<u8> {
+    let tag = if file_type.is_dir() {
+        b'd'
+    } else if file_type.is_symlink() {
+        b'l'
+    } else {
+        b'f'
+    };
+    [&[tag], name.as_bytes(), &[0]].concat()
+}
+
+/// Equal `entries` and `listings` in any order give equal bytes. Each listing gets an entry with its offset.
+fn encode_index(mut entries: Vec<Entry>, mut listings: Vec<Listing>) -> Vec<u8> {
+    listings.sort_unstable();
+    let mut offset = 0_u64;
+    for (key, names) in &listings {
+        entries.push([&key[..], &offset.to_le_bytes()].concat().as_chunks().0[0]);
+        offset += names.len() as u64 + 1;
     }
+    entries.sort_unstable();
+    let mut bytes = [&(entries.len() as u32).to_le_bytes(), entries.as_flattened()].concat();
+    bytes.reserve_exact(offset as usize);
+    bytes.extend(listings.into_iter().flat_map(|(_, names)| names.into_iter().chain([0])));
+    bytes
 }
 
 /// The index of the first primary of a match.
-pub(crate) struct SystemIndex(Vec<u8>);
+pub(crate) struct SystemIndex {
+    entries: Vec<Entry>,
+    listings: Vec<u8>,
+}
 
 impl SystemIndex {
-    pub fn read_index(cache: &ContentCache, index: &ContentReference) -> io::Result<Self> {
+    /// Returns `index` from memory or from `cache`. It evicts the least recently used one.
+    pub fn load_index(cache: &ContentCache, index: &ContentReference) -> io::Result<Arc<Self>> {
+        static LOADED_INDEXES: Mutex<VecDeque<(ContentHash, Arc<SystemIndex>)>> =
+            Mutex::new(VecDeque::new());
+        let lock_indexes = || LOADED_INDEXES.lock().expect("lock is not poisoned");
+        let loaded =
+            lock_indexes().iter().find(|entry| entry.0 == index.hash).map(|entry| entry.1.clone());
+        let loaded = match loaded {
+            Some(loaded) => loaded,
+            // The errno of a fault of the cache must not pass for one of a path.
+            None => Arc::new(Self::read_index(cache, index).map_err(|error| {
+                io::Error::other(format!("cannot read the system index: {error}"))
+            })?),
+        };
+        let mut indexes = lock_indexes();
+        indexes.retain(|entry| entry.0 != index.hash);
+        indexes.truncate(MAX_LOADED_INDEX_COUNT - 1);
+        indexes.push_front((index.hash, loaded.clone()));
+        Ok(loaded)
+    }
+
+    fn read_index(cache: &ContentCache, index: &ContentReference) -> io::Result<Self> {
         let mut bytes = Vec::new();
-        // The errno of a fault of the cache must not pass for one of a path.
-        (cache.open_content(&index.hash).and_then(|mut file| file.read_to_end(&mut bytes)))
-            .map_err(|error| io::Error::other(format!("cannot read the system index: {error}")))?;
-        Ok(Self(bytes))
+        cache.open_content(&index.hash)?.read_to_end(&mut bytes)?;
+        let (entries, listings) = (bytes.split_first_chunk())
+            .and_then(|(count, rest)| {
+                rest.split_at_checked(u32::from_le_bytes(*count) as usize * ENTRY_BYTES)
+            })
+            .ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(Self { entries: entries.as_chunks().0.to_vec(), listings: listings.to_vec() })
+    }
+
+    /// Returns the names that `directory` had on the first primary, and their kinds without link targets.
+    pub fn iterate_listing(&self, directory: &Path) -> impl Iterator<Item = (&[u8], FileKind)> {
+        let bytes = self.iterate_by_key(hash_listing_path(directory)).next().and_then(|entry| {
+            let mut offset = [0; 8];
+            offset[..ENTRY_BYTES - KEY_BYTES].copy_from_slice(&entry[KEY_BYTES..]);
+            self.listings.get(u64::from_le_bytes(offset) as usize..)
+        });
+        bytes.unwrap_or_default().split(|&byte| byte == 0).map_while(|record| match record {
+            [] => None,
+            [b'd', name @ ..] => Some((name, FileKind::Directory)),
+            [b'l', name @ ..] => Some((name, FileKind::Symlink(Vec::new()))),
+            [_, name @ ..] => Some((name, FileKind::Regular)),
+        })
     }
 
     fn iterate_entries(&self, path: &Path) -> impl Iterator<Item = &Entry> {
-        let (entries, key) = (self.0.as_chunks::<ENTRY_BYTES>().0, hash_path(path));
+        self.iterate_by_key(hash_path(path))
+    }
+
+    fn iterate_by_key(&self, key: [u8; KEY_BYTES]) -> impl Iterator<Item = &Entry> {
+        let entries = &self.entries;
         let start = entries.partition_point(|entry| entry[..KEY_BYTES] < key[..]);
         entries[start..].iter().take_while(move |entry| entry.starts_with(&key))
     }
@@ -126,15 +194,6 @@ impl SystemIndex {
     pub fn has_equal_metadata(&self, path: &Path, metadata: &FileMetadata) -> bool {
         let expected = hash_metadata(metadata);
         self.iterate_entries(path).any(|entry| entry[KEY_BYTES..].starts_with(&expected))
-    }
-
-    pub fn has_equal_listing(
-        &self,
-        path: &Path,
-        metadata: &FileMetadata,
-        listing: &ListingHash,
-    ) -> bool {
-        !self.omits_entries(path) && self.contains_entry(path, metadata, listing.get_fingerprint())
     }
 
     /// Compares `content`, which is in `cache`, by whichever fingerprint the index holds for `path`.

@@ -14,8 +14,8 @@ use understudy_protocol::files::{ContentReference, FileKind, FileMetadata, SYSTE
 use understudy_protocol::ids::ContentHash;
 
 use super::{
-    Entry, Fingerprint, ListingHash, encode_entry, encode_omission, hash_content,
-    hash_modification_time, hash_parts, hash_prefix,
+    Entry, Fingerprint, Listing, encode_entry, encode_index, encode_listed_name, encode_omission,
+    hash_content, hash_listing_path, hash_modification_time, hash_parts, hash_prefix,
 };
 use crate::content_cache::{FileVersion, SourceFile};
 use crate::host_files::{convert_metadata, open_handle, read_directory};
@@ -35,6 +35,7 @@ pub(crate) struct ScanLimits {
     pub entry_count: usize,
     pub entry_count_per_directory: usize,
     pub directory_count: usize,
+    pub name_bytes: usize,
     /// Further generated files are treated as those of a package.
     pub generated_file_count: usize,
 }
@@ -43,6 +44,7 @@ pub(crate) const SCAN_LIMITS: ScanLimits = ScanLimits {
     entry_count: 1_000_000,
     entry_count_per_directory: 250_000,
     directory_count: 150_000,
+    name_bytes: 32 << 20,
     generated_file_count: 100_000,
 };
 
@@ -51,7 +53,7 @@ type ContentFingerprints = Vec<([u8; 8], Fingerprint)>;
 
 #[derive(Debug, Default)]
 struct Scan {
-    entries: Vec<Entry>,
+    index: Vec<u8>,
     contents: Arc<ContentFingerprints>,
     /// The directories, which a package manager changes whenever it replaces a file, and the files that
     /// are not from a package. Another file that is overwritten is noticed by the next background scan.
@@ -136,7 +138,7 @@ impl SystemScanner {
             }
             scan.verified_at = Some(started_at);
         }
-        let bytes = scan.entries.as_flattened();
+        let bytes = &scan.index;
         let index = ContentReference {
             hash: ContentHash(blake3::hash(bytes).into()),
             size: bytes.len() as u64,
@@ -171,6 +173,8 @@ impl SystemScanner {
             should_hash_contents,
             progress,
             scan: Scan { verified_at: Some(Instant::now()), ..Scan::default() },
+            entries: Vec::new(),
+            listings: Vec::new(),
             contents: Vec::new(),
             directories: VecDeque::new(),
             remaining: self.limits,
@@ -186,12 +190,11 @@ impl SystemScanner {
                 io::Error::other(format!("cannot list {}: {error}", path.display()))
             })?;
         }
-        let Walk { mut scan, mut contents, .. } = walk;
+        let Walk { mut scan, entries, listings, mut contents, .. } = walk;
         if let Some((path, error)) = scan.omission.take() {
             tracing::warn!(?path, %error, "the system index omits a directory, which gives ESTALE after a failover");
         }
-        scan.entries.sort_unstable();
-        scan.entries.shrink_to_fit();
+        scan.index = encode_index(entries, listings);
         contents.sort_unstable();
         contents.shrink_to_fit();
         Ok(Scan { contents: Arc::new(contents), ..scan })
@@ -209,6 +212,8 @@ struct Walk<'a> {
     should_hash_contents: bool,
     progress: &'a Progress,
     scan: Scan,
+    entries: Vec<Entry>,
+    listings: Vec<Listing>,
     contents: ContentFingerprints,
     /// The directories that have yet to be listed.
     directories: VecDeque<(PathBuf, FileMetadata)>,
@@ -245,12 +250,12 @@ impl Walk<'_> {
             }
             _ => Fingerprint::default(),
         };
-        self.scan.entries.push(encode_entry(path, &metadata, content));
+        self.entries.push(encode_entry(path, &metadata, content));
         true
     }
 
     fn add_directory(&mut self, directory: &Path, metadata: &FileMetadata) -> io::Result<()> {
-        let mut listing = ListingHash::default();
+        let mut names = Vec::new();
         let mut remaining_count = self.remaining.entry_count_per_directory;
         let result = open_handle(directory).and_then(|handle| {
             read_directory(&handle, self.progress, |entry, host_metadata| {
@@ -258,18 +263,24 @@ impl Walk<'_> {
                     return Err(io::Error::other("too many entries"));
                 }
                 let name = entry.file_name();
+                self.remaining.name_bytes = (self.remaining.name_bytes.checked_sub(name.len()))
+                    .ok_or_else(|| io::Error::other("the names are too long"))?;
                 let path = directory.join(&name);
                 if !self.visibility.is_hidden_tree(&path)
                     && self.add_path(&path, &host_metadata, Access::IfWorldReadable)
+                    // CPython creates it on demand, so it differs between hosts with equal packages.
+                    && name != "__pycache__"
                 {
-                    listing.add_name(&name);
+                    names.push(encode_listed_name(&name, host_metadata.file_type()));
                 }
                 Ok(())
             })
         });
         match result {
             Ok(()) => {
-                self.scan.entries.push(encode_entry(directory, metadata, listing.get_fingerprint()))
+                names.sort_unstable();
+                self.listings.push((hash_listing_path(directory), names.concat()));
+                self.entries.push(encode_entry(directory, metadata, Fingerprint::default()));
             }
             Err(error)
                 if matches!(
@@ -286,8 +297,8 @@ impl Walk<'_> {
     }
 
     fn omit_directory(&mut self, directory: &Path, metadata: &FileMetadata, reason: io::Error) {
-        self.scan.entries.push(encode_entry(directory, metadata, Fingerprint::default()));
-        self.scan.entries.push(encode_omission(directory));
+        self.entries.push(encode_entry(directory, metadata, Fingerprint::default()));
+        self.entries.push(encode_omission(directory));
         self.scan.omission.get_or_insert_with(|| (directory.into(), reason));
     }
 
