@@ -18,9 +18,9 @@ use crate::api::ErrorCode;
 const HEDGE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The time that an agent may leave a health probe unanswered before its attempt is abandoned.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(5);
-/// The number of agents that must fail to reach the arbiter before the request fails. One such
-/// agent may be partitioned from the rest of the cluster.
-const MAX_ARBITER_FAILURE_COUNT: usize = 2;
+/// The number of agents that must fail to reach the arbiter, or refuse the token, before the request
+/// fails. One such agent may be partitioned from the rest of the cluster, or have another token.
+const MAX_AGENT_ERROR_COUNT: usize = 2;
 /// The number of unreachable agents that an error message lists.
 const MAX_REPORTED_FAILURE_COUNT: usize = 4;
 
@@ -74,7 +74,7 @@ impl EndpointSet {
         let mut indexes = (first_index..self.addresses.len()).chain(0..first_index).peekable();
         let mut attempts = FuturesUnordered::new();
         let mut failures = Vec::new();
-        let mut arbiter_errors = Vec::new();
+        let mut agent_errors = Vec::new();
         let mut latest_address = self.addresses[first_index];
         loop {
             if let Some(index) = indexes.next() {
@@ -91,9 +91,14 @@ impl EndpointSet {
             };
             match result {
                 Err(ClientError::Unreachable(reason)) => failures.push(reason),
-                Err(error) if error.get_code() == Some(ErrorCode::ArbiterUnavailable) => {
-                    arbiter_errors.push(error);
-                    if arbiter_errors.len() == MAX_ARBITER_FAILURE_COUNT {
+                Err(error)
+                    if matches!(
+                        error.get_code(),
+                        Some(ErrorCode::ArbiterUnavailable | ErrorCode::Unauthorized)
+                    ) =>
+                {
+                    agent_errors.push(error);
+                    if agent_errors.len() == MAX_AGENT_ERROR_COUNT {
                         break;
                     }
                 }
@@ -104,6 +109,6 @@ impl EndpointSet {
             }
         }
         failures.truncate(MAX_REPORTED_FAILURE_COUNT);
-        Err(arbiter_errors.pop().unwrap_or_else(|| ClientError::Unreachable(failures.join("; "))))
+        Err(agent_errors.pop().unwrap_or_else(|| ClientError::Unreachable(failures.join("; "))))
     }
 }

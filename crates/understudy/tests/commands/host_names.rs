@@ -47,7 +47,10 @@ fn a_host_with_another_token_is_named_as_unavailable() {
     fs::write(directory.join("operator.token"), "0".repeat(64)).unwrap();
     let agent = ChildAgent::spawn_agent(&cluster, path);
     agent.wait_for_log("agent is ready");
-    cluster.expect_failure("host replicas host-3", "its operator.token differs");
+    // Each command asks a random agent first, which may be that one.
+    for _ in 0..20 {
+        cluster.expect_failure("host replicas host-3", "its operator.token differs");
+    }
 }
 
 #[tokio::test]
