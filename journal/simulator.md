@@ -34,7 +34,7 @@ test in `tests/simulation/scenarios.rs`, which was seen to fail with the fix dis
 | 258360d, 212735, 267958 and 471360 | P5 at a player | After three failovers in a row, every host in the client's route was dead. From 2 s of silence on it asked one agent every 400 ms, and half of those were dead too | It starts at 1.5 s, and asks two at a time |
 | 258360d, 212063 | P5 | Log bytes that a host received for its stopped process counted as progress, which added 330 ms to the timeout. A stopped spare took another 1.5 s | Only steps, the end of a content fetch and the transfer of a backlog count. The end of a fetch had not counted at all, which was found by reading and has no test |
 | b7a55d3, 989769 | P5 | The fix for 47784 was incomplete: a backup that got the record only after the partition was then heard to be running, and the whole partition counted again. It was the one failure of 1,000,000 seeds | The time starts when the backup holds the records and their content |
-| dc22775, 17383 | P5 | After 3 s of heavy loss, the TCP link of a seeding waited 3 s more in its backoff. This was found in the model of TCP, not on a real link | Links set `TCP_RTO_MAX_MS` to 1 s, the least that the kernel accepts. Before Linux 6.15 the delay remains |
+| dc22775, 17383 | P5 | After 3 s of heavy loss, the TCP link of a seeding waited 3 s more in its backoff. This was found in the model of TCP, not on a real link | Links set `TCP_RTO_MAX_MS` to 1 s, the least that the kernel accepts. For older kernels see [K21](bugs/K21-backoff-of-a-link.md) |
 
 None of them lost a match or showed a player a wrong update. The first 2,000 seeds found two; the three bugs of
 258360d appeared in five of about 500,000 seeds, after 50,000 had been clean. The entry

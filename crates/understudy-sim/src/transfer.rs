@@ -23,9 +23,10 @@ use crate::world::{Event, Work, World, trace_event};
 /// The time without progress after which a link fails.
 const LINK_TIMEOUT: Time = 20 * SECOND;
 
-/// The first retransmission timeout of TCP. It doubles with each loss, up to the bound that links set.
+/// The first retransmission timeout of TCP. It doubles with each loss, up to the bound of Linux before
+/// 6.15, on which links cannot lower it.
 const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
-const MAX_RETRANSMISSION_TIMEOUT: Time = SECOND;
+const MAX_RETRANSMISSION_TIMEOUT: Time = 120 * SECOND;
 
 const PROCESS_START_TIME: Time = 5 * MILLISECOND;
 const STOPPED_PROCESS_DETECTION_TIME: Time = 80 * MILLISECOND;

@@ -165,3 +165,16 @@ fn fetch_from_a_paused_primary_does_not_hide_the_failure_of_the_next_fetch() {
         assert_freeze(&outcomes, 1_500);
     }
 }
+
+/// The durations end just after a retransmission of TCP, whose next one follows as long again.
+#[test]
+fn failover_does_not_wait_for_the_backoff_of_a_link() {
+    for duration in [1_500, 3_100, 6_300, 12_700] {
+        let faults = [
+            plan_fault(START - 1, Spare, Fault::StallTransfers, duration),
+            plan_fault(START, Primary, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Pages);
+        assert_freeze(&outcomes, duration + 1_500);
+    }
+}
