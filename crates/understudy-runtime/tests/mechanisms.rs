@@ -10,7 +10,7 @@ use understudy_protocol::log::{Record, RecordWriter};
 use understudy_protocol::output::{StepOutput, StepStatus};
 use understudy_protocol::program::{ExitStatus, ProgramSpec};
 use understudy_protocol::recording::{self, RecordingReader};
-use understudy_supervisor::runner::{LocalHost, LocalRunner, Replayer, RunnerOptions};
+use understudy_supervisor::runner::{LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -83,6 +83,23 @@ fn a_spin_that_changes_memory_is_preempted_and_reported() {
     let program = compile_program(directory.path(), "counting_spin", &[]);
     let (status, runner) = run_program(&program, RunnerOptions::default());
     assert_eq!((status, runner.get_transcript().preemption_count), (ExitStatus::Exited(0), 1));
+}
+
+#[test]
+#[should_panic(expected = "R15")]
+fn a_recording_replays_beyond_a_preemption() {
+    let directory = tempfile::tempdir().unwrap();
+    let program = compile_program(directory.path(), "counting_spin", &[]);
+    let (_, runner) = run_program(&program, RunnerOptions::default());
+    let host = LocalHost::new().unwrap();
+    let mut replayer = Replayer::new(runner.get_recording(), host, Vec::new()).unwrap();
+    loop {
+        match replayer.replay_step() {
+            Ok(None) => break,
+            Err(ReplayError::Diverged(step)) => panic!("R15: the replay diverged at step {step}"),
+            result => drop(result.unwrap()),
+        }
+    }
 }
 
 #[test]

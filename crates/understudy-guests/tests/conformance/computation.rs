@@ -106,6 +106,14 @@ define_sleeping_worker_tests! {
     a_worker_with_irregular_jobs_holds_the_tick_rate: "sleep 1000 15000000 4",
 }
 
+#[test]
+fn a_worker_that_spins_with_backoff_holds_the_tick_rate() {
+    let runner = run_measured(&Guest::build_command("backoff_worker.c"));
+    assert_eq!(runner.get_transcript().preemption_count, 0);
+    let elapsed = runner.get_elapsed_time();
+    assert!(elapsed < RUN_TIME + RUN_TIME / 2, "the ticks took {elapsed:?}");
+}
+
 /// What `mixed_clock_reads.c` prints for each tick, and the CPU time of the run.
 struct MixedRun {
     job_counts: Vec<u64>,

@@ -7,10 +7,13 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::io::Errno;
+use understudy_bench::wait::wait_until;
 use understudy_guests::build::ServerKind;
 use understudy_testing::{enter_wrapper, expect_success};
 
-use super::proxied_match::{FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, build_tcp_server};
+use super::proxied_match::{
+    FAILING_MEMBERS, MATCH_NAME, Member, ProxiedMatch, TIMEOUT, build_tcp_server,
+};
 use super::tick_servers::{get_server_directory, start_tick_server, wait_for_play};
 use crate::harness::TestContext;
 
@@ -128,6 +131,20 @@ async fn a_later_primary_refuses_only_the_system_files_that_differ() {
         let request = format!("try {}/{name}", directory.display());
         assert_eq!(client.fetch_reply(&request).await, errno.to_string(), "{name}");
     }
+    let hosts_directory = server.testbed.get_directory().join("hosts");
+    let find_reports = async || {
+        let hosts = server.testbed.list_hosts();
+        let logs = hosts.iter().map(|host| {
+            fs::read_to_string(hosts_directory.join(&host.name).join("agent.log")).unwrap()
+        });
+        let log: String = logs.collect();
+        let reports = log.lines().filter(|line| line.contains("a system file differs"));
+        let reports: String = reports.collect();
+        anyhow::ensure!(!reports.is_empty(), "no agent has logged the difference");
+        Ok(reports)
+    };
+    let reports = wait_until(find_reports, TIMEOUT).await.unwrap();
+    assert!(reports.contains("share/different") && !reports.contains("share/equal"), "{reports}");
     server.assert_no_drift().await;
 }
 
