@@ -19,3 +19,11 @@ the players, and the hosts of its replicas and transfers. The stricter check fou
 | `yields_only_to_a_repair_that_advances_and_only_for_a_bounded_time` | It covered only received chunks, and half of the yield time | Both directions, and both bounds to the nanosecond. A wait no longer exceeds them by a poll interval. The bounds stay at 700 ms and 1 s, since 20 ms caused [F6](F6-K2-order-of-copies.md) |
 | `NoFalseReconfiguration` | It excused a separation of racks after a start or a migration | The original condition |
 | `sealed_member_without_a_candidate_retires_when_it_is_omitted` | Its migration lasted 400 ms instead of 100 ms, so it was withdrawn long after the seal | It is withdrawn 0 to 100 ms after the seal, in five variants. The seal must come within 250 ms: the [comparison of memory](K10-hand-over-to-different-memory.md) runs steps of 25 ms on three replicas in turn, so 100 ms never reach it |
+
+## One spare
+
+A second reader, a model, found that the second spare had taken one replaying spare out of all generated scenarios and fleet tests. Half of the replaying matches of the generator now have one,
+and two fleet tests run both ways. With one spare under pauses, the check of 3 s is expected to fail (K3).
+
+The test of verdicts under pauses runs only with two spares. With one, its bound of 260 ms on the median fails: 452 ms for the second loss. Over seeds 0 to 7, that bound failed in 0 of 16 losses before
+the second spare, in 2 now with one spare, and in 1 with two. The median depends on which host is paused at the loss. Whether one spare has become slower was not established.

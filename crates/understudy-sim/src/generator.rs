@@ -120,7 +120,7 @@ fn generate_match(random: &mut Rng) -> MatchPlan {
         preemption_tick: (random.u8(..10) == 0).then(|| random.u32(1..50)),
         memory_bytes,
         changing_bytes: memory_bytes / 16,
-        spare_mode: choose_item(random, [SpareMode::Auto, SpareMode::Auto, SpareMode::Pages]),
+        spare_mode: choose_item(random, [SpareMode::Auto, SpareMode::Replay, SpareMode::Pages]),
         has_gateway: random.u8(..8) == 0,
     }
 }

@@ -31,6 +31,9 @@ use crate::spare_pool::HostedProcess;
 use crate::status_publisher::StatusPublisher;
 use crate::transfer::SnapshotOrder;
 
+/// How long a start waits for a spare after a repair. A match that keeps drifting never gets one.
+const REPAIRED_START_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The time for which the process of a completed replica may still export its files. It is then
 /// killed, which fails the export. The largest export needs this long at 27 MiB/s.
 const FINAL_EXPORT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -66,6 +69,8 @@ pub(super) struct Slot {
     /// Oldest first. Withdrawn ones are removed on each change.
     migration_waiters: Vec<MigrationWaiter>,
     pub(super) start_reply: Option<StartReply>,
+    /// When the start, which is still unanswered, first saw a new backup.
+    first_repair_at: Option<HostTime>,
     gateway_search: GatewaySearch,
     expected_claim: Option<ExpectedClaim>,
     queue_reservation: QueueReservation,
@@ -103,6 +108,7 @@ impl Slot {
             removal_waiters: Vec::new(),
             migration_waiters: Vec::new(),
             start_reply,
+            first_repair_at: None,
             gateway_search: GatewaySearch::default(),
             expected_claim: None,
             queue_reservation: QueueReservation::default(),
@@ -307,13 +313,19 @@ impl Slot {
             self.expected_claim =
                 self.replica.is_preparing_claim().then(|| host.claims.expect_claim());
         }
-        if self.start_reply.is_some()
-            && self.replica.has_listened()
-            && (self.replica.is_spare_settled()
-                || self.replica.is_spare_backlogged(read_host_time()))
-        {
+        if self.start_reply.is_some() && self.replica.has_listened() && self.is_start_complete() {
             self.answer_start();
         }
+    }
+
+    /// Returns whether the start of a listening match has waited long enough for a spare.
+    fn is_start_complete(&mut self) -> bool {
+        let now = read_host_time();
+        let is_repair_delay_over = self.replica.get_epoch() > Epoch(1)
+            && now - *self.first_repair_at.get_or_insert(now) >= REPAIRED_START_TIMEOUT;
+        self.replica.is_spare_settled()
+            || self.replica.is_spare_backlogged(now)
+            || is_repair_delay_over
     }
 
     fn update_watched_hosts(&mut self, host: &Host) {

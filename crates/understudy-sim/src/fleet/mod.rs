@@ -90,6 +90,9 @@ pub struct FleetOptions {
     /// The failure timeout of a quiet pair of hosts.
     #[arg(long, default_value_t = DEFAULT_FAILURE_TIMEOUT.as_millis() as u16, value_parser = clap::value_parser!(u16).range(20..))]
     pub failure_timeout_milliseconds: u16,
+    /// Whether the hosts have `second_spares = false`.
+    #[arg(long)]
+    pub omits_second_spares: bool,
     /// The seed of all delays and identifiers.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -325,7 +328,7 @@ fn create_scenario(options: &FleetOptions) -> Scenario {
         step_duration,
         memory_bytes: memory_mebibytes * MEBIBYTE,
         changing_bytes: changing_mebibytes * MEBIBYTE,
-        spare_mode: SpareMode::Auto,
+        spare_mode: if options.omits_second_spares { SpareMode::Replay } else { SpareMode::Auto },
         ..MatchPlan::default()
     };
     let cluster = Cluster {

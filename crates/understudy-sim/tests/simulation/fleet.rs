@@ -4,19 +4,23 @@ use clap::Parser;
 use understudy_sim::fleet::{FleetOptions, FleetReport, HostStateCounts, simulate_rack_losses};
 use understudy_sim::time::{MILLISECOND, SECOND};
 
+const SPARE_OPTIONS: [&str; 2] = ["", "--omits-second-spares"];
+
 fn simulate_fleet(arguments: &str) -> FleetReport {
     let command =
         format!("fleet --host-count 10 --link-mebibytes 1192 --warm-up-seconds 1 {arguments}");
-    simulate_rack_losses(&FleetOptions::parse_from(command.split(' '))).unwrap()
+    simulate_rack_losses(&FleetOptions::parse_from(command.split_whitespace())).unwrap()
 }
 
 #[test]
 fn rack_loss_with_an_election_repairs_each_match_once() {
-    let report = simulate_fleet("--loses-arbiter-leader");
+for spare_option in SPARE_OPTIONS {
+    let report = simulate_fleet(&format!("--loses-arbiter-leader {spare_option}"));
     let freezes = &report.losses[0].affected_freezes;
     let crashed = freezes.len();
     assert_eq!(report.repairs, HostStateCounts { crashed, ..HostStateCounts::default() });
     assert!(crashed >= 150 && freezes[crashed - 1] <= 350 * MILLISECOND, "{report:?}");
+}
 }
 
 #[test]
@@ -54,10 +58,20 @@ fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
 
 #[test]
 fn stalls_elections_and_two_rack_losses_freeze_no_match_for_3_s() {
-    check_all_freezes("--stall-interval-seconds 2 --loses-arbiter-leader", 0..3);
+for spare_option in SPARE_OPTIONS {
+    check_all_freezes(&format!("--stall-interval-seconds 2 --loses-arbiter-leader {spare_option}"), 0..3);
+}
 }
 
 #[test]
 fn pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s() {
     check_all_freezes("--pauses --stall-interval-seconds 2 --arbiter-shard-count 4", 0..64);
+}
+
+/// The known issue K3: under constant pauses, a match with one spare can lack it when a member dies.
+#[test]
+#[should_panic(expected = "exceeds 3 s")]
+fn pauses_and_two_rack_losses_freeze_no_match_with_one_spare_for_3_s() {
+    let arguments = "--pauses --stall-interval-seconds 2 --arbiter-shard-count 4";
+    check_all_freezes(&format!("{arguments} --omits-second-spares"), 0..24);
 }

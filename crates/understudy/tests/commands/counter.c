@@ -7,7 +7,7 @@
 //   failing    prints a message and exits with code 3 before it listens
 // It first prints $PADDING_BYTES spaces, if that is set. It listens after $LISTEN_DELAY_SECONDS.
 // Each tick counts to $WORK_COUNT. It exits after $TICK_COUNT ticks.
-// On SIGUSR2 it reads $OPEN_PATH.
+// On SIGUSR2 it reads $OPEN_PATH. With $DRIFTS, the numbers differ between its processes.
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -64,7 +64,9 @@ int main(int argument_count, char **arguments) {
     long work_count = getenv("WORK_COUNT") ? atol(getenv("WORK_COUNT")) : 0;
     for (unsigned long tick = 0; !is_terminating; tick++) {
         for (volatile long count = 0; count < work_count; count++) continue;
-        printf("%lu\n", tick);
+        unsigned long number = tick;
+        if (getenv("DRIFTS")) __asm__ volatile("rdrand %0" : "=r"(number) : : "cc");
+        printf("%lu\n", number);
         if (getenv("TICK_COUNT") && tick == strtoul(getenv("TICK_COUNT"), NULL, 10)) break;
         poll(&descriptor, 1, 5);
     }

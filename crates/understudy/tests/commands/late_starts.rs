@@ -64,6 +64,18 @@ fn a_start_on_a_paused_host_says_that_the_match_may_still_start() {
     cluster.expect_failure(arguments, "the match may still start");
 }
 
+#[test]
+fn starts_of_matches_that_drift_in_every_tick_return() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 500ms");
+    let mut starts: [_; 10] = std::array::from_fn(|index| {
+        let options = "--udp 7000 --primary-host host-1 --env DRIFTS=1";
+        let arguments = format!("match start --name match-{index} {options} -- ./counter handling");
+        cluster.create_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    });
+    wait_until(|| starts.iter_mut().all(|start| start.try_wait().unwrap().is_some()), TIMEOUT);
+    assert!(starts.iter_mut().all(|start| start.wait().unwrap().success()));
+}
+
 #[tokio::test]
 async fn a_request_from_before_a_removal_is_refused_by_every_agent() {
     let cluster = TestCluster::start_cluster("--hosts 2");

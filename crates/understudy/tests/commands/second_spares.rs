@@ -1,8 +1,9 @@
 //! Second spares use only the room that nothing else needs.
 
+use rustix::process::Signal;
 use understudy_testing::wait_until;
 
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, get_text};
 
 /// Starts matches until the cluster refuses one, and returns their number.
 fn count_admitted_matches(has_second_spares: bool) -> usize {
@@ -35,4 +36,30 @@ fn count_admitted_matches(has_second_spares: bool) -> usize {
 #[test]
 fn second_spares_give_their_memory_to_new_matches() {
     assert_eq!(count_admitted_matches(true), count_admitted_matches(false));
+}
+
+#[test]
+fn a_pause_of_the_spare_and_the_death_of_the_primary_need_no_copy() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 500ms");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    let read_step = |host: &str| {
+        let replicas = cluster.list_items(&format!("host replicas {host}"));
+        replicas.first().and_then(|replica| replica["step"].as_u64())
+    };
+    for host in ["host-3", "host-4"] {
+        wait_until(|| read_step(host).is_some_and(|step| step > 0), TIMEOUT);
+        let step = read_step("host-1");
+        wait_until(|| read_step(host) > step, TIMEOUT);
+    }
+    let details = cluster.get_match("one");
+    cluster.signal_host(get_text(&details["spare"]), Signal::STOP);
+    cluster.signal_host("host-1", Signal::KILL);
+    let find_takeover = || {
+        let history = cluster.get_match("one")["history"].take();
+        history.as_array()?.iter().find(|entry| entry["cause"] == "primary_lost").cloned()
+    };
+    wait_until(|| find_takeover().is_some(), TIMEOUT);
+    let takeover = find_takeover().unwrap();
+    assert!(takeover["seeded_bytes"].as_u64().unwrap() < 16 << 10, "{takeover}");
+    assert!(takeover["freeze_seconds"].as_f64().unwrap() <= 3.0, "{takeover}");
 }
