@@ -14,13 +14,13 @@ fn simulate_fleet(arguments: &str) -> FleetReport {
 
 #[test]
 fn rack_loss_with_an_election_repairs_each_match_once() {
-for spare_option in SPARE_OPTIONS {
-    let report = simulate_fleet(&format!("--loses-arbiter-leader {spare_option}"));
-    let freezes = &report.losses[0].affected_freezes;
-    let crashed = freezes.len();
-    assert_eq!(report.repairs, HostStateCounts { crashed, ..HostStateCounts::default() });
-    assert!(crashed >= 150 && freezes[crashed - 1] <= 350 * MILLISECOND, "{report:?}");
-}
+    for spare_option in SPARE_OPTIONS {
+        let report = simulate_fleet(&format!("--loses-arbiter-leader {spare_option}"));
+        let freezes = &report.losses[0].affected_freezes;
+        let crashed = freezes.len();
+        assert_eq!(report.repairs, HostStateCounts { crashed, ..HostStateCounts::default() });
+        assert!(crashed >= 150 && freezes[crashed - 1] <= 350 * MILLISECOND, "{report:?}");
+    }
 }
 
 #[test]
@@ -58,9 +58,12 @@ fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
 
 #[test]
 fn stalls_elections_and_two_rack_losses_freeze_no_match_for_3_s() {
-for spare_option in SPARE_OPTIONS {
-    check_all_freezes(&format!("--stall-interval-seconds 2 --loses-arbiter-leader {spare_option}"), 0..3);
-}
+    for spare_option in SPARE_OPTIONS {
+        check_all_freezes(
+            &format!("--stall-interval-seconds 2 --loses-arbiter-leader {spare_option}"),
+            0..3,
+        );
+    }
 }
 
 #[test]
