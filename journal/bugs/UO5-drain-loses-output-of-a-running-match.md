@@ -12,5 +12,16 @@ A copy on a third host was rejected, since only a recorded end can name one.
 
 **Tests.** `a_drain_fails_until_a_member_has_stored_the_output_of_a_running_match`, `a_former_member_hands_over_the_output_of_a_match_that_has_ended_since`.
 
-**Cost.** Two requests and two syncs for each stored match, and the time of the copy: 5 s in the case above. Members of an earlier release refuse the request, so a
-second drain of an upgraded host fails while it stores output of a match that still runs on that release.
+**Cost.** Two requests and two syncs for each stored match, and the time of the copy: 5 s in the case above.
+
+## WS5: the fix kept an upgraded host from draining
+
+**Found by** an independent test of spares and moves, run by a model.
+
+**Cause.** Members of an earlier release refuse the request, also if they have every byte.
+
+**Fix.** The draining host reads their copies, and compares them with its own. It fails only if both lack some bytes.
+
+**Test.** `a_drain_compares_its_output_with_that_of_members_of_an_earlier_release`.
+
+**Cost.** The drain downloads what it stores of such a match. An old agent cannot be asked to sync.

@@ -5,7 +5,7 @@ mod first_release;
 use understudy_protocol::records::{HostLiveness, HostRecord, MatchRecord};
 use understudy_testing::wait_until;
 
-use crate::results::{MEMBER_OPTIONS, kill_hosts};
+use crate::results::{MEMBER_OPTIONS, get_match_directory, kill_hosts};
 use crate::support::{TIMEOUT, TestCluster};
 
 /// Writes the records of the running host `other`, whose class differs from that of `host-1`.
@@ -62,6 +62,24 @@ async fn a_drain_gives_an_aborted_match_to_no_host_that_would_drop_its_final_rep
     arbiter.put_record("one", &record).await.unwrap();
     kill_hosts(&cluster, &["host-2"]);
     cluster.expect_failure("host drain host-1", "could not be copied");
+}
+
+#[tokio::test]
+async fn a_drain_compares_its_output_with_that_of_members_of_an_earlier_release() {
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
+    let path = get_match_directory(&cluster, "host-3").join("console");
+    wait_until(|| std::fs::metadata(&path).is_ok_and(|file| file.len() > 100), TIMEOUT);
+    cluster.run_command("host drain host-3");
+    let arbiter = cluster.connect_arbiter().await;
+    for name in ["host-1", "host-2"] {
+        let mut record: HostRecord = arbiter.get_record(name).await.unwrap().unwrap().value;
+        record.compatibility_class = "peer3-runtime2-cpu-b".into();
+        arbiter.put_record(name, &record).await.unwrap();
+    }
+    cluster.run_command("host drain host-3");
+    std::fs::write(path, "bytes that no member has").unwrap();
+    cluster.expect_failure("host drain host-3", "lacks bytes after offset 0");
 }
 
 #[tokio::test]

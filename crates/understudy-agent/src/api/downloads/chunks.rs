@@ -22,7 +22,7 @@ use crate::api::{ApiState, POLL_INTERVAL};
 use crate::disk::run_download_operation;
 use crate::match_store::Segments;
 
-const MAX_CHUNK_BYTES: u64 = 1 << 20;
+pub(super) const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// How long a log request waits for output. The client then asks again, which also lets it notice
 /// the end of the match and a move to another host.
 const LOG_WAIT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -14,7 +14,7 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::ErrorCode;
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::compatibility::is_second_release_or_earlier;
+use understudy_protocol::compatibility::{is_first_release, is_second_release_or_earlier};
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchDescriptor, MatchRecord};
 use utoipa::{IntoParams, ToSchema};
@@ -24,6 +24,7 @@ use super::repairs::{
     MAX_RETRY_INTERVAL, REPAIR_INTERVAL, fetch_host_copy, fetch_results, repair_ended_match,
 };
 use super::sources::list_holders;
+use super::verification::verify_host_copy;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{JsonBody, PathName, UrlQuery};
 use crate::api::forward::LONG_PROBE_TIMEOUT;
@@ -358,20 +359,38 @@ impl ApiState {
             if has_copy && target.fault.is_some() {
                 break;
             }
-            match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
-                Ok(_) => has_copy = true,
+            match self.offer_copy(record, target, request).await {
+                Ok(()) => has_copy = true,
                 Err(error) => reasons.push(format!("host {}: {}", target.identity.name, error.0)),
             }
         }
         if has_copy {
             return Ok(());
         }
-        let own_class = self.node.get_membership().get_local_record().compatibility_class;
-        let is_same_class = targets[0].compatibility_class == own_class;
-        if !is_same_class {
-            reasons.push("members of an earlier release take a copy only after the end".into());
+        Err(HandOverError::new(record, &reasons.join("; "), true))
+    }
+
+    /// Sends `request` to `target`. Release 0.2.0 takes no copy of a running match, and 0.1.0 none at all.
+    /// It is then enough that a holder has the bytes, unless this host must also hand over the files.
+    async fn offer_copy(
+        &self,
+        record: &MatchRecord,
+        target: &HostRecord,
+        request: &ApiRequest,
+    ) -> ApiResult<()> {
+        let class = &target.compatibility_class;
+        let should_verify = match record.end {
+            None => is_second_release_or_earlier(class),
+            Some(_) => {
+                is_first_release(class)
+                    && !self.is_listed_holder(record)
+                    && list_holders(record).any(|holder| *holder == target.identity.name)
+            }
+        };
+        if should_verify {
+            return verify_host_copy(self, record, target).await;
         }
-        Err(HandOverError::new(record, &reasons.join("; "), is_same_class))
+        self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await.map(drop)
     }
 
     /// Sends `request` for an ended match to other hosts until `max_copy_count` have succeeded. One must.
@@ -390,8 +409,8 @@ impl ApiState {
                 (0, "no other host is up and can take them".to_owned());
             let mut refusing_hosts = Vec::new();
             for target in choose_targets(record, &hosts, &self.host_name) {
-                match self.forward_request(target, request.clone(), LONG_PROBE_TIMEOUT).await {
-                    Ok(_) => copy_count += 1,
+                match self.offer_copy(record, target, request).await {
+                    Ok(()) => copy_count += 1,
                     Err(error) => {
                         reason = format!("host {}: {}", target.identity.name, error.0);
                         if error.has_code(ErrorCode::Conflict) {

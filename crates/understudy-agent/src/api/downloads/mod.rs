@@ -6,6 +6,7 @@ mod copies;
 mod limits;
 mod repairs;
 mod sources;
+mod verification;
 
 use std::io;
 use std::sync::Arc;
