@@ -19,7 +19,7 @@ use crate::host::Agent;
 use crate::network::get_address_index;
 use crate::scenario::{Defect, Stage};
 use crate::slot::Slot;
-use crate::time::{MILLISECOND, Time};
+use crate::time::{MICROSECOND, MILLISECOND, Time};
 use crate::world::{Work, World, trace_event};
 
 /// One call of a replica on its environment.
@@ -125,6 +125,7 @@ impl World {
             Action::ProbeWrite { max_age } => self.request_write_probe(slot, max_age),
             Action::SwapRecord { expected, record } => {
                 self.slots[slot].history.is_claiming = true;
+                self.record_result(self.check_claimed_racks(slot, &record));
                 self.reach_stage(slot, Stage::ClaimSent);
                 if self.has_defect(Defect::ForgedDismissal) {
                     self.forge_dismissal(&record);
@@ -171,7 +172,9 @@ impl World {
                 self.send_work(host, (get_address_index(target.peer_address), target.agent), work);
             }
             Action::ExportFiles => {}
-            Action::ReportReconfiguration(_) => {
+            Action::ReportReconfiguration(report) => {
+                let freeze = report.freeze_microseconds * MICROSECOND;
+                self.longest_reported_freeze = self.longest_reported_freeze.max(freeze);
                 self.reach_stage(slot, Stage::Resumed);
                 self.delay_status(host, slot);
             }

@@ -1,5 +1,6 @@
 //! Injects the faults of a scenario, and records when they are active.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_core::replica::{ReplicaEvent, Role, SignalCommand};
@@ -38,6 +39,8 @@ pub(crate) struct Disturbances {
     pub injected_count: usize,
     /// The time at which all faults so far are over.
     pub ends_at: Option<Time>,
+    /// The same for the faults of each host.
+    pub host_fault_ends: BTreeMap<usize, Time>,
     /// All impairments so far, except those that cut a host off entirely.
     pub impaired_paths: Vec<ImpairedPaths>,
     /// The sum of the times for which paths to or from players and gateways are impaired.
@@ -215,6 +218,12 @@ impl World {
                 self.update_cordon(host);
                 self.queue.push_event(ends_at, Event::Recovery(Recovery::Uncordon(host)));
             }
+            (Fault::CordonWithoutDrain, _) => {
+                self.get_agent_mut(host).detector.set_cordoned(true);
+                self.publish_host_record(host);
+            }
+            (Fault::ReserveMemory(percent), _) => self.hosts[host].reserved_percent = percent,
+            (Fault::RefuseSecondSpares, _) => self.hosts[host].refuses_second_spares = true,
             (Fault::Terminate, Some(slot)) => {
                 let command =
                     SignalCommand { number: TERMINATION_SIGNAL, ..SignalCommand::TERMINATE };
@@ -248,6 +257,10 @@ impl World {
             (_, None) => return,
         }
         self.disturbances.injected_count += 1;
+        if !matches!(fault, Fault::PersistentDrift | Fault::Migrate { .. }) {
+            let end = self.disturbances.host_fault_ends.entry(host).or_default();
+            *end = ends_at.max(*end);
+        }
         self.note_disturbance(if is_lasting { ends_at } else { now });
     }
 
@@ -351,7 +364,11 @@ impl World {
             true => agent.detector.start_drain(),
             false => agent.detector.set_cordoned(false),
         }
-        let record = Arc::new(agent.detector.get_local_record().clone());
+        self.publish_host_record(host);
+    }
+
+    fn publish_host_record(&mut self, host: usize) {
+        let record = Arc::new(self.get_agent(host).detector.get_local_record().clone());
         self.call_arbiter(host, [Call::RegisterHost(record)]);
     }
 

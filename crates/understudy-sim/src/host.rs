@@ -54,8 +54,18 @@ pub(crate) struct Host {
     /// Until when the links to this host carry nothing, while its datagrams pass.
     pub transfers_stalled_until: Time,
     pub drops_messages_until: Time,
+    /// The percentage of its memory that matches outside the scenario reserve.
+    pub reserved_percent: u64,
+    pub refuses_second_spares: bool,
     pub sent_heartbeat_count: u64,
     pub arbiter_request_count: u64,
+}
+
+impl Host {
+    /// Returns whether the host is up, and no fault has taken its room for second spares.
+    pub fn accepts_second_spares(&self) -> bool {
+        self.agent.is_some() && self.reserved_percent == 0 && !self.refuses_second_spares
+    }
 }
 
 pub(crate) struct Agent {
@@ -333,7 +343,8 @@ impl World {
     }
 
     fn measure_load(&mut self, host: usize) -> HostLoad {
-        let mut load = HostLoad::default();
+        let memory_bytes = MEMORY_CAPACITY_BYTES / 100 * self.hosts[host].reserved_percent;
+        let mut load = HostLoad { memory_bytes, ..HostLoad::default() };
         for (.., process) in self.get_agent_mut(host).pool.iterate_processes() {
             load.spare_count += 1;
             load.memory_bytes += process.memory_bytes;

@@ -89,6 +89,8 @@ pub struct Outcome {
     pub gateway_count: usize,
     /// The longest time between two updates of a player, or of a gateway that has not been paused.
     pub longest_gap: Time,
+    /// The longest freeze in the report of a reconfiguration.
+    pub longest_reported_freeze: Time,
     /// The longest time for which a replica has outlived its membership.
     pub longest_retirement_delay: Time,
     /// The largest time by which the monotonic clock of the first match was behind the true time.
@@ -143,6 +145,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             .map(|player| player.history.longest_gap)
             .max()
             .unwrap_or(0),
+        longest_reported_freeze: world.longest_reported_freeze,
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())
             .max()

@@ -322,6 +322,12 @@ pub enum Fault {
     },
     /// The host refuses new replicas and spares.
     Cordon,
+    /// The host is cordoned for the rest of the run, and keeps its replicas.
+    CordonWithoutDrain,
+    /// Other matches reserve this percentage of the memory of the host, for the rest of the run.
+    ReserveMemory(u64),
+    /// The host has no room for second spares for the rest of the run, which its load does not show.
+    RefuseSecondSpares,
     /// The program gets SIGTERM, and exits.
     Terminate,
     /// The replica is asked to record the end of the match, as in a stop of a frozen match.

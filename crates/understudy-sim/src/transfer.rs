@@ -8,7 +8,8 @@ use understudy_core::replica::{
     TransferProgress, TransferRequest, URGENT_FILE_TIMEOUT,
 };
 use understudy_core::transfer::{
-    IncomingTransfer, RepairChunk, RepairSchedule, TransferPriority, TransferQueue, check_replicas,
+    IncomingTransfer, Refusal, RepairChunk, RepairSchedule, TransferPriority, TransferQueue,
+    check_replicas,
 };
 use understudy_protocol::ids::{AgentId, ContentHash, MatchId, ReplicaId};
 use understudy_protocol::records::HostIdentity;
@@ -353,6 +354,9 @@ impl World {
             self.advance_replica(slot);
         }
         let memory_bytes = self.matches[transfer.match_index].plan.memory_bytes;
+        let has_no_room =
+            self.hosts[host].refuses_second_spares && request.kind == TransferKind::SecondSpare;
+        let result = if has_no_room { Err(Refusal::NoRoom) } else { result };
         let agent = self.get_agent_mut(host);
         let (host_time, is_new) =
             (agent.clock.get_host_time(now), !agent.pool.has_process(request.match_id));

@@ -129,6 +129,7 @@ pub(crate) struct World {
     pub event_count: u64,
     pub page_bytes: PageBytes,
     pub stored_records: Vec<StoredRecord>,
+    pub longest_reported_freeze: Time,
     /// Each time that a detector has judged an agent as failed.
     pub failure_verdicts: Vec<(Time, AgentId)>,
     /// A hash of the times of all events.
@@ -168,6 +169,7 @@ impl World {
             event_count: 0,
             page_bytes: PageBytes::default(),
             stored_records: Vec::new(),
+            longest_reported_freeze: 0,
             failure_verdicts: Vec::new(),
             trace_digest: 0,
             effects: Vec::new(),

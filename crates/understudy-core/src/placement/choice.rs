@@ -42,6 +42,8 @@ pub enum Purpose {
     Backup,
     /// A spare of a replica on this host. Its last resort is a cordoned host that is not draining.
     Spare,
+    /// A spare that replaces one in the rack of a member. It is never in `avoid_racks`, or on a cordoned host.
+    ThirdRackSpare,
     /// A second spare. It is in the cell of this host, never on a cordoned one, and no load counts it.
     SecondSpare,
 }
@@ -60,7 +62,10 @@ impl Purpose {
     pub(super) fn allows_host(self, host: &Host) -> bool {
         !host.is_unusable()
             && match self {
-                Self::Primary | Self::FirstBackup | Self::SeparatedBackup => !host.is_cordoned(),
+                Self::Primary
+                | Self::FirstBackup
+                | Self::SeparatedBackup
+                | Self::ThirdRackSpare => !host.is_cordoned(),
                 Self::InPlaceBackup(agent) => host.record.identity.agent == agent,
                 Self::PromotedSpare(agent) => {
                     host.record.identity.agent == agent && !host.is_cordoned()
@@ -249,7 +254,9 @@ impl Placement {
         });
         let is_planned = matches!(purpose, Purpose::FirstBackup | Purpose::MigratedBackup);
         let is_separate = |(host, _): &(&Host, _)| !self.shares_member_rack(host, request);
-        if purpose == Purpose::SeparatedBackup || (is_planned && hosts.iter().any(is_separate)) {
+        if matches!(purpose, Purpose::SeparatedBackup | Purpose::ThirdRackSpare)
+            || (is_planned && hosts.iter().any(is_separate))
+        {
             hosts.retain(is_separate);
         }
         hosts.retain(|(host, _)| {
@@ -279,11 +286,13 @@ impl Placement {
         [must_evict, host.is_draining(), self.shares_member_rack(host, request), host.is_cordoned()]
     }
 
-    /// Returns whether the choice of `host` would put both members in one rack.
+    /// Returns whether the choice of `host` would put both members, or a member and its `ThirdRackSpare`, in one rack.
     fn shares_member_rack(&self, host: &Host, request: &PlacementRequest) -> bool {
         match request.purpose {
             Purpose::Spare | Purpose::SecondSpare => false,
-            Purpose::MigratedBackup => request.avoid_racks.contains(&host.record.identity.rack),
+            Purpose::MigratedBackup | Purpose::ThirdRackSpare => {
+                request.avoid_racks.contains(&host.record.identity.rack)
+            }
             _ => host.rack_key == self.get_local_host().rack_key,
         }
     }

@@ -84,7 +84,9 @@ impl Purpose {
             | Self::SeparatedBackup
             | Self::PromotedSpare(_)
             | Self::Backup => &mut load.backup_count,
-            Self::Spare | Self::SecondSpare | Self::InPlaceBackup(_) => &mut load.spare_count,
+            Self::Spare | Self::ThirdRackSpare | Self::SecondSpare | Self::InPlaceBackup(_) => {
+                &mut load.spare_count
+            }
         }
     }
 }
@@ -283,9 +285,10 @@ impl Host {
             | Purpose::SeparatedBackup
             | Purpose::PromotedSpare(_)
             | Purpose::Backup => count_replicas(load) as f64,
-            Purpose::Spare | Purpose::SecondSpare | Purpose::InPlaceBackup(_) => {
-                count_processes(load) as f64 / 1.5
-            }
+            Purpose::Spare
+            | Purpose::ThirdRackSpare
+            | Purpose::SecondSpare
+            | Purpose::InPlaceBackup(_) => count_processes(load) as f64 / 1.5,
         };
         let memory_share =
             load.memory_bytes as f64 / self.record.memory_capacity_bytes.max(1) as f64;

@@ -58,8 +58,10 @@ pub(super) fn find_exceeded_capacity(
     purpose: Purpose,
     memory_bytes: u64,
 ) -> Option<RefusalReason> {
-    let adds_member =
-        !matches!(purpose, Purpose::Spare | Purpose::SecondSpare | Purpose::InPlaceBackup(_));
+    let adds_member = !matches!(
+        purpose,
+        Purpose::Spare | Purpose::ThirdRackSpare | Purpose::SecondSpare | Purpose::InPlaceBackup(_)
+    );
     if adds_member && count_replicas(load) >= record.replica_capacity.into() {
         Some(RefusalReason::ReplicaCapacity)
     } else if load.memory_bytes.saturating_add(memory_bytes) > record.memory_capacity_bytes {

@@ -11,6 +11,7 @@
 
 mod voters;
 
+use std::task::Poll;
 use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, OutputDigest, Step};
@@ -24,6 +25,7 @@ use super::advance_context::AdvanceContext;
 use super::arbitration::ArbiterAccess;
 use super::environment::Environment;
 use super::follower::FollowerProgress;
+use super::rack_preference::{RackPreference, Readiness};
 use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{
@@ -61,6 +63,8 @@ pub(super) struct DriftVote {
     is_repeated: bool,
     /// Whether a migration has changed `verdict`. That happens once.
     has_offered_hand_over: bool,
+    /// The choice among the spares that have the result of the backup.
+    preference: RackPreference,
 }
 
 /// Measures only time in which the arbiter answers, since no member can be replaced without it.
@@ -188,11 +192,30 @@ impl Replica {
         }
     }
 
-    /// Returns the verdict that a pending vote on `difference` has reached.
+    /// Returns the host of the next backup, among the spares that have the result of `backup` in `vote`.
+    fn choose_confirming_spare<E: Environment>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+        backup: &Acknowledgement,
+        vote: &mut DriftVote,
+    ) -> Poll<Option<AgentId>> {
+        let Some(survivor) = self.get_peer() else { return Poll::Ready(None) };
+        let spares = self.list_voters().filter_map(|spare| {
+            let answer = spare.get_progress().and_then(FollowerProgress::get_acknowledgement);
+            match answer.and_then(|answer| vote.difference.compare_results(backup, answer)) {
+                Some(is_equal) => is_equal.then_some((spare, Readiness::Ready)),
+                None => Some((spare, Readiness::Pending)),
+            }
+        });
+        (vote.preference.choose_spare(context, &survivor.host, spares))
+            .map(|spare| spare.map(|spare| spare.host.agent))
+    }
+
+    /// Returns the verdict that the pending `vote` has reached.
     fn decide_vote<E: Environment>(
         &mut self,
         context: &mut AdvanceContext<'_, E>,
-        difference: &mut Difference,
+        vote: &mut DriftVote,
     ) -> Verdict {
         for progress in self.spares.spares.iter_mut().filter_map(Spare::get_progress_mut) {
             progress.request_flush();
@@ -200,8 +223,14 @@ impl Replica {
         }
         let backup = self.role.get_backup_progress().and_then(|it| it.get_acknowledgement());
         let Some(backup) = backup else { return Verdict::Pending };
-        let (tally, status) =
-            (self.count_votes(backup, difference), &self.execution.metadata.status);
+        let Poll::Ready(next_agent) = self.choose_confirming_spare(context, backup, vote) else {
+            // The backup is confirmed, so no timeout may decide against it.
+            vote.timer = None;
+            return Verdict::Pending;
+        };
+        let tally = next_agent
+            .map_or_else(|| self.count_votes(backup, &mut vote.difference), Tally::BackupConfirmed);
+        let status = &self.execution.metadata.status;
         // A fault of one host is likelier to crash a program than to save it, so that needs no spare.
         let has_crashed =
             matches!(status.exit_status, Some(ExitStatus::Signaled(_))) && !backup.has_exited;
@@ -249,6 +278,7 @@ impl Replica {
                     timer: None,
                     is_repeated,
                     has_offered_hand_over: false,
+                    preference: RackPreference::default(),
                 })
             });
         // After a preemption the replicas differ without a fault.
@@ -256,7 +286,7 @@ impl Replica {
             vote.verdict = Verdict::BackupDrifted;
         }
         if vote.verdict == Verdict::Pending {
-            vote.verdict = self.decide_vote(context, &mut vote.difference);
+            vote.verdict = self.decide_vote(context, &mut vote);
             vote.timer.take_if(|_| vote.verdict != Verdict::Pending);
         }
         self.offer_hand_over(context, &mut vote);

@@ -393,6 +393,16 @@ impl Execution {
         self.find_step(self.metadata.committed_step.get_next())
     }
 
+    /// Returns when the local process began the oldest step that is not committed.
+    pub fn find_uncommitted_start(&self) -> Option<HostTime> {
+        let Some(held) = self.find_oldest_held_step() else {
+            return (!self.is_idle()).then_some(self.started_at);
+        };
+        let work =
+            self.sum_work_after(self.metadata.committed_step) - self.sum_work_after(held.step);
+        Some(HostTime(held.finished_at.0.saturating_sub(work.as_nanos() as u64)))
+    }
+
     /// Returns the memory that uncommitted steps take. A step without output counts too.
     pub fn get_held_byte_count(&self) -> u64 {
         let committed = self.find_step(self.metadata.committed_step).unwrap_or(&self.history[0]);

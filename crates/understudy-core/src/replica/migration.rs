@@ -10,6 +10,7 @@ use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::Environment;
 use super::memory_comparison::MemoryComparison;
+use super::rack_preference::is_separate_host;
 use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
@@ -211,21 +212,14 @@ impl Replica {
             _ => &self.identity.host,
         };
         // Placement skips the hosts of all spares, so each of them is considered here.
-        let spare_host = (self.spares.find_best_spare().into_iter().chain(&self.spares.spares))
-            .map(|spare| &spare.host)
-            .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
-            .filter(|host| self.is_migration_target(context, plan.reason, host))
-            .min_by_key(|host| host.rack == survivor.rack);
-        if let Some(host) = spare_host.filter(|host| host.rack != survivor.rack) {
-            let request = PlacementRequest {
-                purpose: Purpose::PromotedSpare(host.agent),
-                memory_bytes: 0,
-                avoid_racks: Vec::new(),
-                exclude_agents: Vec::new(),
-            };
-            if context.environment.choose_host(&request).is_some() {
-                return Some(host.clone());
-            }
+        let (separate_hosts, other_hosts): (Vec<_>, Vec<_>) =
+            (self.spares.find_best_spare().into_iter().chain(&self.spares.spares))
+                .map(|spare| &spare.host)
+                .chain(self.provisioning.transfer.as_ref().map(|transfer| &transfer.target.host))
+                .filter(|host| self.is_migration_target(context, plan.reason, host))
+                .partition(|host| is_separate_host(&*context.environment, survivor, host));
+        if let Some(host) = choose_promoted_host(context.environment, &separate_hosts) {
+            return Some(host);
         }
         if plan.reason == MoveReason::MemoryDrift
             && let Some(host) = self.choose_peer_host(context)
@@ -234,14 +228,35 @@ impl Replica {
             return Some(host);
         }
         // The member that has just been replaced may be about to offer itself.
-        if spare_host.is_none() && context.now < self.provisioning.next_attempt_at {
+        if separate_hosts.is_empty()
+            && other_hosts.is_empty()
+            && context.now < self.provisioning.next_attempt_at
+        {
             return None;
         }
         let purpose = Purpose::for_backup(ReconfigurationCause::Migration);
         let request = self.create_placement_request(context.now, purpose, &[survivor]);
         match context.environment.choose_host(&request) {
             Some(host) if host.rack != survivor.rack => Some(host),
-            host => spare_host.cloned().or(host),
+            host => (separate_hosts.first().copied().cloned())
+                .or_else(|| choose_promoted_host(context.environment, &other_hosts))
+                .or(host)
+                .or_else(|| other_hosts.first().copied().cloned()),
         }
     }
+}
+
+/// Returns the first of `spare_hosts` that is not cordoned, and has room for a member.
+fn choose_promoted_host(
+    environment: &mut impl Environment,
+    spare_hosts: &[&HostIdentity],
+) -> Option<HostIdentity> {
+    spare_hosts.iter().find_map(|host| {
+        environment.choose_host(&PlacementRequest {
+            purpose: Purpose::PromotedSpare(host.agent),
+            memory_bytes: 0,
+            avoid_racks: Vec::new(),
+            exclude_agents: Vec::new(),
+        })
+    })
 }

@@ -32,6 +32,7 @@ mod outbound;
 mod outbound_metadata;
 mod preview;
 mod provisioning;
+mod rack_preference;
 mod reconfiguration;
 mod replay;
 mod retained_log;

@@ -3,6 +3,7 @@
 
 mod second_spare;
 
+use std::task::Poll;
 use std::time::Duration;
 
 use understudy_protocol::ids::{AgentId, ReplicaId};
@@ -15,6 +16,7 @@ use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
 use super::migration::MigrationPlan;
+use super::rack_preference::{RackPreference, Readiness};
 use super::reconfiguration::Stage;
 use super::role::RoleState;
 use super::spare::{Holding, Spare};
@@ -64,6 +66,14 @@ pub(super) struct Provisioning {
     pub next_search_at: HostTime,
     /// No search for a second spare readmits a host that has failed earlier than this.
     pub next_forgiveness_at: HostTime,
+    /// No search for a third rack starts earlier, while the match has a spare.
+    pub next_rack_search_at: HostTime,
+    /// The hosts that have refused a second spare since the search began. On overflow the oldest is forgotten.
+    pub refusing_agents: Vec<AgentId>,
+    /// The choice of the spare that receives the snapshot of a repair.
+    pub snapshot_preference: RackPreference,
+    /// The choice of the spare that the claim names.
+    pub claim_preference: RackPreference,
 }
 
 impl Replica {
@@ -405,8 +415,9 @@ impl Replica {
         }
         let is_start = cause == ReconfigurationCause::Start;
         let kind = if is_start { TransferKind::Start } else { TransferKind::Foreground };
+        let Poll::Ready(pages_host) = self.choose_pages_host(context) else { return };
         // A snapshot goes beside a spare that lags, and replaces it only if there is no other host.
-        let host = self.choose_backup_host(context, cause).or_else(|| {
+        let host = self.choose_backup_host(context, cause, pages_host).or_else(|| {
             let spare =
                 self.spares.spares.iter().find(|it| it.is_replaying() && it.is_responsive());
             spare
@@ -443,10 +454,28 @@ impl Replica {
         STALL_TIMEOUT + Duration::from_millis(size_bytes / SNAPSHOT_BYTES_PER_MILLISECOND)
     }
 
+    /// Returns the host of the spare whose pages the snapshot for a repair should use.
+    fn choose_pages_host<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Poll<Option<HostIdentity>> {
+        let needs_most_pages = self.spares.find_pages(Spare::has_most_pages).is_some();
+        let spares = (self.spares.spares.iter())
+            .filter(|spare| !spare.is_replaying() && spare.is_responsive())
+            .filter(|spare| spare.has_most_pages() || !needs_most_pages)
+            .map(|spare| match spare.offer_deadline {
+                Some(_) => (spare, Readiness::Pending),
+                None => (spare, Readiness::Ready),
+            });
+        (self.provisioning.snapshot_preference.choose_spare(context, &self.identity.host, spares))
+            .map(|spare| spare.map(|spare| spare.host.clone()))
+    }
+
     fn choose_backup_host<E: Environment>(
         &self,
         context: &mut AdvanceContext<'_, E>,
         cause: ReconfigurationCause,
+        pages_host: Option<HostIdentity>,
     ) -> Option<HostIdentity> {
         let own_host = &self.identity.host;
         if let (RoleState::Starting, Some(name)) = (&self.role, &self.initial_backup_host) {
@@ -456,8 +485,8 @@ impl Replica {
                     && !self.spares.is_excluded(context.now, host.agent)
             });
         }
-        if let Some(spare) = self.spares.find_pages(|_| true) {
-            return Some(spare.host.clone());
+        if pages_host.is_some() {
+            return pages_host;
         }
         // A migration gets here only after its seal, when it is a repair like any other.
         let purpose = match cause {

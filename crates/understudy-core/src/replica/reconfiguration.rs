@@ -1,6 +1,7 @@
 //! The one procedure that changes the members of a match: a spare catches up, and then the member
 //! seals its epoch, claims the next one and resumes.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
@@ -16,11 +17,13 @@ use super::environment::{Action, Environment};
 use super::failure::ReplacementReason;
 use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
+use super::rack_preference::{RackPreference, Readiness, is_separate_host};
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL, PLANNED_WRITE_PROBE_VALIDITY,
-    PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY, WRITE_PROBE_VALIDITY,
+    KEEPALIVE_INTERVAL, MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL,
+    PLANNED_WRITE_PROBE_VALIDITY, PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY,
+    WRITE_PROBE_VALIDITY,
 };
 use crate::authority::CommittedStep;
 
@@ -162,10 +165,15 @@ impl Replica {
                 None => self.continue_epoch(context),
             }
         }
-        if let Some(Timeline { cause, decided_at: Some(decided_at), min_snapshot_step, .. }) =
+        if let Some(timeline @ Timeline { cause, decided_at: Some(decided_at), .. }) =
             self.stage.get_timeline().copied()
         {
-            self.require_snapshots(min_snapshot_step);
+            self.require_snapshots(context.environment, timeline.min_snapshot_step);
+            // A plan has chosen its destination, and has verified only the memory there.
+            let has_plan = timeline.is_planned() && matches!(self.role, RoleState::Primary(_));
+            if cause != ReconfigurationCause::Migration && !has_plan {
+                self.promote_separate_spare(context);
+            }
             if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
                 self.provide_candidate(context, cause);
             } else {
@@ -259,6 +267,7 @@ impl Replica {
     /// Asks each spare for its state, and sends it the records that it lacks.
     fn begin_catch_up(&mut self, now: HostTime, cause: ReconfigurationCause) -> Timeline {
         self.accept_preview();
+        self.provisioning.snapshot_preference = RackPreference::default();
         if let RoleState::Backup(state) = &self.role {
             state.spare.iter().for_each(|location| self.spares.add_location(now, location));
         }
@@ -297,9 +306,12 @@ impl Replica {
         }
     }
 
-    fn require_snapshots(&mut self, min_step: Option<Step>) {
+    fn require_snapshots(&mut self, environment: &impl Environment, min_step: Option<Step>) {
         for spare in self.spares.spares.iter_mut().filter(|_| min_step.is_some()) {
+            // A second spare that happens to be recent must not displace a first one in another rack.
             if !matches!(spare.holding, Holding::Following { snapshot_step, .. } if snapshot_step >= min_step)
+                || (spare.is_second
+                    && !is_separate_host(environment, &self.identity.host, &spare.host))
             {
                 spare.keep_only_pages();
             }
@@ -383,21 +395,29 @@ impl Replica {
     fn try_claim_epoch<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let now = context.now;
         let Stage::Sealed { timeline, step } = self.stage else { return };
-        let find_backup = |spare: &Spare| {
-            let progress = spare.get_progress().filter(|_| !spare.is_second)?;
+        let is_confirmed = |progress: &FollowerProgress| {
             // The new backup may succeed this replica at once, so it must wait out the same leases.
             let knows_leases = self.granted_lease_expiry <= now.max(progress.lease_expiry);
-            (progress.has_confirmed(step)
+            progress.has_confirmed(step)
                 && progress.has_answered_since(timeline.noticed_at)
-                && progress.get_acknowledgement()?.is_candidate
-                && knows_leases)
-                .then_some(())?;
-            Some(Member { replica: spare.get_replica()?, host: spare.host.clone() })
+                && progress.get_acknowledgement().is_some_and(|it| it.is_candidate)
+                && knows_leases
         };
-        let mut candidates = self.spares.spares.iter().filter_map(find_backup);
-        let Some(backup) = candidates.find(|it| it.host.name != self.identity.host.name) else {
+        let own_host = &self.identity.host;
+        let candidates = (self.spares.spares.iter())
+            .filter(|spare| {
+                spare.is_replaying() && !spare.is_second && spare.host.name != own_host.name
+            })
+            .map(|spare| match spare.get_progress().is_some_and(is_confirmed) {
+                true => (spare, Readiness::Ready),
+                false => (spare, Readiness::Pending),
+            });
+        let Poll::Ready(Some(Spare { host, holding: Holding::Following { replica, .. }, .. })) =
+            self.provisioning.claim_preference.choose_spare(context, own_host, candidates)
+        else {
             return;
         };
+        let backup = Member { replica: *replica, host: host.clone() };
         self.cancel_transfer(context.environment);
         self.stage = Stage::Claiming { timeline, step, backup: backup.replica, confirmed_at: now };
         self.sequencer.postpone_memory_digest(now);
@@ -463,7 +483,7 @@ impl Replica {
             report,
             sealed_step: step,
             started_at: timeline.started_at,
-            frozen_at: self.committed_at,
+            frozen_at: self.find_freeze_start(timeline),
         }));
 
         self.player_report_delay = self.get_next_report_delay(now, timeline.evidence);
@@ -525,6 +545,17 @@ impl Replica {
         self.update_route();
         // Any other message of the new epoch would make the spare read the record.
         self.send_to_backup(context, false);
+    }
+
+    /// Returns since when the reconfiguration with `timeline` has prevented output. An idle match may
+    /// have made its latest commit long before the other member failed, sealed, or left a step unconfirmed.
+    fn find_freeze_start(&self, timeline: Timeline) -> HostTime {
+        let sealed_at = self.role.get_peer().and_then(|peer| peer.sealed_at);
+        let blocked_at = (sealed_at.into_iter().chain(self.execution.find_uncommitted_start()))
+            .fold(timeline.started_at, HostTime::min);
+        // Players that were getting updates see the whole gap since the last one.
+        let was_idle = blocked_at > self.committed_at + KEEPALIVE_INTERVAL;
+        if was_idle { blocked_at } else { self.committed_at }
     }
 
     /// Reports the won claim, once output that the reconfiguration has held up has left.

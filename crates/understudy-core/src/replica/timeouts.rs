@@ -146,6 +146,9 @@ pub(super) const RETIREMENT_TIMEOUT: Duration = from_milliseconds(300);
 /// The mean interval at which a primary whose backup and spare share its rack asks for a host in another.
 pub(super) const RACK_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The longest time for which a ready spare in the rack of the survivor waits for one in another rack.
+pub(super) const RACK_PREFERENCE_TIMEOUT: Duration = from_milliseconds(100);
+
 /// The time for which the members keep records for a spare that is absent. A host that returns
 /// within it follows the log again without a copy.
 pub(super) const LOG_RETENTION: Duration = Duration::from_secs(15);

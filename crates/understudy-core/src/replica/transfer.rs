@@ -279,7 +279,7 @@ impl Replica {
             // The host is not excluded, since it would make room for a repair.
             Refusal::NoRoom => {
                 self.spares.spares.retain(|spare| spare.host.agent != host.agent);
-                self.delay_second_spare(now);
+                self.record_second_spare_refusal(now, host.agent);
             }
             Refusal::Draining => self.spares.exclude_host(now, host.agent),
             Refusal::StaleEpoch(_) => {

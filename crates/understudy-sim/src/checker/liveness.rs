@@ -6,7 +6,7 @@ use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
 
 use super::{Violation, check};
 use crate::network::get_address_index;
-use crate::scenario::{Fault, SpareMode};
+use crate::scenario::SpareMode;
 use crate::slot::Slot;
 use crate::time::{SECOND, Time};
 use crate::world::World;
@@ -20,6 +20,7 @@ const VOTE_LIMIT: Time = 15 * SECOND;
 impl World {
     /// Notes the progress of the replica in `slot`, which has just advanced.
     pub fn observe_replica(&mut self, slot: usize) {
+        self.observe_spares(slot);
         let slot = &self.slots[slot];
         let (replica, state) = (slot.get_replica(), &mut self.matches[slot.match_index]);
         if let Some(spare) =
@@ -56,10 +57,7 @@ impl World {
     /// Checks that the members in `record` are in separate racks if a host allows that.
     fn check_racks(&self, match_index: usize, record: &MatchRecord) -> Result<(), Violation> {
         let (rack, backup) = (&record.primary.host.rack, &record.backup.host);
-        let migration =
-            Fault::Migrate { destination: Some(get_address_index(backup.peer_address)) };
-        let is_named = record.cause == ReconfigurationCause::Migration
-            && self.scenario.faults.iter().any(|planned| planned.fault == migration);
+        let is_named = self.is_backup_host_named(record);
         let mut agents = self.hosts.iter().flat_map(|host| &host.agent);
         check!(
             backup.rack != *rack || is_named || agents.all(|agent| agent.identity.rack == *rack),
@@ -256,7 +254,7 @@ impl World {
             "the members of match {match_index} have different memory"
         );
         let spare_slot = spare.and_then(|spare| spare.replica).map(|id| self.slots_by_replica[&id]);
-        let host_count = self.hosts.iter().flat_map(|host| &host.agent).count();
+        let host_count = self.hosts.iter().filter(|host| host.accepts_second_spares()).count();
         check!(
             host_count < 4 || !self.slots[members[0]].get_replica().lacks_second_spare(),
             Recovery,

@@ -3,6 +3,7 @@
 
 mod exemptions;
 mod liveness;
+mod racks;
 mod safety;
 
 use understudy_protocol::ids::{Epoch, ReplicaId, Step};
@@ -45,6 +46,8 @@ pub enum Property {
     NoFalseReconfiguration,
     /// A migration names no member whose memory already differed from the primary's at its request.
     VerifiedMigration,
+    /// No claim puts both members in one rack while a spare in another rack is usable.
+    SeparateRacks,
 }
 
 impl Property {
@@ -104,6 +107,8 @@ pub(crate) struct MatchHistory {
     pub is_abort_requested: bool,
     /// Whether a player was sent the exit status.
     has_announced_exit: bool,
+    /// The spares of the primary when both were last ready, with its epoch.
+    settled_spares: (Epoch, Vec<ReplicaId>),
 }
 
 #[derive(Debug, Default)]

@@ -11,6 +11,8 @@ mod migrations;
 mod pauses;
 mod plans;
 mod players;
+mod racks;
+mod reports;
 mod scenarios;
 mod spares;
 mod stalls;

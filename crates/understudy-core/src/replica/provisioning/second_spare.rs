@@ -14,15 +14,19 @@ use crate::placement::Purpose;
 use crate::replica::Replica;
 use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::{Environment, TransferKind};
+use crate::replica::rack_preference::is_separate_host;
 use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
-use crate::replica::timeouts::SPARE_REPLACEMENT_DELAY;
+use crate::replica::timeouts::{RACK_SEARCH_INTERVAL, SPARE_REPLACEMENT_DELAY};
 
 /// The mean interval at which a primary looks for a host of its cell with room for its second spare.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The mean time until the next attempt after a refusal, and between attempts on hosts that have failed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The bound on the hosts that a search skips because they have refused.
+const MAX_REFUSING_HOST_COUNT: usize = 64;
 
 impl Replica {
     /// Sets whether this replica keeps a second spare while it is the primary. At first it does not.
@@ -59,7 +63,17 @@ impl Replica {
         state.second_spare.as_ref().map(|location| &location.host)
     }
 
-    pub(in crate::replica) fn delay_second_spare(&mut self, now: HostTime) {
+    /// Delays the next attempt, and lets it skip the host of `agent`. No published load shows that it is full.
+    pub(in crate::replica) fn record_second_spare_refusal(
+        &mut self,
+        now: HostTime,
+        agent: AgentId,
+    ) {
+        let agents = &mut self.provisioning.refusing_agents;
+        if agents.len() == MAX_REFUSING_HOST_COUNT {
+            agents.remove(0);
+        }
+        agents.push(agent);
         self.provisioning.next_search_at = now + RETRY_INTERVAL.mul_f32(0.5 + self.random.f32());
     }
 
@@ -71,6 +85,24 @@ impl Replica {
             && !self.spares.is_excluded(now, location.host.agent)
         {
             self.spares.add_location(now, location);
+        }
+    }
+
+    /// Lets a repair name the second spare too, if only that one would keep the members in separate racks.
+    pub(in crate::replica) fn promote_separate_spare<E: Environment>(
+        &mut self,
+        context: &AdvanceContext<'_, E>,
+    ) {
+        let is_separate = |host| is_separate_host(&*context.environment, &self.identity.host, host);
+        let has_separate_spare = |is_second| {
+            self.spares.spares.iter().any(|spare| {
+                spare.is_second == is_second && spare.is_responsive() && is_separate(&spare.host)
+            })
+        };
+        if !has_separate_spare(false)
+            && (has_separate_spare(true) || self.get_second_host().is_some_and(is_separate))
+        {
+            self.promote_second_spare(context.now);
         }
     }
 
@@ -93,6 +125,7 @@ impl Replica {
             .max_by_key(|spare| (spare.is_ready, spare.was_placed_as_second));
         if let Some(second) = second {
             if second.is_ready {
+                self.provisioning.refusing_agents.clear();
                 let agents = [first_agent, second.host.agent];
                 self.dismiss_replaced_spares(context, |_, it| !agents.contains(&it.host.agent));
             }
@@ -173,9 +206,37 @@ impl Replica {
         let first = self.spares.find_by_host(first_agent)?;
         first.was_placed_as_second = false;
         let first_host = first.host.clone();
+        if !self.is_in_third_rack(&first_host)
+            && let Some(host) = self.choose_third_rack_host(context)
+        {
+            return Some(host);
+        }
         let hosts = [&self.identity.host, &self.get_peer()?.host, &first_host];
-        let request = self.create_placement_request(context.now, Purpose::SecondSpare, &hosts);
-        context.environment.choose_host(&request)
+        let mut request = self.create_placement_request(context.now, Purpose::SecondSpare, &hosts);
+        request.exclude_agents.extend(&self.provisioning.refusing_agents);
+        let host = context.environment.choose_host(&request);
+        if host.is_none() {
+            self.provisioning.refusing_agents.clear();
+        }
+        host
+    }
+
+    /// Returns a host for a copy that becomes the first spare, so the limits of a second one do not apply.
+    fn choose_third_rack_host<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Option<HostIdentity> {
+        if context.now < self.provisioning.next_rack_search_at {
+            return None;
+        }
+        let hosts = [&self.identity.host, &self.get_peer()?.host];
+        let request = self.create_placement_request(context.now, Purpose::ThirdRackSpare, &hosts);
+        let host = context.environment.choose_host(&request);
+        // A search that fails has examined the whole fleet.
+        if host.is_none() {
+            self.provisioning.next_rack_search_at = context.now + RACK_SEARCH_INTERVAL;
+        }
+        host
     }
 
     /// Tells the backup when the second spare changes.

@@ -1,0 +1,85 @@
+//! The check that no claim passes over a usable spare in another rack.
+
+use understudy_core::replica::Role;
+use understudy_protocol::records::{MatchRecord, ReconfigurationCause};
+
+use super::{Violation, check};
+use crate::network::{Node, get_address_index};
+use crate::scenario::Fault;
+use crate::time::{SECOND, Time};
+use crate::world::World;
+
+/// The time after a fault for which a member may still exclude the host of a spare.
+const EXCLUSION_LIMIT: Time = 6 * SECOND;
+
+impl World {
+    /// Notes the spares of the replica in `slot`, if it is a primary whose backup knows that both are ready.
+    pub fn observe_spares(&mut self, slot: usize) {
+        let (replica, match_index) = (self.slots[slot].get_replica(), self.slots[slot].match_index);
+        if replica.is_protected() && replica.is_spare_settled() && !replica.lacks_second_spare() {
+            let (epoch, spares) = &mut self.matches[match_index].history.settled_spares;
+            *epoch = replica.get_epoch();
+            spares.clear();
+            spares.extend(replica.list_voting_replicas());
+        }
+    }
+
+    /// Returns whether a command of the operator has chosen the host of the backup in `record`.
+    pub(super) fn is_backup_host_named(&self, record: &MatchRecord) -> bool {
+        let destination = Some(get_address_index(record.backup.host.peer_address));
+        record.cause == ReconfigurationCause::Migration
+            && self.scenario.faults.iter().any(|it| it.fault == Fault::Migrate { destination })
+    }
+
+    /// Checks the racks in the `record` that the replica in `slot` is about to claim.
+    pub fn check_claimed_racks(&self, slot: usize, record: &MatchRecord) -> Result<(), Violation> {
+        let (claimant, rack) = (&self.slots[slot], &record.primary.host.rack);
+        let history = &self.matches[claimant.match_index].history;
+        let (epoch, spares) = &history.settled_spares;
+        // One spare may finish such a tick much earlier than the other.
+        let is_in_slow_tick = self.now <= history.slow_until;
+        if record.backup.host.rack != *rack
+            || record.end.is_some()
+            || record.epoch != epoch.get_next()
+            || self.is_backup_host_named(record)
+            || is_in_slow_tick
+        {
+            return Ok(());
+        }
+        for spare in spares.iter().map(|replica| self.slots_by_replica[replica]) {
+            check!(
+                !self.is_spare_usable(spare, slot)
+                    || self.get_agent(self.slots[spare].host).identity.rack == *rack,
+                SeparateRacks,
+                "epoch {} has both members in {rack}, but the spare in slot {spare} is in another rack",
+                record.epoch
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether no recent fault has touched the spare in `slot`, or its paths to `claimant_slot`.
+    fn is_spare_usable(&self, slot: usize, claimant_slot: usize) -> bool {
+        let (spare, claimant) = (&self.slots[slot], &self.slots[claimant_slot]);
+        let is_recent = |ended_at: Time| self.now < ended_at + EXCLUSION_LIMIT;
+        let is_disturbed =
+            |host| self.disturbances.host_fault_ends.get(&host).is_some_and(|end| is_recent(*end));
+        let [spare_node, claimant_node] = [spare.host, claimant.host].map(Node::Host);
+        let is_impaired = |source, destination| {
+            self.disturbances.impaired_paths.iter().any(|paths| {
+                is_recent(paths.drained_at)
+                    && paths.source.contains_node(source)
+                    && paths.destination.contains_node(destination)
+            })
+        };
+        let [spare_noise, claimant_noise] = [spare, claimant]
+            .map(|slot| (slot.process.program.noise_hash, slot.process.program.damage_hash));
+        // A vote dismisses spares, and may do so only if they differ.
+        (spare.replica.as_ref()).map_or(spare_noise == claimant_noise, |replica| {
+            replica.get_role() == Role::Spare && !replica.has_process_failed()
+        }) && !is_disturbed(spare.host)
+            && !is_disturbed(claimant.host)
+            && !is_impaired(spare_node, claimant_node)
+            && !is_impaired(claimant_node, spare_node)
+    }
+}

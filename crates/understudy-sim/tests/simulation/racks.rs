@@ -1,0 +1,132 @@
+//! Where the two spares are, and which of them becomes the backup. `Property::SeparateRacks` checks each claim too.
+
+use understudy_sim::Outcome;
+use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
+use understudy_sim::scenario::{Fault, PlannedFault, Scenario, SpareMode};
+
+use crate::plans::{ISOLATION, plan_fault};
+use crate::variants::{assert_each, assert_freeze, run_variants};
+
+/// A time at which the match has both spares.
+const SETTLED_TIME: u64 = 2_010;
+
+#[track_caller]
+fn run_in_racks(
+    (host_count, rack_count): (usize, usize),
+    faults: &[PlannedFault],
+    configure: impl Fn(&mut Scenario),
+) -> Vec<Outcome> {
+    let outcomes = run_variants(host_count, faults, |scenario| {
+        scenario.cluster.rack_count = rack_count;
+        // Each kind of spare would otherwise repeat the same run.
+        scenario.seed += 100 * u64::from(scenario.matches[0].spare_mode == SpareMode::Pages);
+        scenario.matches[0].spare_mode = SpareMode::Auto;
+        configure(scenario);
+    });
+    assert_each(&outcomes, |it| {
+        let mut members = it.records.iter().map(|record| record.member_hosts);
+        it.reconfiguration_count > 0
+            && members.all(|[primary, backup]| primary % rack_count != backup % rack_count)
+    });
+    outcomes
+}
+
+#[test]
+fn repairs_for_drift_keep_the_members_in_separate_racks() {
+    for cluster in [(4, 3), (6, 3), (4, 2)] {
+        run_in_racks(
+            cluster,
+            &[plan_fault(SETTLED_TIME, Primary, Fault::PersistentDrift, 3_000)],
+            |_| {},
+        );
+    }
+}
+
+#[test]
+fn repair_for_a_preemption_keeps_the_members_in_separate_racks() {
+    for cluster in [(4, 3), (6, 3), (4, 2)] {
+        run_in_racks(cluster, &[], |it| {
+            it.matches[0].preemption_tick = Some(30);
+        });
+    }
+}
+
+#[test]
+fn successor_of_either_member_is_the_spare_in_another_rack() {
+    let migration = Fault::Migrate { destination: None };
+    for cluster in [(4, 3), (4, 2)] {
+        for target in [Primary, Backup] {
+            for fault in [
+                Fault::Crash,
+                Fault::KillProcess,
+                ISOLATION,
+                migration,
+                Fault::CrashProgram,
+                Fault::Drift,
+                Fault::DamageMemory,
+            ] {
+                let faults = [plan_fault(SETTLED_TIME, target, fault, 1_000)];
+                assert_freeze(&run_in_racks(cluster, &faults, |_| {}), 200);
+            }
+        }
+    }
+}
+
+#[test]
+fn failover_does_not_wait_for_the_spare_in_the_lost_rack() {
+    for rack in 0..2 {
+        let faults =
+            [rack, rack + 2].map(|host| plan_fault(SETTLED_TIME, Host(host), Fault::Crash, 0));
+        let outcomes = run_variants(4, &faults, |scenario| {
+            (scenario.cluster.rack_count, scenario.matches[0].spare_mode) = (2, SpareMode::Auto);
+        });
+        assert_freeze(&outcomes, 120);
+    }
+}
+
+#[test]
+fn migration_uses_the_second_spare_if_the_host_of_the_first_is_cordoned() {
+    for rack_count in [1, 4] {
+        let run_faults = |faults: &[PlannedFault]| {
+            run_variants(4, faults, |it| {
+                (it.cluster.rack_count, it.matches[0].spare_mode) = (rack_count, SpareMode::Auto);
+            })
+        };
+        let outcomes = run_faults(&[
+            plan_fault(SETTLED_TIME, Spare, Fault::CordonWithoutDrain, 0),
+            plan_fault(SETTLED_TIME + 1_500, Backup, Fault::Migrate { destination: None }, 1_000),
+        ]);
+        for (outcome, undisturbed) in outcomes.iter().zip(run_faults(&[])) {
+            assert_ne!(Some(outcome.records[1].member_hosts[1]), undisturbed.spare_host);
+        }
+    }
+}
+
+#[test]
+fn spare_returns_to_a_third_rack_that_has_no_room_for_a_second_spare() {
+    let mut faults = Vec::from_iter(
+        (0..6).map(|host| plan_fault(SETTLED_TIME, Host(host), Fault::ReserveMemory(82), 0)),
+    );
+    faults.push(plan_fault(SETTLED_TIME + 1_000, Spare, Fault::Crash, 3_000));
+    // The run continues until the copy is complete.
+    faults.push(plan_fault(SETTLED_TIME + 4_000, Primary, Fault::StallTransfers, 0));
+    let outcomes = run_variants(6, &faults, |it| {
+        (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Auto);
+    });
+    assert_each(&outcomes, |it| {
+        it.records[0]
+            .member_hosts
+            .iter()
+            .all(|host| Some(host % 3) != it.spare_host.map(|it| it % 3))
+    });
+}
+
+/// `Property::Recovery` requires a second spare, since four hosts would accept one.
+#[test]
+fn host_that_refuses_a_second_spare_is_skipped_although_it_has_the_only_free_rack() {
+    for host in 1..4 {
+        run_variants(5, &[plan_fault(0, Host(host), Fault::RefuseSecondSpares, 0)], |it| {
+            (it.cluster.rack_count, it.matches[0].spare_mode) = (4, SpareMode::Auto);
+        });
+    }
+}

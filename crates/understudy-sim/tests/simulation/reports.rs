@@ -1,0 +1,33 @@
+//! The freeze in the report of a reconfiguration.
+
+use understudy_sim::scenario::Fault;
+use understudy_sim::scenario::Target::{Backup, Primary};
+use understudy_sim::time::MILLISECOND;
+
+use crate::plans::{START, plan_fault};
+use crate::variants::{assert_each, assert_reconfigurations, run_faults, run_variants};
+
+#[test]
+fn reported_freeze_omits_the_idle_time_before_a_fault() {
+    for target in [Primary, Backup] {
+        for fault in [Fault::Crash, Fault::KillProcess, Fault::Migrate { destination: None }] {
+            let outcomes = run_variants(4, &[plan_fault(12_000, target, fault, 1_000)], |it| {
+                (it.matches[0].is_ticking, it.matches[0].player_count) = (false, 0);
+            });
+            assert_reconfigurations(&outcomes, 1);
+            assert_each(&outcomes, |it| it.longest_reported_freeze < 500 * MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn reported_freeze_of_a_ticking_match_is_within_100_ms_of_the_gap_of_its_players() {
+    for target in [Primary, Backup] {
+        for fault in [Fault::Crash, Fault::StopProcess, Fault::DropMessages, Fault::Drift] {
+            let outcomes = run_faults(4, &[plan_fault(START, target, fault, 3_000)]);
+            assert_each(&outcomes, |it| {
+                it.longest_reported_freeze + 100 * MILLISECOND > it.longest_gap
+            });
+        }
+    }
+}
