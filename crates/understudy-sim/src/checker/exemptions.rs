@@ -23,9 +23,10 @@ impl World {
             .collect()
     }
 
-    /// Restarts the 3 s of P5 for a match.
+    /// Restarts the 3 s of P5 for a match that a fault has touched.
     pub fn excuse_match(&mut self, match_index: usize) {
-        self.matches[match_index].history.excused_at = self.now;
+        let history = &mut self.matches[match_index].history;
+        (history.excused_at, history.vote_delayed_at) = (self.now, None);
     }
 
     /// Restarts them for each match that uses `host`.

@@ -38,6 +38,7 @@ impl World {
         {
             (history.committed_step, history.committed_at) =
                 (replica.get_committed_step(), self.now);
+            history.vote_delayed_at = None;
         }
     }
 
@@ -97,14 +98,11 @@ impl World {
             && get_contents(survivor).is_subset(get_contents(spare))
     }
 
-    /// Returns whether the `members` in `record` run and differ, and must wait for a spare that does not
+    /// Returns whether the members run and differ, and must wait for a spare that does not
     /// run to show which is right. That does not apply after a repair for drift.
-    fn is_vote_delayed(
-        &self,
-        match_index: usize,
-        record: &MatchRecord,
-        members: [&Slot; 2],
-    ) -> bool {
+    fn is_vote_delayed(&self, match_index: usize) -> bool {
+        let Some(record) = self.arbiter.get_record(match_index) else { return false };
+        let members = self.find_members(record).map(|slot| &self.slots[slot]);
         let state = &self.matches[match_index];
         let get_noise = |slot: &Slot| slot.process.program.noise_hash;
         let is_running = |slot: &Slot| {
@@ -119,7 +117,6 @@ impl World {
             && members.into_iter().all(is_running)
             && record.cause != ReconfigurationCause::Drift
             && state.plan.spare_mode != SpareMode::Pages
-            && self.disturbances.ends_at.is_some_and(|time| self.now <= time + VOTE_LIMIT)
             && !voters().all(is_running)
             && !voters().any(|slot| is_running(slot) && get_noise(slot) == get_noise(members[1]))
     }
@@ -152,7 +149,6 @@ impl World {
             && !self.has_impaired_path(&self.list_used_hosts(match_index))
             && history.slow_until.max(history.lag_tolerated_until) <= self.now
             && members.iter().all(|slot| slot.process.program.exit_status.is_none())
-            && !self.is_vote_delayed(match_index, record, members)
             && survivor.is_some_and(|slot| {
                 has_other_host(slot.host) || self.has_usable_spare(slot, members)
             })
@@ -163,8 +159,13 @@ impl World {
         if self.has_primary_crashed(match_index) {
             self.matches[match_index].history.lag_tolerated_until = 0;
         }
-        if !self.is_resumption_promised(match_index) {
-            self.excuse_match(match_index);
+        let (is_promised, is_vote_delayed) =
+            (self.is_resumption_promised(match_index), self.is_vote_delayed(match_index));
+        let history = &mut self.matches[match_index].history;
+        let may_await_vote = is_vote_delayed
+            && self.now <= *history.vote_delayed_at.get_or_insert(self.now) + VOTE_LIMIT;
+        if !is_promised || may_await_vote {
+            history.excused_at = self.now;
         }
         let state = &self.matches[match_index];
         let promised_since = state.history.excused_at;

@@ -90,6 +90,8 @@ pub(crate) struct MatchHistory {
     committed_at: Time,
     /// The latest time at which a fault touched the match, or the conditions of P5 did not hold.
     excused_at: Time,
+    /// When a vote first lacked a spare, since the latest commit or fault of this match.
+    vote_delayed_at: Option<Time>,
     /// When the latest slow tick ends.
     pub slow_until: Time,
     /// Until when a member may lag because of that tick. A crash of the primary ends the tolerance.
