@@ -251,12 +251,13 @@ fn choose_promoted_host(
     environment: &mut impl Environment,
     spare_hosts: &[&HostIdentity],
 ) -> Option<HostIdentity> {
-    spare_hosts.iter().find_map(|host| {
-        environment.choose_host(&PlacementRequest {
+    spare_hosts.iter().find_map(|&host| {
+        let request = PlacementRequest {
             purpose: Purpose::PromotedSpare(host.agent),
             memory_bytes: 0,
             avoid_racks: Vec::new(),
             exclude_agents: Vec::new(),
-        })
+        };
+        environment.choose_host(&request).map(|_| host.clone())
     })
 }
