@@ -1,6 +1,9 @@
 //! Operations on non-blocking loopback and Unix sockets. Transfers never fill a buffer.
 
 use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use libc::*;
@@ -8,11 +11,19 @@ use libc::*;
 use crate::support::system::System;
 use crate::{DESCRIPTORS, choose_value, generate_bytes, summarize_bytes};
 
-const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+/// They end where the ephemeral ports begin.
+const LISTENER_PORTS: Range<u16> = 8_000..32_768;
 
-/// Replaces an ephemeral port, which differs between the kernels.
+/// Returns an unused port. Linux keeps the port of a closed connection reserved, and a random one of its
+/// choice can equal that of another listener, or of the socket that connects.
+fn allocate_listener_port() -> u16 {
+    static PORT_COUNT: AtomicUsize = AtomicUsize::new(0);
+    LISTENER_PORTS.start + (PORT_COUNT.fetch_add(1, Relaxed) % LISTENER_PORTS.len()) as u16
+}
+
+/// Replaces the port of a listener or an ephemeral one, which differs between the kernels.
 fn normalize_address(address: Option<SocketAddr>) -> Option<SocketAddr> {
-    address.map(|address| SocketAddr::new(address.ip(), address.port().min(FIRST_EPHEMERAL_PORT)))
+    address.map(|address| SocketAddr::new(address.ip(), address.port().min(LISTENER_PORTS.start)))
 }
 
 fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -> (i64, i32) {
@@ -88,7 +99,6 @@ pub fn create_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
     description
 }
 
-/// Listens on an ephemeral port, since Linux keeps the port of a closed connection reserved.
 pub fn address_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
     let descriptor = random.i64(DESCRIPTORS);
     let listeners: Vec<i64> = DESCRIPTORS
@@ -99,14 +109,15 @@ pub fn address_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
         .1
         .is_some_and(|address| address.port() == 0);
     if listeners.is_empty() || random.u8(..12) == 0 && is_unbound {
-        let address = choose_address(system, random, descriptor, 0);
+        let ip = choose_address(system, random, descriptor, 0).ip();
         let results = is_unbound.then(|| {
+            let address = SocketAddr::new(ip, allocate_listener_port());
             [
                 system.apply_address(SYS_bind, descriptor, address),
                 run_syscall!(system, SYS_listen, descriptor, 128),
             ]
         });
-        return format!("bind and listen({descriptor}, {address}) = {results:?}");
+        return format!("bind and listen({descriptor}, {ip}) = {results:?}");
     }
     let listener = choose_value(random, &listeners);
     if !is_unbound && random.u8(..4) != 0 {
