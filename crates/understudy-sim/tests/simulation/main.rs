@@ -18,7 +18,17 @@ mod spares;
 mod stalls;
 mod variants;
 
+use understudy_sim::scenario::SpareMode;
 use understudy_sim::{generate_scenario, run_scenario, run_seeds};
+
+fn run_with_one_and_two_spares(seed: u64) {
+    for spare_mode in [SpareMode::Replay, SpareMode::Auto] {
+        let mut scenario = generate_scenario(seed);
+        let plans = scenario.matches.iter_mut().filter(|it| it.spare_mode != SpareMode::Pages);
+        plans.for_each(|plan| plan.spare_mode = spare_mode);
+        assert_eq!(run_scenario(scenario).err(), None, "seed {seed} with {spare_mode:?}");
+    }
+}
 
 #[test]
 fn generated_scenarios_pass_all_checks() {
@@ -42,12 +52,12 @@ fn seed_replays_exactly() {
 #[test]
 fn rare_scenarios_of_a_pinned_spare_pass_all_checks() {
     for seed in [178_486, 267_397, 942_436, 108_080, 666_615] {
-        assert_eq!(run_scenario(generate_scenario(seed)).err(), None, "seed {seed}");
+        run_with_one_and_two_spares(seed);
     }
 }
 
 /// The primary aborts the match after a preemption, in which the output of the backup has diverged.
 #[test]
 fn diverged_backup_writes_no_output_after_the_abort_of_its_primary() {
-    assert_eq!(run_scenario(generate_scenario(3_166)).err(), None);
+    run_with_one_and_two_spares(3_166);
 }
