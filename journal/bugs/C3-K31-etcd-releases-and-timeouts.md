@@ -2,10 +2,10 @@
 
 **Found by** the project's own manual, which recommended etcd 3.5.13 although only 3.4 was tested.
 
-## C3: open
+## C3: tested, and nothing failed
 
-Debian 12 has etcd 3.4.23, and conda-forge had no release after 3.4.16, so `scripts/test` has no later one. The tests start the first `etcd` in `PATH`:
-`PATH=DIRECTORY:$PATH cargo test -p understudy-arbiter` checks another release. It is a gap in the tests and no known fault, so it has no case.
+Debian 12 has etcd 3.4.23, and conda-forge had no release after 3.4.16. `scripts/test-etcd trixie` runs the 72 tests of `understudy-arbiter` against etcd 3.5.16 of Debian 13, and all pass.
+`scripts/test` does not call it, since the binary of another Debian release can need a later C library at any update. Whole clusters were not run with it, and 3.6 is untested.
 
 ## K31: no fix is possible in Understudy
 
