@@ -77,7 +77,9 @@ impl World {
         // A vote dismisses spares, and may do so only if they differ.
         (spare.replica.as_ref()).map_or(spare_noise == claimant_noise, |replica| {
             replica.get_role() == Role::Spare && !replica.has_process_failed()
-        }) && !is_disturbed(spare.host)
+        }) && !spare.history.is_destroyed
+            && self.hosts[spare.host].agent.is_some()
+            && !is_disturbed(spare.host)
             && !is_disturbed(claimant.host)
             && !is_impaired(spare_node, claimant_node)
             && !is_impaired(claimant_node, spare_node)

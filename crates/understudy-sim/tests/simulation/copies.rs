@@ -1,11 +1,14 @@
 //! Copies that players wait for, on a link that needs 1.6 s for 32 MiB.
 
+use understudy_sim::run_scenario;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
 use understudy_sim::scenario::{Fault, MEBIBYTE, MatchPlan, Scenario, SpareMode};
 use understudy_sim::time::MILLISECOND;
 
 use crate::plans::plan_fault;
-use crate::variants::{assert_each, assert_freeze, assert_reconfigurations, run_variants};
+use crate::variants::{
+    SEED_COUNT, assert_each, assert_freeze, assert_reconfigurations, run_variants,
+};
 
 const MEMORY_BYTES: u64 = 32 * MEBIBYTE;
 
@@ -118,4 +121,34 @@ fn host_gets_a_second_spare_as_soon_as_it_is_uncordoned() {
     faults.extend([Spare, Primary].map(|target| plan_fault(failure_time, target, Fault::Crash, 0)));
     let outcomes = run_variants(4, &faults, configure_second_spare);
     assert_each(&outcomes, |it| it.page_bytes.foreground == 0);
+}
+
+/// Crashes the primary just after a tick of about 2 s, which the spares still run.
+fn assert_short_freeze_after_slow_tick(spare_mode: SpareMode) {
+    for seed in 0..SEED_COUNT {
+        let run_faults = |faults| {
+            let mut scenario = Scenario::new(seed, 4, faults);
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.slow_tick) = (spare_mode, Some((30, 2_000 * MILLISECOND)));
+            run_scenario(scenario).unwrap()
+        };
+        // The tick begins after about 1.1 s. The late fault only keeps the run going beyond its end.
+        let undisturbed = run_faults(vec![plan_fault(5_000, Primary, Fault::StallTransfers, 0)]);
+        let crash_time = 1_200 + undisturbed.longest_gap / MILLISECOND;
+        let outcome = run_faults(vec![plan_fault(crash_time, Primary, Fault::Crash, 0)]);
+        let freeze = outcome.records[1].stored_at - crash_time * MILLISECOND;
+        assert!(freeze < 500 * MILLISECOND, "seed {seed}: the freeze is {freeze} ns");
+    }
+}
+
+#[test]
+fn snapshot_goes_beside_a_spare_that_runs_a_slow_tick() {
+    assert_short_freeze_after_slow_tick(SpareMode::Replay);
+}
+
+/// The open bug WS6.
+#[test]
+#[should_panic(expected = "the freeze is")]
+fn snapshot_replaces_one_of_two_spares_that_run_a_slow_tick() {
+    assert_short_freeze_after_slow_tick(SpareMode::Auto);
 }
