@@ -210,13 +210,17 @@ impl ApiState {
             let mut errors = Vec::new();
             let mut scan = MatchScan::start_scan(self.clone(), ListOptions::default()).await?;
             while let Some(batch) = scan.read_batch().await? {
-                let hand_overs: Vec<_> = (batch.matches.iter().map(|stored| &stored.record.value))
+                let mut records: Vec<_> = (batch.matches.iter().map(|stored| &stored.record.value))
                     .filter(|record| {
                         (record.end.is_some() && self.is_listed_holder(record))
                             || stored_ids
                                 .as_ref()
                                 .is_ok_and(|it| it.contains(&record.descriptor.id))
                     })
+                    .collect();
+                // Only a holder has the files, so its copies come first if the drain times out.
+                records.sort_by_key(|record| !self.is_listed_holder(record));
+                let hand_overs: Vec<_> = (records.into_iter())
                     .map(|record| self.hand_over_match(record, &batch.hosts, COPY_COUNT))
                     .collect();
                 let results: Vec<_> =
