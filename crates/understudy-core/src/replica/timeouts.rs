@@ -96,10 +96,10 @@ pub(super) const SEALED_PEER_TIMEOUT: Duration = from_milliseconds(300);
 pub(super) const PRIMARY_HEAD_START: Duration = from_milliseconds(25);
 
 /// Early in an epoch, the reports of players describe the freeze that preceded it. The delay doubles
-/// with each takeover that only they cause, since the fault may be theirs. Its bound is within the 15 s
-/// for which they report.
+/// with each takeover that only they cause, since the fault may be theirs. With this bound, the fourth takeover
+/// comes within the 15 s for which they report.
 pub(super) const MIN_PLAYER_REPORT_DELAY: Duration = Duration::from_secs(1);
-pub(super) const MAX_PLAYER_REPORT_DELAY: Duration = Duration::from_secs(8);
+pub(super) const MAX_PLAYER_REPORT_DELAY: Duration = Duration::from_millis(6_250);
 
 /// An epoch that lasts this long resets that delay.
 pub(super) const PLAYER_REPORT_RESET_TIME: Duration = Duration::from_secs(30);
