@@ -126,6 +126,11 @@ pub enum Output<'a> {
         /// The session.
         player: PlayerIndex,
     },
+    /// The program has accepted the TCP connection, which gets the full input window.
+    Accepted {
+        /// The session.
+        player: PlayerIndex,
+    },
 }
 
 /// A borrowed, encoded step output with its decoded status.

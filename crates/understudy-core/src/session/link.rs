@@ -20,10 +20,11 @@ use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
 
 /// Unconsumed inputs are in the memory of every match process, and in every snapshot. Beyond the first total,
-/// TCP players from which the program has consumed nothing, such as those in an accept queue, have the reduced
-/// window. Beyond the second all players have it. Further inputs stay in the receive buffer.
-const MAX_UNSERVED_INPUT_BYTES: u64 = 16 << 20;
-const MAX_MATCH_INPUT_BYTES: u64 = 64 << 20;
+/// TCP players in an accept queue have the reduced window. Beyond the second, UDP players have it too. Further
+/// inputs stay in the receive buffer. An accepted connection keeps the full window, because the program may wait
+/// for a whole request before it reads.
+const MAX_UNACCEPTED_INPUT_BYTES: u64 = 16 << 20;
+const MAX_DATAGRAM_INPUT_BYTES: u64 = 64 << 20;
 const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
 
 /// A player is disconnected when more committed update bytes than this have not reached it. One step
@@ -294,9 +295,13 @@ impl Link {
     /// Returns whether the next frame has arrived, or is invalid, and the window admits it. The match has
     /// `total_unconsumed_bytes`; a window that this has reduced opens at the next packet or check.
     pub(super) fn can_log_input(&self, total_unconsumed_bytes: u64) -> bool {
-        let is_unserved = self.transport == Transport::Tcp && self.committed.consumed_offset == 0;
-        let max_total_bytes =
-            if is_unserved { MAX_UNSERVED_INPUT_BYTES } else { MAX_MATCH_INPUT_BYTES };
+        // Before `MachineVersion::Third`, only a consumed input shows that the program has accepted.
+        let is_queued = !self.committed.has_program_accepted && self.committed.consumed_offset == 0;
+        let max_total_bytes = match self.transport {
+            Transport::Tcp if is_queued => MAX_UNACCEPTED_INPUT_BYTES,
+            Transport::Tcp => u64::MAX,
+            Transport::Udp => MAX_DATAGRAM_INPUT_BYTES,
+        };
         let is_reduced = total_unconsumed_bytes >= max_total_bytes && !self.identity.is_gateway();
         let window_bytes =
             if is_reduced { REDUCED_INPUT_WINDOW_BYTES } else { STREAM_WINDOW_BYTES };

@@ -47,6 +47,8 @@ pub(super) struct Progress {
     pub(super) is_aborted: bool,
     /// Whether a `close` of the program waits for the acknowledgement of all updates.
     pub(super) is_lingering: bool,
+    /// Whether the program has reported the `accept` of the TCP connection.
+    pub(super) has_program_accepted: bool,
 }
 
 /// The effect of a step on one session.
@@ -111,6 +113,7 @@ pub(super) struct PlayerState {
     is_closed: bool,
     is_aborted: bool,
     is_lingering: bool,
+    has_program_accepted: bool,
     pub(super) failed_checks: FailedChecks,
 }
 
@@ -130,6 +133,7 @@ impl PlayerState {
             is_closed: false,
             is_aborted: false,
             is_lingering: false,
+            has_program_accepted: false,
             failed_checks: FailedChecks::default(),
         }
     }
@@ -142,6 +146,7 @@ impl PlayerState {
             is_closed: self.is_closed,
             is_aborted: self.is_aborted,
             is_lingering: self.is_lingering,
+            has_program_accepted: self.has_program_accepted,
         }
     }
 
@@ -231,6 +236,7 @@ impl PlayerState {
                 (self.is_update_ended, self.is_closed, self.is_aborted) = (true, true, true);
             }
             Output::Lingering { .. } => self.is_lingering = true,
+            Output::Accepted { .. } => self.has_program_accepted = true,
             _ => return Ok(false),
         }
         Ok(true)
@@ -384,7 +390,8 @@ impl ReplicatedState {
             | Output::UpdateEnd { player }
             | Output::Closed { player }
             | Output::Aborted { player }
-            | Output::Lingering { player }) = output
+            | Output::Lingering { player }
+            | Output::Accepted { player }) = output
             else {
                 continue;
             };

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use serde_bytes::ByteBuf;
+use understudy_protocol::log::MachineVersion;
 use understudy_protocol::output::Output;
 use understudy_protocol::program::Transport;
 
@@ -148,6 +149,11 @@ impl Context<'_> {
         }
         self.kernel.get_socket_mut(listener).accept_queue.get_or_insert_default().pop_front();
         self.kernel.files[id].flags |= flags & libc::SOCK_NONBLOCK;
+        if let Peer::Player(player) = self.kernel.get_socket(id).peer
+            && self.kernel.machine_version >= MachineVersion::Third
+        {
+            self.guest.emit_output(&Output::Accepted { player });
+        }
         Ok(self.kernel.install_descriptor(new_descriptor, id, flags))
     }
 

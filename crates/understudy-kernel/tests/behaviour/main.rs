@@ -80,7 +80,11 @@ impl Machine {
     fn accept_player(&mut self, flags: i32) -> i64 {
         let listener = self.open_server("0.0.0.0", TCP_PORT, 0);
         self.join_player(PLAYER, TCP_PORT);
-        run_syscall!(self, SYS_accept4, listener, 0, 0, flags)
+        let output_length = self.guest.encoded_outputs.len();
+        let connection = run_syscall!(self, SYS_accept4, listener, 0, 0, flags);
+        // Discards `Output::Accepted`, which has its own test.
+        self.guest.encoded_outputs.truncate(output_length);
+        connection
     }
 
     fn send_input(&mut self, player: PlayerIndex, payload: &[u8]) {

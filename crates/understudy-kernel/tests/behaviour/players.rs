@@ -333,6 +333,37 @@ fn departed_players_leave_a_bounded_number_of_bytes_in_an_accept_queue() {
 }
 
 #[test]
+#[should_panic(expected = "the snapshot has")]
+fn departed_players_leave_a_bounded_number_of_bytes_in_accepted_connections() {
+    let mut machine = create_machine();
+    let listener = machine.open_server("0.0.0.0", TCP_PORT, SOCK_NONBLOCK);
+    for player in (0..400).map(PlayerIndex) {
+        machine.join_player(player, TCP_PORT);
+        assert!(run_syscall!(machine, SYS_accept, listener, 0, 0) >= 0);
+        (0..4).for_each(|_| machine.send_input(player, &[1; 60_000]));
+        machine.apply_event(Event::Leave { player });
+    }
+    let byte_count = machine.restore_kernel();
+    assert!(byte_count < 72 << 20, "the snapshot has {byte_count} bytes");
+}
+
+#[test]
+fn reports_the_accept_of_a_player_from_the_third_version() {
+    let accepted = [Output::Accepted { player: PLAYER }];
+    for (version, expected) in
+        [(MachineVersion::Second, &[][..]), (MachineVersion::Third, &accepted)]
+    {
+        let mut machine = Machine::with_version(&create_program(), version);
+        let listener = machine.open_server("0.0.0.0", TCP_PORT, 0);
+        machine.guest.encoded_outputs.clear();
+        machine.join_player(PLAYER, TCP_PORT);
+        machine.assert_outputs(&[]);
+        assert!(run_syscall!(machine, SYS_accept, listener, 0, 0) >= 0);
+        machine.assert_outputs(expected);
+    }
+}
+
+#[test]
 fn closes_players_that_nothing_accepts() {
     let mut machine = create_machine();
     let listener = machine.open_server("::", TCP_PORT, 0);

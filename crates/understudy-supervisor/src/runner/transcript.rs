@@ -80,7 +80,7 @@ impl Transcript {
                 Output::Listening(port) => self.listening_ports.push(port),
                 Output::Unreachable(port) => self.unreachable_ports.push(port),
                 Output::Unsupported(name) => self.unsupported_features.push(name.to_owned()),
-                Output::GatewayNeeded | Output::Lingering { .. } => {}
+                Output::GatewayNeeded | Output::Lingering { .. } | Output::Accepted { .. } => {}
                 Output::ConnectionFailed { destination, cause } => {
                     self.connection_failures.push((destination.to_owned(), cause));
                 }

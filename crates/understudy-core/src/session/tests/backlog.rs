@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use understudy_protocol::backlog::BacklogLimits;
+use understudy_protocol::ids::PlayerIndex;
 
 use super::game::Behavior;
 use super::network::Conditions;
@@ -108,4 +109,29 @@ fn the_unconsumed_inputs_of_a_match_are_bounded_and_all_arrive_later() {
         });
         assert_eq!(world.backup.sessions.replicated.get_unconsumed_bytes(), 0);
     }
+}
+
+#[test]
+fn accepted_connections_get_the_full_window_although_the_program_reads_nothing() {
+    // The inputs exceed both totals at which a window is reduced.
+    const CONNECTION_COUNT: usize = 300;
+    const INPUT_COUNT: usize = 15;
+    let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
+    let mut world = World::new(1, Conditions::PERFECT, behavior);
+    world.connect_players(TCP_PORT, CONNECTION_COUNT);
+    for player in &mut world.players {
+        (0..INPUT_COUNT).for_each(|_| player.send_input(Some(vec![1; 16_000])).unwrap());
+    }
+    world.run_for(Duration::from_secs(2));
+    assert!(world.backup.game.count_unread_inputs() < CONNECTION_COUNT * INPUT_COUNT / 2);
+
+    let players = Vec::from_iter((0..CONNECTION_COUNT as u32).map(PlayerIndex));
+    world.get_primary().game.players_to_accept = players.clone();
+    world.backup.game.players_to_accept = players;
+    world.run_for(Duration::from_millis(300));
+    assert_eq!(world.backup.game.count_unread_inputs(), CONNECTION_COUNT * INPUT_COUNT);
+
+    world.replace_backup();
+    let mut states = world.backup.sessions.replicated.iterate_players(PlayerIndex(0));
+    assert!(states.all(|(_, state)| state.get_progress().has_program_accepted));
 }

@@ -66,6 +66,8 @@ pub struct Game {
     pub behavior: Behavior,
     /// The echoed bytes that were unacknowledged when their players left.
     pub abandoned_byte_count: u64,
+    /// The players whose connections the next step accepts.
+    pub players_to_accept: Vec<PlayerIndex>,
     players: BTreeMap<PlayerIndex, Player>,
     tick: u64,
     /// Covers every record, so that replicas with different logs send different updates.
@@ -74,7 +76,14 @@ pub struct Game {
 
 impl Game {
     pub fn new(behavior: Behavior) -> Self {
-        Self { behavior, abandoned_byte_count: 0, players: BTreeMap::new(), tick: 0, state_hash: 0 }
+        Self {
+            behavior,
+            abandoned_byte_count: 0,
+            players_to_accept: Vec::new(),
+            players: BTreeMap::new(),
+            tick: 0,
+            state_hash: 0,
+        }
     }
 
     pub fn is_tick_due(&self, time_nanoseconds: u64) -> bool {
@@ -94,6 +103,9 @@ impl Game {
         let mut effects = Vec::new();
         for event in record.iterate_events() {
             effects.extend(self.apply_event(event.unwrap()).map(|salt| (salt, Effect::Joined)));
+        }
+        for player in self.players_to_accept.drain(..) {
+            encode_into(&Output::Accepted { player }, &mut output);
         }
         let is_tick = self.is_tick_due(record.header.time.0);
         self.tick = record.header.time.0 / TICK_NANOSECONDS;
