@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::ReconfigurationCause;
 
 use super::{CommandError, Node};
 use crate::clock::read_host_time;
@@ -16,6 +17,10 @@ use crate::shard::{SlotView, collect_from_replicas};
 
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The time for which a migration waits for the next repair for drift to free its target. It covers the
+/// longest delay before such a repair, and the snapshot.
+const DRIFT_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
 /// and few enough of those share a link that none delays another. A move stops counting when it would
@@ -79,14 +84,21 @@ impl Node {
         let (host, target) = (self.host.clone(), target_host.clone());
         // A failover can put the other member on the target, and the request would then block others.
         let withdrawal = async move {
+            let mut target_free_at = Instant::now();
             loop {
                 tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-                let peer_host = host.get_mailbox(id).visit_replicas(Some(id), |slots| {
-                    let mut peers = slots.filter_map(|slot| Some(slot.replica.get_peer()?.clone()));
-                    peers.next().map(|peer| peer.host.name)
+                let peer = host.get_mailbox(id).visit_replicas(Some(id), |slots| {
+                    let mut peers = slots.filter_map(|slot| {
+                        let cause = slot.replica.get_record().map(|record| record.cause);
+                        Some((slot.replica.get_peer()?.host.name.clone(), cause))
+                    });
+                    peers.next()
                 });
-                if target.is_some() && peer_host.await == target {
-                    return CommandError::MigrationSuperseded;
+                match peer.await.filter(|(name, _)| target.as_ref() == Some(name)) {
+                    None => target_free_at = Instant::now(),
+                    Some((_, Some(ReconfigurationCause::Drift)))
+                        if target_free_at.elapsed() < DRIFT_REPAIR_TIMEOUT => {}
+                    Some(_) => return CommandError::MigrationSuperseded,
                 }
             }
         };
@@ -238,7 +250,7 @@ mod tests {
         let cases =
             [(0, 60, 0), (301, 60, 13_500), (3_000, 60, 14_995), (250, 10, 4_980), (3, 0, 2)];
         for (replica_count, timeout_seconds, expected_milliseconds) in cases {
-            let started_at = tokio::time::Instant::now();
+            let started_at = Instant::now();
             let moves =
                 pace_moves(vec![MatchId(1); replica_count], Duration::from_secs(timeout_seconds));
             assert_eq!(moves.count().await, replica_count);
@@ -249,7 +261,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn moves_that_never_finish_do_not_delay_the_others_beyond_the_pacing_time() {
         for replica_count in [7, 24, 300] {
-            let (started_at, start_times) = (tokio::time::Instant::now(), Mutex::new(Vec::new()));
+            let (started_at, start_times) = (Instant::now(), Mutex::new(Vec::new()));
             let create_move = |_| {
                 start_times.lock().push(started_at.elapsed());
                 tokio::time::sleep(MIGRATION_TIMEOUT)
