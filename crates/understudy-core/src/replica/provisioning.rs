@@ -136,11 +136,16 @@ impl Replica {
         }
         let has_other_replica = (self.spares.find_by_host(agent))
             .is_some_and(|spare| spare.is_replaying() && spare.is_responsive());
+        let is_prefix = offer.position.is_some_and(|it| self.log.can_continue_from(it));
         let is_useful = agent != self.identity.host.agent
             && !has_other_replica
             && !self.spares.is_excluded(context.now, agent)
-            && (!is_stable || self.is_useful_spare_host(context, &offer.host));
-        tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = offer.host.name, is_useful, is_prefix = offer.position.is_some_and(|it| self.log.can_continue_from(it)), "spare offered");
+            && (!is_stable
+                || self.is_useful_spare_host(context, &offer.host)
+                || (is_prefix
+                    && self.is_allowed_spare_host(context.environment, &offer.host)
+                    && self.has_only_unconfirmed_spares()));
+        tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = offer.host.name, is_useful, is_prefix, "spare offered");
         if !is_useful {
             if is_stable {
                 let channel = self.get_sender().open_channel(replica, &offer.host);
@@ -158,6 +163,12 @@ impl Replica {
         self.provisioning.next_attempt_at = context.now;
     }
 
+    fn is_allowed_spare_host(&self, environment: &impl Environment, host: &HostIdentity) -> bool {
+        !environment.is_draining(host.agent)
+            && self.execution.metadata.status.exit_status.is_none()
+            && self.get_peer().is_some_and(|peer| peer.host.agent != host.agent)
+    }
+
     /// Returns whether a spare that exists on `host` is better than what this primary has or would create.
     fn is_useful_spare_host<E: Environment>(
         &self,
@@ -171,9 +182,7 @@ impl Replica {
                 && !(separates_racks && spare.host.rack == self.identity.host.rack)
         };
         let lasting_count = self.spares.spares.iter().filter(|spare| is_lasting(spare)).count();
-        !context.environment.is_draining(host.agent)
-            && self.execution.metadata.status.exit_status.is_none()
-            && self.get_peer().is_some_and(|peer| peer.host.agent != host.agent)
+        self.is_allowed_spare_host(context.environment, host)
             && lasting_count <= usize::from(self.should_keep_second_spare())
             && (self.is_in_third_rack(host)
                 || self.should_keep_second_spare()
@@ -240,6 +249,12 @@ impl Replica {
             return;
         }
         self.adopt_partial_copy(context);
+        // If the output keeps drifting, no successor of a spare on a draining host becomes ready.
+        if self.role.get_backup_progress().is_some_and(|backup| backup.drift_step.is_some())
+            && !self.is_state_disputed()
+        {
+            self.dismiss_draining_spares(context.environment);
+        }
         let should_replay = self.should_spare_replay();
         let kind = if should_replay { TransferKind::Background } else { TransferKind::Staging };
         let target = self.migration_plan.as_ref().and_then(|plan| plan.target.clone());

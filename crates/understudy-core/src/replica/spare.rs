@@ -76,6 +76,8 @@ pub(super) struct Spare {
     pub was_placed_as_second: bool,
     pub cost: TransferCost,
     failure_count: u32,
+    /// The step of the snapshot that this replica has sent in an earlier epoch, or 0.
+    inherited_snapshot_step: Step,
 }
 
 impl Spare {
@@ -85,6 +87,15 @@ impl Spare {
                 Some(replica)
             }
             Holding::Pages { replaced, .. } => replaced,
+        }
+    }
+
+    /// Returns the step of the snapshot of its replica, or 0 if this leader has not sent that.
+    pub fn get_snapshot_step(&self) -> Step {
+        match self.holding {
+            Holding::Following { snapshot_step: Some(step), .. } => step,
+            Holding::Following { .. } | Holding::Attaching { .. } => self.inherited_snapshot_step,
+            Holding::Pages { .. } => Step(0),
         }
     }
 
@@ -233,6 +244,7 @@ impl SpareSet {
             was_placed_as_second,
             cost: TransferCost::default(),
             failure_count,
+            inherited_snapshot_step: Step(0),
         })
     }
 
@@ -248,6 +260,7 @@ impl SpareSet {
         };
         let inherited = self.set_holding(&spare.host, holding);
         inherited.is_second = true;
+        inherited.inherited_snapshot_step = spare.get_snapshot_step();
         inherited.was_placed_as_second = spare.was_placed_as_second;
         inherited.unresponsive_since = spare.unresponsive_since;
     }

@@ -303,3 +303,25 @@ fn primary_that_drifts_in_every_tick_can_migrate() {
         }
     }
 }
+
+#[test]
+fn copy_of_a_damaged_primary_does_not_outvote_the_former_backup_that_has_returned() {
+    for (host_count, spare_mode, pause_count) in
+        [(4, SpareMode::Replay, 1), (6, SpareMode::Auto, 2)]
+    {
+        // The match has its second spare by then, and its digests reach the last slice after 30 s.
+        let mut faults = vec![plan_fault(10_000, Primary, Fault::DamageMemory, 0)];
+        faults.extend(
+            (0..pause_count)
+                .map(|index| plan_fault(10_010 + 7_000 * index, Backup, Fault::Pause, 5_000)),
+        );
+        let outcomes = run_variants(host_count, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.memory_bytes) = (spare_mode, 128 * MEBIBYTE);
+        });
+        assert_each(&outcomes, |it| {
+            let repair = it.records.iter().find(|it| it.cause == ReconfigurationCause::Drift);
+            repair.is_some_and(|repair| repair.replaced_host == Some(it.records[0].member_hosts[0]))
+        });
+    }
+}

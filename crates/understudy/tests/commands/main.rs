@@ -9,6 +9,7 @@ mod cluster;
 mod configuration;
 mod damaged_primary;
 mod drains;
+mod drifting_output;
 mod host_names;
 mod hosts;
 mod late_starts;

@@ -4,6 +4,7 @@
 //! copy therefore replaces an older spare only after a pass over the memory in which the members were equal.
 
 use understudy_protocol::ids::{AgentId, ReplicaId, Step};
+use understudy_protocol::records::ReconfigurationCause::{BackupLost, PrimaryLost};
 use understudy_protocol::time::HostTime;
 
 use crate::replica::Replica;
@@ -11,7 +12,8 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::Environment;
 use crate::replica::execution::Execution;
 use crate::replica::migration::MigrationPlan;
-use crate::replica::spare::{Holding, Spare};
+use crate::replica::spare::Spare;
+use crate::replica::timeouts::LOG_RETENTION;
 
 /// The consecutive passes over the memory in which a primary compares itself with its backup.
 #[derive(Debug, Default)]
@@ -43,19 +45,11 @@ impl MemberPass {
     }
 }
 
-/// Returns the step of the snapshot of `spare`, or 0 if this leader has not sent that.
-fn get_snapshot_step(spare: &Spare) -> Step {
-    match spare.holding {
-        Holding::Following { snapshot_step: Some(step), .. } => step,
-        _ => Step(0),
-    }
-}
-
 impl Replica {
     /// Returns whether `spare` can replay steps in which the members may differ. One that does not answer
     /// may only be paused, so it counts until it is forgotten.
     fn can_vote(&self, spare: &Spare) -> bool {
-        spare.is_replaying() && get_snapshot_step(spare) <= self.execution.metadata.committed_step
+        spare.is_replaying() && spare.get_snapshot_step() <= self.execution.metadata.committed_step
     }
 
     pub(in crate::replica) fn list_voters(&self) -> impl Iterator<Item = &Spare> {
@@ -81,7 +75,8 @@ impl Replica {
     /// Returns the step after which damage of this primary has not reached `spare`.
     pub(in crate::replica) fn get_independence_step(&self, spare: &Spare) -> Step {
         let backup = self.role.get_backup_progress();
-        get_snapshot_step(spare)
+        spare
+            .get_snapshot_step()
             .max(backup.map_or(Step(0), |it| it.member_comparison.verified_step))
     }
 
@@ -96,10 +91,27 @@ impl Replica {
 
     /// Returns whether `spare` could show damage that `successor` has received in its snapshot.
     fn is_needed_as_voter(&self, spare: &Spare, successor: &Spare) -> bool {
-        let step = get_snapshot_step(successor);
+        let step = successor.get_snapshot_step();
         self.can_vote(spare)
-            && get_snapshot_step(spare) < step
+            && spare.get_snapshot_step() < step
             && self.is_comparison_outstanding(step)
+    }
+
+    /// Returns whether spares are available, and each is a copy that may have damage of this primary. A
+    /// replica that returns is then needed as a voter.
+    pub(in crate::replica) fn has_only_unconfirmed_spares(&self) -> bool {
+        (self.spares.spares.iter())
+            .filter(|spare| spare.is_replaying() && spare.is_available())
+            .map(Spare::get_snapshot_step)
+            .min()
+            .is_some_and(|step| self.is_comparison_outstanding(step))
+    }
+
+    /// Returns whether the member whose loss has started this epoch could still return as the only voter.
+    pub(in crate::replica) fn could_need_replaced_member(&self, now: HostTime) -> bool {
+        now - self.epoch_started_at < LOG_RETENTION
+            && self.get_record().is_some_and(|it| matches!(it.cause, PrimaryLost | BackupLost))
+            && self.has_only_unconfirmed_spares()
     }
 
     /// Returns whether a move to `successor` must wait, since no other spare could show its damage afterwards.
@@ -110,7 +122,7 @@ impl Replica {
     /// Compares the members in quick succession, if the move in `plan` waits for that.
     pub(in crate::replica) fn confirm_copy(&mut self, now: HostTime, plan: &MigrationPlan) {
         let successor = self.find_successor(plan).filter(|spare| self.is_copy_unconfirmed(spare));
-        if let Some(step) = successor.map(get_snapshot_step) {
+        if let Some(step) = successor.map(Spare::get_snapshot_step) {
             self.require_comparison(now, step);
         }
     }
@@ -126,7 +138,7 @@ impl Replica {
             let is_replaced = |spare: &Spare| is_replaced(context.environment, spare);
             let successor =
                 (spares.iter().filter(|spare| !is_replaced(spare) && spare.is_replaying()))
-                    .min_by_key(|spare| get_snapshot_step(spare));
+                    .min_by_key(|spare| spare.get_snapshot_step());
             let mut replaced = spares.iter().filter(|spare| is_replaced(spare));
             let is_needed = |spare| successor.is_some_and(|it| self.is_needed_as_voter(spare, it));
             if let Some(spare) = replaced.clone().find(|spare| !is_needed(spare)) {
@@ -137,7 +149,7 @@ impl Replica {
             }
             // A spare on a failed host costs nothing until it returns, and is usually forgotten first.
             if replaced.any(|spare| !spare.has_host_failed())
-                && let Some(step) = successor.map(get_snapshot_step)
+                && let Some(step) = successor.map(Spare::get_snapshot_step)
             {
                 self.require_comparison(context.now, step);
             }
