@@ -1,5 +1,7 @@
 //! Rack losses in a fleet of ten hosts.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use clap::Parser;
 use understudy_sim::fleet::{FleetOptions, FleetReport, HostStateCounts, simulate_rack_losses};
 use understudy_sim::time::{MILLISECOND, SECOND};
@@ -37,16 +39,20 @@ fn pauses_stalls_and_two_rack_losses_cause_no_verdict_on_a_running_host() {
     }
 }
 
-/// Checks the freeze of every measured match against P5, for each of `seeds`.
+/// Checks the freeze of every measured match against P5, for each of `seeds`. The first failure ends the search.
 fn check_all_freezes(arguments: &str, seeds: std::ops::Range<u64>) {
     const THREAD_COUNT: usize = 8;
+    let has_failed = &AtomicBool::new(false);
     let list_late_seeds = |thread_index: usize| -> Vec<_> {
         let measure_freeze = |seed| {
             let report = simulate_fleet(&format!("{arguments} --loss-count 2 --seed {seed}"));
             (seed, report.losses.iter().map(|loss| loss.longest_promised_freeze).max().unwrap())
         };
         let seeds = seeds.clone().skip(thread_index).step_by(THREAD_COUNT);
-        seeds.map(measure_freeze).filter(|(_, freeze)| *freeze > 3 * SECOND).collect()
+        (seeds.take_while(|_| !has_failed.load(Ordering::Relaxed)).map(measure_freeze))
+            .filter(|(_, freeze)| *freeze > 3 * SECOND)
+            .inspect(|_| has_failed.store(true, Ordering::Relaxed))
+            .collect()
     };
     let late_seeds: Vec<_> = std::thread::scope(|scope| {
         let threads: [_; THREAD_COUNT] =
@@ -72,9 +78,10 @@ fn pauses_stalls_and_two_rack_losses_freeze_no_match_for_3_s() {
 }
 
 /// The known issue K3: under constant pauses, a match with one spare can lack it when a member dies.
+/// Few seeds show it, and each change of the protocol changes which.
 #[test]
 #[should_panic(expected = "exceeds 3 s")]
 fn pauses_and_two_rack_losses_freeze_no_match_with_one_spare_for_3_s() {
     let arguments = "--pauses --stall-interval-seconds 2 --arbiter-shard-count 4";
-    check_all_freezes(&format!("{arguments} --omits-second-spares"), 0..24);
+    check_all_freezes(&format!("{arguments} --omits-second-spares"), 0..256);
 }
