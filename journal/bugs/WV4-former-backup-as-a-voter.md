@@ -8,9 +8,22 @@ A spare that an epoch inherited also counted as a copy from the start of the mat
 **Fix.** An inherited spare keeps the step of its snapshot. While every available spare is newer than the last comparison of the members, the primary accepts a returning replica that can follow its log.
 It retains that log for up to 15 s after the loss of a member. The rules of [TC1](TC1-timeouts-of-the-drift-vote.md) then keep that replica until an urgent comparison has ended.
 
-**Open.** A vote does not wait for a former member. The primary still wins if a digest covers the damage before that member returns, or if it returns after 15 s or on a draining host.
-Before a copy is available, a member that returns in the rack of a current one can still be refused for a host in a third rack. These are cases of [NC1](NC1-fault-of-the-primary.md), in which the older replicas count as lost.
+**Further causes.** A grid of one fault and one damage, on eight cluster shapes in the simulator, showed these. None appeared with a ready second spare.
 
-**Cost.** Up to 15 s of log after a failover, within the existing bound on its size, and one pass of digests when the member returns.
+| Cause | Fix | Test |
+|---|---|---|
+| A vote did not wait for a former member | The primary lists its former members, and each counts as an absent spare of its age | `vote_on_memory_waits_for_a_former_member`, `vote_on_output_waits_for_a_former_member` |
+| A partitioned former backup sealed although it had been told of a later epoch. Its takeover step forked its log | Such a member seals only after a read of the record | The second of these |
+| A draining host ended the former member | It becomes a spare, which the primary dismisses after a comparison | `former_member_on_a_draining_host_votes` |
+| It was refused in the rack of a member | It stays until a copy in a third rack is confirmed | `former_member_in_the_rack_of_a_member_votes` |
+| The migration that separates the racks replaced the intact backup with a copy, or overwrote a stalled voter | It first compares the members | `migration_after_a_failover_does_not_replace_the_intact_backup_with_a_copy` |
+| A drain took the last spare without a comparison | The same | `last_spare_votes_before_it_leaves_a_draining_host` |
 
-**Test.** `copy_of_a_damaged_primary_does_not_outvote_the_former_backup_that_has_returned`.
+**Open: held output waits only 2 s.** A paused member cannot be told from a crashed one. A wait of 15 s would freeze a nondeterministic program for that long after each crash of its primary,
+against P5. `vote_on_output_waits_for_a_former_member_that_returns_after_5_s` is expected to fail.
+
+**Open: a second failover before a digest covers the damage.** It makes a copy of the damaged primary the backup. The members then agree, and commit output that no intact replica has.
+The failover cannot wait for a voter, for the same reason. `two_former_members_outvote_a_damaged_primary_and_its_copy` is expected to fail. A former primary whose log has forked cannot vote either.
+
+**Cost.** Up to 15 s of log after a failover, within the existing bound on its size, and one pass of digests when the member returns or the last spare is drained.
+For 15 s after a crash, in a match without an older spare, a drift in the output freezes it for 2 s more, or 1 s on repeats. A drift in memory delays its repair and a migration until those 15 s end.

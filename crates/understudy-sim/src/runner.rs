@@ -95,6 +95,8 @@ pub struct Outcome {
     pub longest_retirement_delay: Time,
     /// The largest time by which the monotonic clock of the first match was behind the true time.
     pub clock_lag: Time,
+    /// Whether the last primary of the first match has a state that a fault has changed.
+    pub is_primary_damaged: bool,
 }
 
 /// Runs `scenario` until its faults are over and all matches have recovered.
@@ -135,6 +137,10 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
         page_bytes: world.page_bytes,
         records: world.stored_records.clone(),
         clock_lag: world.matches[0].history.clock_lag,
+        is_primary_damaged: world.arbiter.get_record(0).is_some_and(|record| {
+            let program = &world.slots[world.find_members(record)[0]].process.program;
+            (program.noise_hash, program.damage_hash) != (0, 0)
+        }),
         spare_host: world.matches[0].latest_spare_host,
         gateway_count: world
             .players

@@ -445,7 +445,7 @@ impl World {
         let (is_draining, host_time) = (now < agent.cordoned_until, agent.clock.get_host_time(now));
         let replica = self.slots[slot].replica.take().expect("the replica has just completed");
         self.remove_replica(slot);
-        if !is_reusable || is_draining {
+        if !is_reusable || (is_draining && !replica.should_return_as_voter()) {
             return;
         }
         let process = &self.slots[slot].process;

@@ -367,7 +367,9 @@ impl Slot {
                 }
             }
             Completion::Retired => {
-                let is_reusable = epoch > Epoch(0) && self.export.is_none() && !host.is_draining();
+                let is_reusable = epoch > Epoch(0)
+                    && self.export.is_none()
+                    && (!host.is_draining() || self.replica.should_return_as_voter());
                 if let Some(hosted) = self.hosted.take_if(|_| is_reusable) {
                     self.answer_start();
                     if self.replica.can_become_spare() {

@@ -32,6 +32,8 @@ pub(super) struct ArbiterAccess {
     pub confirmed_at: Option<HostTime>,
     /// When a transfer of a later epoch first arrived at this host.
     superseded_at: Option<HostTime>,
+    /// The latest epoch that another host has reported.
+    reported_epoch: Epoch,
     next_request_at: HostTime,
     retry_delay: Duration,
     pub write_probe: WriteProbe,
@@ -42,6 +44,12 @@ pub(super) struct ArbiterAccess {
 impl ArbiterAccess {
     pub fn request_read(&mut self) {
         self.is_read_requested = true;
+    }
+
+    /// Reads the record, since another host has reported the later `epoch`.
+    pub fn record_later_epoch(&mut self, epoch: Epoch) {
+        self.reported_epoch = epoch;
+        self.request_read();
     }
 
     pub fn get_current_record(&self) -> Option<&MatchRecord> {
@@ -94,7 +102,9 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) -> bool {
-        let knows_revision = self.arbiter.current.is_some() || self.epoch == Epoch(0);
+        // The step that follows a futile claim would fork the log of a member that a vote may need.
+        let knows_revision = (self.arbiter.current.is_some() || self.epoch == Epoch(0))
+            && self.arbiter.reported_epoch <= self.epoch;
         (knows_revision && context.environment.is_arbiter_answering(&self.descriptor))
             || self.arbiter.require_recent_read(context)
     }

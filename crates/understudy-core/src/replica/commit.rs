@@ -64,7 +64,7 @@ impl Replica {
             .fold(self.execution.metadata.committed_step, Step::min);
         let useful_step = match self.role.get_replay() {
             Some(replay) if self.stage.is_stable() => replay.retained_step,
-            None if self.could_need_replaced_member(now) => Step(0),
+            None if self.could_need_replaced_member() => Step(0),
             None if !spares.is_empty() && spares.iter().all(Spare::is_available) => needed_step,
             _ => Step(0),
         };

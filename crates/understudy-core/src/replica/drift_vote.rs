@@ -5,10 +5,12 @@
 //! which then asks to be replaced. No differing output has left, so either outcome keeps one history.
 //!
 //! A spare that was copied from a damaged primary agrees with it. So any spare can confirm the backup, but
-//! one confirms the primary only if no unanswered spare is an older copy; see [`voters`].
+//! one confirms the primary only if no unanswered spare is an older copy; see [`voters`]. A member that a
+//! failover has just replaced counts as such a spare; see [`former_members`].
 //!
 //! A timeout makes the state of the primary permanent, so it runs only while it could end a freeze.
 
+mod former_members;
 mod voters;
 
 use std::task::Poll;
@@ -19,6 +21,7 @@ use understudy_protocol::peer::Acknowledgement;
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::time::HostTime;
 
+pub(super) use self::former_members::FormerMember;
 pub(super) use self::voters::MemberComparison;
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -30,7 +33,7 @@ use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{
     CRASH_TAKEOVER_TIMEOUT, DRIFT_BACKOFF_RESET_TIME, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT,
-    FIRST_DRIFT_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
+    FIRST_DRIFT_VOTE_TIMEOUT, FORMER_MEMBER_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
 };
 
 /// The interval at which a [`VoteTimer`] reads the record. Each answer counts for at most twice this.
@@ -61,6 +64,8 @@ pub(super) struct DriftVote {
     timer: Option<VoteTimer>,
     /// Whether it began soon after a repair for drift. The program is then probably not deterministic.
     is_repeated: bool,
+    /// Whether only a former member, and no spare, could still confirm the backup.
+    is_awaiting_former_member: bool,
     /// Whether a migration has changed `verdict`. That happens once.
     has_offered_hand_over: bool,
     /// The choice among the spares that have the result of the backup.
@@ -124,6 +129,8 @@ enum Tally {
     BackupConfirmed(AgentId),
     /// A spare that has not reached the difference could still confirm the backup.
     Incomplete,
+    /// Only a former member that has not returned could still confirm the backup.
+    AwaitingFormerMember,
     BackupNotConfirmed,
 }
 
@@ -187,6 +194,10 @@ impl Replica {
         // Three different results show a program that is not deterministic, which a silent spare cannot decide.
         if responsive_step < primary_step || (silent_step < primary_step && !has_third_result) {
             Tally::Incomplete
+        } else if !has_third_result
+            && self.find_former_member_step().is_some_and(|step| step < primary_step)
+        {
+            Tally::AwaitingFormerMember
         } else {
             Tally::BackupNotConfirmed
         }
@@ -243,9 +254,10 @@ impl Replica {
             }
             _ if has_crashed => Verdict::Pending,
             Tally::BackupConfirmed(_) => Verdict::PrimaryDrifted(DRIFT_TAKEOVER_TIMEOUT),
-            Tally::Incomplete => Verdict::Pending,
+            Tally::Incomplete | Tally::AwaitingFormerMember => Verdict::Pending,
             Tally::BackupNotConfirmed => Verdict::BackupDrifted,
         };
+        vote.is_awaiting_former_member = matches!(tally, Tally::AwaitingFormerMember);
         if let Tally::BackupConfirmed(agent) = tally {
             // Any other spare may have the damage of this primary.
             self.designate_next_backup(context, agent);
@@ -259,6 +271,7 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
     ) {
         self.compare_members(context.now);
+        self.update_former_members(context.now);
         let RoleState::Primary(state) = &mut self.role else { return };
         let Some(backup) = state.progress.get_acknowledgement() else { return };
         let has_output_drift = state.progress.drift_step.is_some();
@@ -277,6 +290,7 @@ impl Replica {
                     verdict: Verdict::Pending,
                     timer: None,
                     is_repeated,
+                    is_awaiting_former_member: false,
                     has_offered_hand_over: false,
                     preference: RackPreference::default(),
                 })
@@ -350,6 +364,9 @@ impl Replica {
         let RoleState::Primary(state) = &self.role else { return false };
         let Some(backup_step) = state.progress.get_executed_step() else { return false };
         let (timeout, starts_at) = match vote.verdict {
+            Verdict::Pending if vote.is_awaiting_former_member && !vote.is_repeated => {
+                (FORMER_MEMBER_VOTE_TIMEOUT, context.now)
+            }
             Verdict::Pending if vote.is_repeated || self.list_voters().next().is_none() => {
                 (DRIFT_VOTE_TIMEOUT, context.now)
             }

@@ -61,7 +61,7 @@ impl Replica {
         let (sender, is_claiming) = (message.sender, self.arbiter.claim.is_some());
         // A claimed candidate may have read the record first, and the claim will show its outcome.
         if message.epoch > self.epoch && !is_claiming {
-            self.arbiter.request_read();
+            self.arbiter.record_later_epoch(message.epoch);
         }
         let is_transfer_target =
             self.provisioning.transfer.as_ref().is_some_and(|it| it.target.replica == sender);

@@ -6,7 +6,7 @@ mod second_spare;
 use std::task::Poll;
 use std::time::Duration;
 
-use understudy_protocol::ids::{AgentId, ReplicaId};
+use understudy_protocol::ids::{AgentId, ReplicaId, Step};
 use understudy_protocol::peer::{Offer, PeerBody, SpareLocation, TransferCost};
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::spare::SpareMode;
@@ -53,6 +53,8 @@ pub(super) struct Provisioning {
     pub largest_pass_bytes: u64,
     /// Whether the latest placement found no host for a spare.
     pub is_unplaceable: bool,
+    /// The step from which the members compare their memory, before a drain takes the last spare.
+    pub drain_start_step: Option<Step>,
     /// The latest unanswered offer of a spare that this replica did not know. A further one replaces it.
     pub offer: Option<(ReplicaId, Box<Offer>)>,
     /// The host to which a withdrawn repair of either member has sent most pages.
@@ -137,14 +139,17 @@ impl Replica {
         let has_other_replica = (self.spares.find_by_host(agent))
             .is_some_and(|spare| spare.is_replaying() && spare.is_responsive());
         let is_prefix = offer.position.is_some_and(|it| self.log.can_continue_from(it));
+        let is_useful_spare = !self.spares.is_excluded(context.now, agent)
+            && (!is_stable || self.is_useful_spare_host(context, &offer.host));
+        // A draining host is excluded as soon as it refuses a copy.
+        let is_useful_voter = is_prefix
+            && (self.has_former_member(agent) || !self.spares.is_excluded(context.now, agent))
+            && self.get_peer().is_some_and(|peer| peer.host.agent != agent)
+            && self.needs_returning_voter();
         let is_useful = agent != self.identity.host.agent
             && !has_other_replica
-            && !self.spares.is_excluded(context.now, agent)
-            && (!is_stable
-                || self.is_useful_spare_host(context, &offer.host)
-                || (is_prefix
-                    && self.is_allowed_spare_host(context.environment, &offer.host)
-                    && self.has_only_unconfirmed_spares()));
+            && (is_useful_spare || is_useful_voter);
+        self.forget_former_member(agent);
         tracing::debug!(name = self.descriptor.name, epoch = %self.epoch, host = offer.host.name, is_useful, is_prefix, "spare offered");
         if !is_useful {
             if is_stable {
@@ -157,6 +162,12 @@ impl Replica {
             self.cancel_transfer(context.environment);
         }
         self.spares.accept_offer(context.now, replica, &offer, &self.log, committed_step);
+        let is_temporary = !is_useful_spare
+            && !self.is_in_third_rack(&offer.host)
+            && !self.should_keep_second_spare();
+        if let Some(spare) = self.spares.find_by_replica(replica) {
+            spare.is_temporary = is_temporary;
+        }
         if is_stable && !self.should_spare_replay() {
             self.spares.find_by_replica(replica).into_iter().for_each(Spare::keep_only_pages);
         }
@@ -273,7 +284,11 @@ impl Replica {
         let is_allowed = |agent: AgentId| {
             !environment.is_draining(agent) && target.as_ref().is_none_or(|it| it.agent == agent)
         };
-        let is_suitable = |spare: &Spare| spare.is_responsive() && is_allowed(spare.host.agent);
+        let is_suitable = |spare: &Spare| {
+            spare.is_responsive()
+                && is_allowed(spare.host.agent)
+                && (!spare.is_temporary || target.is_some())
+        };
         let is_complete = |spare: &&Spare| {
             is_suitable(spare) && spare.is_ready && spare.is_replaying() == should_replay
         };
@@ -285,6 +300,7 @@ impl Replica {
             });
             (rank, Some(spare.host.agent) != published_agent)
         });
+        self.provisioning.drain_start_step.take_if(|_| first.is_some());
         match first.map(|spare| spare.host.agent) {
             Some(agent) if self.should_keep_second_spare() => {
                 return self.maintain_second_spare(context, agent);
@@ -335,16 +351,25 @@ impl Replica {
         if known_host.is_none() && self.wait_for_paused_spare(context) {
             return;
         }
+        let has_temporary_spare = self.spares.spares.iter().any(|spare| spare.is_temporary);
         let host = known_host.or_else(|| match self.choose_spare_host(context) {
             Some(host) if self.is_in_third_rack(&host) => Some(host),
+            _ if has_temporary_spare => None,
             host => fallback_host.or(host),
         });
         if let Some(host) = host {
+            // The target of a move may have a spare that has stalled.
+            let has_voter = self.list_voters().any(|spare| spare.host.agent == host.agent);
+            if should_replay && has_voter && !self.release_stalled_voters(context.now) {
+                return;
+            }
             self.provisioning.is_unplaceable = false;
             return self.start_transfer(context, host, kind);
         }
+        // No third rack has room, so a temporary spare stays.
+        self.spares.spares.iter_mut().for_each(|spare| spare.is_temporary = false);
         // A drain must be able to finish, although the match then has no spare.
-        self.dismiss_draining_spares(context.environment);
+        self.release_draining_voters(context);
         if self.release_stalled_voters(context.now) {
             self.spares.forgive_hosts(context.environment);
         }
@@ -353,7 +378,7 @@ impl Replica {
         context.wake_at(self.provisioning.next_attempt_at);
     }
 
-    fn dismiss_draining_spares(&mut self, environment: &mut impl Environment) {
+    pub(super) fn dismiss_draining_spares(&mut self, environment: &mut impl Environment) {
         let sender = self.get_sender();
         while let Some(agent) = (self.spares.spares.iter().map(|spare| spare.host.agent))
             .find(|agent| environment.is_draining(*agent))

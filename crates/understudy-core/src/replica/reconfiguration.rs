@@ -519,6 +519,7 @@ impl Replica {
         self.observing_since = now;
         self.send_to_peer(context.environment, PeerBody::Dismissed);
         self.inherit_spares(now, &spares, &host);
+        let former_members = self.list_next_former_members(now, timeline.cause, &host);
         // A candidate of both members has dropped the records that it got during the claim.
         progress.request_retransmission(now);
         progress.request_answer();
@@ -530,6 +531,7 @@ impl Replica {
             is_backup_host_named,
             has_previous_host_drifted,
             drift_vote: None,
+            former_members,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),
                 RoleState::Primary(state) => state.predecessor,

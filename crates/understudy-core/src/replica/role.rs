@@ -9,7 +9,7 @@ use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
 use super::candidacy::Candidacy;
-use super::drift_vote::DriftVote;
+use super::drift_vote::{DriftVote, FormerMember};
 use super::follower::FollowerProgress;
 use super::preview::Preview;
 use super::replay::Replay;
@@ -47,6 +47,7 @@ pub(super) struct PrimaryState {
     pub has_previous_host_drifted: bool,
     /// Present once the backup is known to differ.
     pub drift_vote: Option<Box<DriftVote>>,
+    pub former_members: Vec<FormerMember>,
     /// The primary that this replica has replaced, which can return its lease.
     pub predecessor: Option<ReplicaId>,
     /// The end of the latest pause of the local host. The backup may have taken over during it.

@@ -74,6 +74,8 @@ pub(super) struct Spare {
     pub is_second: bool,
     /// Whether its host was chosen without regard to the balance of the published loads.
     pub was_placed_as_second: bool,
+    /// Whether it was accepted only as a voter, in the rack of a member. A copy in a third rack replaces it.
+    pub is_temporary: bool,
     pub cost: TransferCost,
     failure_count: u32,
     /// The step of the snapshot that this replica has sent in an earlier epoch, or 0.
@@ -207,7 +209,7 @@ impl SpareSet {
         let rank_spare = |spare: &&Spare| {
             (
                 spare.is_available(),
-                !spare.is_second,
+                !spare.is_second && !spare.is_temporary,
                 spare.is_ready,
                 spare.is_responsive(),
                 spare.has_most_pages(),
@@ -242,6 +244,7 @@ impl SpareSet {
             offer_deadline: None,
             is_second,
             was_placed_as_second,
+            is_temporary: false,
             cost: TransferCost::default(),
             failure_count,
             inherited_snapshot_step: Step(0),

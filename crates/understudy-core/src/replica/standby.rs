@@ -6,6 +6,7 @@
 use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::peer::{FollowerRole, Offer, PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, Member, ReconfigurationCause};
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 use super::advance_context::AdvanceContext;
@@ -119,6 +120,20 @@ impl Replica {
             && self.process_failure.is_none()
             && !self.ending.has_exported_files
             && self.get_record().is_some_and(|record| record.end.is_none())
+    }
+
+    /// Returns whether this replica should become a spare even on a draining host. A failover has replaced
+    /// it without a comparison of memory, so a vote may need it.
+    pub fn should_return_as_voter(&self) -> bool {
+        self.can_become_spare()
+            && self.execution.metadata.spare_mode != SpareMode::Pages
+            && self.get_record().is_some_and(|record| {
+                record.epoch > self.epoch.get_next()
+                    || matches!(
+                        record.cause,
+                        ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost
+                    )
+            })
     }
 
     /// Returns whether this is a spare that a claim may name. It must then not be removed.

@@ -124,6 +124,10 @@ pub(super) const DRIFT_VOTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// for this long.
 pub(super) const FIRST_DRIFT_VOTE_TIMEOUT: Duration = LOG_RETENTION;
 
+/// The same if only a member that a failover has replaced could decide. It may be a primary that has
+/// crashed, so P5 bounds this wait.
+pub(super) const FORMER_MEMBER_VOTE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The time in which the backup must replace a primary that has drifted. After it the backup is replaced.
 /// At a first drift, a backup that runs and has a spare gets `FIRST_DRIFT_VOTE_TIMEOUT`.
 pub(super) const DRIFT_TAKEOVER_TIMEOUT: Duration = from_milliseconds(1_200);
@@ -224,6 +228,10 @@ const _: () = {
     assert!(is_shorter(NOTICE_INTERVAL.saturating_mul(8), REPLACEMENT_REQUEST_LIFETIME));
     assert!(is_shorter(
         DRIFT_VOTE_TIMEOUT.saturating_add(DRIFT_TAKEOVER_TIMEOUT),
+        RESUMPTION_LIMIT
+    ));
+    assert!(is_shorter(
+        FORMER_MEMBER_VOTE_TIMEOUT.saturating_add(HANG_FREEZE_LIMIT),
         RESUMPTION_LIMIT
     ));
     // The second attempt of a transfer is not refused.

@@ -282,9 +282,9 @@ impl Replica {
                 self.record_second_spare_refusal(now, host.agent);
             }
             Refusal::Draining => self.spares.exclude_host(now, host.agent),
-            Refusal::StaleEpoch(_) => {
+            Refusal::StaleEpoch(epoch) => {
                 self.keep_partial_copy(transfer).record_failure();
-                self.arbiter.request_read();
+                self.arbiter.record_later_epoch(epoch);
             }
         }
         self.delay_next_attempt(now, transfer);

@@ -6,6 +6,7 @@ mod copies;
 mod defects;
 mod drift;
 mod fleet;
+mod former_members;
 mod gateways;
 mod migrations;
 mod pauses;

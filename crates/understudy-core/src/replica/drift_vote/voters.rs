@@ -4,16 +4,16 @@
 //! copy therefore replaces an older spare only after a pass over the memory in which the members were equal.
 
 use understudy_protocol::ids::{AgentId, ReplicaId, Step};
-use understudy_protocol::records::ReconfigurationCause::{BackupLost, PrimaryLost};
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
+use super::Verdict;
 use crate::replica::Replica;
 use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::Environment;
 use crate::replica::execution::Execution;
 use crate::replica::migration::MigrationPlan;
 use crate::replica::spare::Spare;
-use crate::replica::timeouts::LOG_RETENTION;
 
 /// The consecutive passes over the memory in which a primary compares itself with its backup.
 #[derive(Debug, Default)]
@@ -74,10 +74,12 @@ impl Replica {
 
     /// Returns the step after which damage of this primary has not reached `spare`.
     pub(in crate::replica) fn get_independence_step(&self, spare: &Spare) -> Step {
-        let backup = self.role.get_backup_progress();
-        spare
-            .get_snapshot_step()
-            .max(backup.map_or(Step(0), |it| it.member_comparison.verified_step))
+        spare.get_snapshot_step().max(self.get_agreed_step())
+    }
+
+    /// Returns the latest step from which on the members have compared all their memory.
+    pub(super) fn get_agreed_step(&self) -> Step {
+        self.role.get_backup_progress().map_or(Step(0), |it| it.member_comparison.verified_step)
     }
 
     /// Returns whether the members may differ at `step` without a digest having shown it. A program that
@@ -97,26 +99,24 @@ impl Replica {
             && self.is_comparison_outstanding(step)
     }
 
-    /// Returns whether spares are available, and each is a copy that may have damage of this primary. A
-    /// replica that returns is then needed as a voter.
-    pub(in crate::replica) fn has_only_unconfirmed_spares(&self) -> bool {
-        (self.spares.spares.iter())
+    /// Returns whether a replica that returns is needed as a voter: a vote is open, or each available spare
+    /// is a copy that may have damage of this primary.
+    pub(in crate::replica) fn needs_returning_voter(&self) -> bool {
+        let oldest_step = (self.spares.spares.iter())
             .filter(|spare| spare.is_replaying() && spare.is_available())
             .map(Spare::get_snapshot_step)
-            .min()
-            .is_some_and(|step| self.is_comparison_outstanding(step))
-    }
-
-    /// Returns whether the member whose loss has started this epoch could still return as the only voter.
-    pub(in crate::replica) fn could_need_replaced_member(&self, now: HostTime) -> bool {
-        now - self.epoch_started_at < LOG_RETENTION
-            && self.get_record().is_some_and(|it| matches!(it.cause, PrimaryLost | BackupLost))
-            && self.has_only_unconfirmed_spares()
+            .min();
+        self.execution.metadata.spare_mode != SpareMode::Pages
+            && (self.get_drift_verdict() == Some(Verdict::Pending)
+                || self.is_comparison_outstanding(oldest_step.unwrap_or(Step(u64::MAX))))
     }
 
     /// Returns whether a move to `successor` must wait, since no other spare could show its damage afterwards.
     pub(in crate::replica) fn is_copy_unconfirmed(&self, successor: &Spare) -> bool {
+        let step = successor.get_snapshot_step();
         self.spares.spares.iter().any(|spare| self.is_needed_as_voter(spare, successor))
+            || (self.find_former_member_step().is_some_and(|former_step| former_step < step)
+                && self.is_comparison_outstanding(step))
     }
 
     /// Compares the members in quick succession, if the move in `plan` waits for that.
@@ -154,6 +154,22 @@ impl Replica {
                 self.require_comparison(context.now, step);
             }
             return;
+        }
+    }
+
+    /// Frees the spares on draining hosts, which get no successor. One that can vote first waits for a
+    /// comparison of the members, since the primary wins every later vote.
+    pub(in crate::replica) fn release_draining_voters<E: Environment>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) {
+        let has_voter =
+            self.list_voters().any(|spare| context.environment.is_draining(spare.host.agent));
+        let executed_step = self.execution.get_executed_step();
+        let step = *self.provisioning.drain_start_step.get_or_insert(executed_step);
+        if !has_voter || self.require_comparison(context.now, step) {
+            self.provisioning.drain_start_step = None;
+            self.dismiss_draining_spares(context.environment);
         }
     }
 

@@ -1,0 +1,96 @@
+//! The members that a failover has replaced. One that was only paused or partitioned returns as a spare,
+//! and may then be the only third replica that damage of the primary has not reached.
+
+use understudy_protocol::ids::{AgentId, Step};
+use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
+use understudy_protocol::spare::SpareMode;
+use understudy_protocol::time::HostTime;
+
+use crate::replica::Replica;
+use crate::replica::role::RoleState;
+use crate::replica::timeouts::LOG_RETENTION;
+
+/// The bound on the former members of a primary. On overflow the newest is omitted.
+const MAX_FORMER_MEMBER_COUNT: usize = 4;
+
+/// A replaced member that has not offered itself yet.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::replica) struct FormerMember {
+    agent: AgentId,
+    /// The step after which damage of this primary has not reached it.
+    independence_step: Step,
+    /// It has run this step, and needs the later records.
+    committed_step: Step,
+    expires_at: HostTime,
+}
+
+impl Replica {
+    fn get_former_members(&self) -> &[FormerMember] {
+        let RoleState::Primary(state) = &self.role else { return &[] };
+        &state.former_members
+    }
+
+    /// Lists the former members of the next epoch, which has `cause` and its backup on `backup_host`.
+    pub(in crate::replica) fn list_next_former_members(
+        &self,
+        now: HostTime,
+        cause: ReconfigurationCause,
+        backup_host: &HostIdentity,
+    ) -> Vec<FormerMember> {
+        let can_return =
+            matches!(cause, ReconfigurationCause::PrimaryLost | ReconfigurationCause::BackupLost)
+                && self.execution.metadata.spare_mode != SpareMode::Pages;
+        let snapshot_step = match &self.role {
+            RoleState::Primary(state) => state.backup_snapshot_step.unwrap_or_default(),
+            _ => Step(0),
+        };
+        let replaced_member =
+            self.role.get_peer().filter(|peer| can_return && !peer.is_gone).map(|peer| {
+                FormerMember {
+                    agent: peer.member.host.agent,
+                    independence_step: snapshot_step.max(self.get_agreed_step()),
+                    committed_step: self.execution.metadata.committed_step,
+                    expires_at: now + LOG_RETENTION,
+                }
+            });
+        (self.get_former_members().iter().copied().chain(replaced_member))
+            .filter(|member| member.agent != backup_host.agent)
+            .take(MAX_FORMER_MEMBER_COUNT)
+            .collect()
+    }
+
+    pub(in crate::replica) fn has_former_member(&self, agent: AgentId) -> bool {
+        self.get_former_members().iter().any(|member| member.agent == agent)
+    }
+
+    /// Stops waiting for a former member on the host of `agent`.
+    pub(in crate::replica) fn forget_former_member(&mut self, agent: AgentId) {
+        if let RoleState::Primary(state) = &mut self.role {
+            state.former_members.retain(|member| member.agent != agent);
+        }
+    }
+
+    /// Forgets the former members that have become spares, or can no longer follow the log.
+    pub(super) fn update_former_members(&mut self, now: HostTime) {
+        let RoleState::Primary(state) = &mut self.role else { return };
+        state.former_members.retain(|member| {
+            now < member.expires_at
+                && self.log.get_start().step <= member.committed_step
+                && self
+                    .spares
+                    .find_by_host(member.agent)
+                    .is_none_or(|it| it.get_replica().is_none())
+        });
+    }
+
+    /// Returns the least independence step of the former members that may still return.
+    pub(super) fn find_former_member_step(&self) -> Option<Step> {
+        let step = self.get_former_members().iter().map(|member| member.independence_step).min()?;
+        Some(step.max(self.get_agreed_step()))
+    }
+
+    /// Returns whether a former member could still return as the only voter.
+    pub(in crate::replica) fn could_need_replaced_member(&self) -> bool {
+        !self.get_former_members().is_empty() && self.needs_returning_voter()
+    }
+}
