@@ -11,4 +11,7 @@ A backup reports when its host sees the process stopped or in an uninterruptible
 **Test.** `long_tick_after_short_steps_replaces_no_backup`, for which the simulated process delays its reports as the real one does, `hang_of_the_primary_does_not_prolong_the_wait_for_a_hung_backup`
 and `long_step_of_the_primary_does_not_prolong_the_wait_for_a_blocked_backup`.
 
+**Open.** A backup that spins in a step that was long on the primary too is allowed as long again. A shorter limit would replace healthy backups on slower hosts.
+`long_step_of_the_primary_does_not_prolong_the_wait_for_a_spinning_backup` is expected to fail.
+
 **Cost.** One read of the process state for each 50 ms of a long step, and on a backup one for each answer during such a step.

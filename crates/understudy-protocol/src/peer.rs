@@ -72,6 +72,8 @@ pub enum PeerBody<'a> {
         is_stalled: bool,
         /// Present if the sender is the member that has drifted: its delay before a replacement for drift.
         drift_backoff: Option<Duration>,
+        /// The spare that a primary has prepared as the new backup.
+        spare: Option<ReplicaId>,
     },
     /// Member to member: the sender acknowledges and commits nothing more in its epoch.
     Sealed,

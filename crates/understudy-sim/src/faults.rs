@@ -159,6 +159,10 @@ impl World {
                 process.stopped_until = process.stopped_until.max(ends_at);
                 process.blocked_until = process.blocked_until.max(ends_at);
             }
+            (Fault::SpinProcess, Some(slot)) => {
+                let process = &mut self.slots[slot].process;
+                process.stopped_until = process.stopped_until.max(ends_at);
+            }
             (Fault::Network(remote, direction, impairment), _) => {
                 self.impair_host(match_index, host, (remote, direction, impairment), ends_at)
             }

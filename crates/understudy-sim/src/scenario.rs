@@ -293,6 +293,8 @@ pub enum Fault {
     KillProcess,
     /// The match process does not run.
     StopProcess,
+    /// The match process finishes no step, although its host sees it run.
+    SpinProcess,
     /// Paths of the host are impaired.
     Network(Remote, Direction, Impairment),
     /// All paths are impaired.

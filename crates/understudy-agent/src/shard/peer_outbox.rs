@@ -179,6 +179,7 @@ mod tests {
                     target_host: Some(&padding),
                     is_stalled: false,
                     drift_backoff: None,
+                    spare: None,
                 },
             };
             let (sender, receiver) = (ReplicaId(0), ReplicaId(match_id));

@@ -19,6 +19,7 @@ use std::time::Duration;
 use understudy_protocol::ids::{AgentId, OutputDigest, Step};
 use understudy_protocol::peer::Acknowledgement;
 use understudy_protocol::program::ExitStatus;
+use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 pub(super) use self::former_members::FormerMember;
@@ -367,7 +368,12 @@ impl Replica {
             Verdict::Pending if vote.is_awaiting_former_member && !vote.is_repeated => {
                 (FORMER_MEMBER_VOTE_TIMEOUT, context.now)
             }
-            Verdict::Pending if vote.is_repeated || self.list_voters().next().is_none() => {
+            // In the mode `Pages`, a spare replays only for a migration.
+            Verdict::Pending
+                if vote.is_repeated
+                    || self.list_voters().next().is_none()
+                    || self.execution.metadata.spare_mode == SpareMode::Pages =>
+            {
                 (DRIFT_VOTE_TIMEOUT, context.now)
             }
             Verdict::Pending => (FIRST_DRIFT_VOTE_TIMEOUT, context.now),

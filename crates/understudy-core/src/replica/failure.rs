@@ -48,7 +48,12 @@ impl Replica {
                 (&state.backup, ReconfigurationCause::BackupLost, is_due)
             }
             RoleState::Backup(state) => {
-                let is_due = state.primary.get_replacement_request(context).is_some()
+                // A request outlives its migration, and the primary has verified only the spare that it names.
+                let spare = state.spare.as_ref().and_then(|spare| spare.replica);
+                let is_due = state
+                    .primary
+                    .get_replacement_request(context)
+                    .is_some_and(|it| spare.is_none() || it.spare == spare)
                     && self.migration_request.is_none();
                 (&state.primary, ReconfigurationCause::PrimaryLost, is_due)
             }
@@ -155,7 +160,8 @@ impl Replica {
             let request = self.migration_request.as_ref();
             let target_host = request.and_then(|request| request.target_host.as_deref());
             let drift_backoff = has_drifted.then(|| self.get_successor_backoff());
-            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff }
+            let spare = self.provisioning.published_spare.as_ref().and_then(|it| it.replica);
+            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff, spare }
         };
         self.send_to_peer(context.environment, body);
     }

@@ -148,13 +148,14 @@ impl Replica {
             PeerBody::Configuration(configuration) => {
                 self.handle_configuration(now, *configuration)
             }
-            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff } => {
+            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff, spare } => {
                 let target_host = target_host.map(str::to_owned);
                 peer.replacement_request = Some(ReplacementRequest {
                     received_at: now,
                     target_host,
                     is_stalled,
                     drift_backoff,
+                    spare,
                 });
             }
             // It refused this replica as a spare of an earlier epoch, before it needed it again.

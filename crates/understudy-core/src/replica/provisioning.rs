@@ -525,7 +525,11 @@ impl Replica {
                     && !self.spares.is_excluded(context.now, host.agent)
             });
         }
-        if pages_host.is_some() {
+        // A copy that has just begun is no reason to put both members in one rack.
+        let is_preferred = |host: &HostIdentity| {
+            host.rack != own_host.rack || self.spares.find_pages(Spare::has_most_pages).is_some()
+        };
+        if pages_host.as_ref().is_some_and(is_preferred) {
             return pages_host;
         }
         // A migration gets here only after its seal, when it is a repair like any other.
@@ -535,6 +539,9 @@ impl Replica {
         };
         let mut request = self.create_placement_request(context.now, purpose, &[own_host]);
         let target = context.environment.choose_host(&request);
+        if pages_host.is_some() {
+            return target.filter(|host| host.rack != own_host.rack).or(pages_host);
+        }
         // The host of the other member is the last resort.
         match self.get_peer().filter(|_| target.as_ref().is_none_or(|it| it.rack == own_host.rack))
         {
@@ -601,7 +608,16 @@ impl Replica {
         }
         state.configuration_version += 1;
         state.next_configuration_at = now;
-        self.provisioning.published_spare = location;
+        let agent = location.as_ref().map(|it| it.host.agent);
+        let previous = std::mem::replace(&mut self.provisioning.published_spare, location);
+        // A repair has chosen the second spare. A backup that competes with it must still know the first.
+        if let (Some(previous), Some(second)) =
+            (previous, &mut self.provisioning.published_second_spare)
+            && Some(second.host.agent) == agent
+            && !self.stage.is_stable()
+        {
+            **second = previous;
+        }
         self.update_route();
     }
 

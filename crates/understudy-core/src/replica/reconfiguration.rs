@@ -249,6 +249,9 @@ impl Replica {
         if reason.is_decided
             && (was_preempted || has_output_drift || cause == ReconfigurationCause::Preemption)
         {
+            if timeline.min_snapshot_step.is_none() {
+                self.reject_copies_in_own_rack(context.environment);
+            }
             // The backup may report a step that the local process still runs.
             timeline.min_snapshot_step.get_or_insert(self.execution.submitted_step);
         }
@@ -306,6 +309,19 @@ impl Replica {
         }
     }
 
+    /// A copy that happens to be recent enough for a repair must not displace a spare in another rack.
+    fn reject_copies_in_own_rack(&mut self, environment: &impl Environment) {
+        let (own_host, spares) = (&self.identity.host, &mut self.spares.spares);
+        if spares.iter().any(|spare| {
+            spare.is_responsive()
+                && spare.has_most_pages()
+                && is_separate_host(environment, own_host, &spare.host)
+        }) {
+            (spares.iter_mut().filter(|spare| spare.host.rack == own_host.rack))
+                .for_each(Spare::keep_only_pages);
+        }
+    }
+
     fn require_snapshots(&mut self, environment: &impl Environment, min_step: Option<Step>) {
         for spare in self.spares.spares.iter_mut().filter(|_| min_step.is_some()) {
             // A second spare that happens to be recent must not displace a first one in another rack.
@@ -339,7 +355,11 @@ impl Replica {
         if !self.is_arbiter_ready(context) || !has_prepared_spare {
             return;
         }
-        if self.yield_to_primary(context, timeline) {
+        // An outvoted primary waits for this claim, and after the seal could not learn that the process hangs.
+        let is_outvoting = (self.role.get_peer())
+            .and_then(|peer| peer.get_replacement_request(context))
+            .is_some_and(|request| request.drift_backoff.is_some());
+        if (is_outvoting && !self.execution.is_idle()) || self.yield_to_primary(context, timeline) {
             return;
         }
         let validity = if is_planned { PLANNED_WRITE_PROBE_VALIDITY } else { WRITE_PROBE_VALIDITY };

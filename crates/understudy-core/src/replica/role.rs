@@ -168,6 +168,7 @@ pub(super) struct ReplacementRequest {
     pub target_host: Option<String>,
     pub is_stalled: bool,
     pub drift_backoff: Option<Duration>,
+    pub spare: Option<ReplicaId>,
 }
 
 /// The other member.

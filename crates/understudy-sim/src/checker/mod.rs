@@ -111,6 +111,8 @@ pub(crate) struct MatchHistory {
     has_announced_exit: bool,
     /// The spares of the primary when both were last ready, with its epoch.
     settled_spares: (Epoch, Vec<ReplicaId>),
+    /// The spares that the backup knew of at that time.
+    published_spares: Vec<ReplicaId>,
 }
 
 #[derive(Debug, Default)]

@@ -17,7 +17,10 @@ impl World {
     pub fn observe_spares(&mut self, slot: usize) {
         let (replica, match_index) = (self.slots[slot].get_replica(), self.slots[slot].match_index);
         if replica.is_protected() && replica.is_spare_settled() && !replica.lacks_second_spare() {
-            let (epoch, spares) = &mut self.matches[match_index].history.settled_spares;
+            let history = &mut self.matches[match_index].history;
+            history.published_spares.clear();
+            history.published_spares.extend(replica.list_published_replicas());
+            let (epoch, spares) = &mut history.settled_spares;
             *epoch = replica.get_epoch();
             spares.clear();
             spares.extend(replica.list_voting_replicas());
@@ -46,9 +49,15 @@ impl World {
         {
             return Ok(());
         }
-        for spare in spares.iter().map(|replica| self.slots_by_replica[replica]) {
+        let is_known = |replica: &&_| {
+            claimant.get_replica().get_role() == Role::Primary
+                || history.published_spares.contains(replica)
+        };
+        for spare in spares.iter().filter(is_known).map(|replica| self.slots_by_replica[replica]) {
             check!(
                 !self.is_spare_usable(spare, slot)
+                    || self.has_spare_drifted(spare, slot, record)
+                    || self.has_missed_vote(spare, record)
                     || self.get_agent(self.slots[spare].host).identity.rack == *rack,
                 SeparateRacks,
                 "epoch {} has both members in {rack}, but the spare in slot {spare} is in another rack",
@@ -64,14 +73,6 @@ impl World {
         let is_recent = |ended_at: Time| self.now < ended_at + EXCLUSION_LIMIT;
         let is_disturbed =
             |host| self.disturbances.host_fault_ends.get(&host).is_some_and(|end| is_recent(*end));
-        let [spare_node, claimant_node] = [spare.host, claimant.host].map(Node::Host);
-        let is_impaired = |source, destination| {
-            self.disturbances.impaired_paths.iter().any(|paths| {
-                is_recent(paths.drained_at)
-                    && paths.source.contains_node(source)
-                    && paths.destination.contains_node(destination)
-            })
-        };
         let [spare_noise, claimant_noise] = [spare, claimant]
             .map(|slot| (slot.process.program.noise_hash, slot.process.program.damage_hash));
         // A vote dismisses spares, and may do so only if they differ.
@@ -81,7 +82,37 @@ impl World {
             && self.hosts[spare.host].agent.is_some()
             && !is_disturbed(spare.host)
             && !is_disturbed(claimant.host)
-            && !is_impaired(spare_node, claimant_node)
-            && !is_impaired(claimant_node, spare_node)
+            && !self.was_path_impaired([spare.host, claimant.host])
+    }
+
+    /// Returns whether a recent fault has touched either direction of the path between `hosts`.
+    fn was_path_impaired(&self, hosts: [usize; 2]) -> bool {
+        let [first, second] = hosts.map(Node::Host);
+        self.disturbances.impaired_paths.iter().any(|paths| {
+            self.now < paths.drained_at + EXCLUSION_LIMIT
+                && [(first, second), (second, first)].into_iter().any(|(source, destination)| {
+                    paths.source.contains_node(source)
+                        && paths.destination.contains_node(destination)
+                })
+        })
+    }
+
+    /// Returns whether the spare in `slot` differs from the claimant, and `record` names one that needed no copy.
+    fn has_spare_drifted(&self, slot: usize, claimant_slot: usize, record: &MatchRecord) -> bool {
+        let get_noise = |slot: usize| self.slots[slot].process.program.noise_hash;
+        let (_, spares) = &self.matches[self.slots[slot].match_index].history.settled_spares;
+        spares.contains(&record.backup.replica) && get_noise(slot) != get_noise(claimant_slot)
+    }
+
+    /// Returns whether `record` follows a vote, in which the primary may not have heard the spare in `slot`.
+    fn has_missed_vote(&self, slot: usize, record: &MatchRecord) -> bool {
+        let spare = &self.slots[slot];
+        record.cause == ReconfigurationCause::Drift
+            && self.arbiter.get_record(spare.match_index).is_some_and(|current| {
+                self.was_path_impaired([
+                    spare.host,
+                    get_address_index(current.primary.host.peer_address),
+                ])
+            })
     }
 }

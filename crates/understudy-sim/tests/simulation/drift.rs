@@ -325,3 +325,42 @@ fn copy_of_a_damaged_primary_does_not_outvote_the_former_backup_that_has_returne
         });
     }
 }
+
+/// The race of seed 280687. A backup that has sealed can no longer report that its process is blocked.
+#[test]
+fn backup_that_hangs_after_it_has_won_a_vote_does_not_seal() {
+    run_with_hang_after_vote(Fault::StopProcess);
+}
+
+fn run_with_hang_after_vote(hang: Fault) {
+    for delay in (0..50).step_by(5) {
+        let faults = [
+            plan_fault(START + delay, Primary, Fault::Drift, 0),
+            aim_fault(Stage::SeedingStarted, Backup, hang, 5_000),
+        ];
+        let outcomes = run_variants(4, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.wakes_on_input) = (SpareMode::Replay, true);
+        });
+        assert_freeze(&outcomes, 2_000);
+    }
+}
+
+/// The race of seeds 500957 and 503447.
+#[test]
+fn vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages() {
+    let faults = [
+        plan_fault(START, Primary, Fault::Migrate { destination: None }, 500),
+        aim_fault(Stage::CandidateCreated, Backup, Fault::Drift, 0),
+        aim_fault(Stage::CandidateCreated, Spare, Fault::StopProcess, 5_000),
+    ];
+    let outcomes = run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Pages);
+    assert_freeze(&outcomes, 2_000);
+}
+
+/// The open TC1, and the race of seed 466152. A process that spins cannot be told from one in a long step.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn outvoted_primary_does_not_wait_for_a_backup_that_spins() {
+    run_with_hang_after_vote(Fault::SpinProcess);
+}

@@ -1,10 +1,13 @@
 //! Where the two spares are, and which of them becomes the backup. `Property::SeparateRacks` checks each claim too.
 
-use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
-use understudy_sim::scenario::{Fault, PlannedFault, Scenario, SpareMode};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, MEBIBYTE, PlannedFault, Remote, Scenario, SpareMode, Stage,
+};
+use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, generate_scenario, run_scenario};
 
-use crate::plans::{ISOLATION, plan_fault};
+use crate::plans::{ISOLATION, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_freeze, run_variants};
 
 /// A time at which the match has both spares.
@@ -129,4 +132,91 @@ fn host_that_refuses_a_second_spare_is_skipped_although_it_has_the_only_free_rac
             (it.cluster.rack_count, it.matches[0].spare_mode) = (4, SpareMode::Auto);
         });
     }
+}
+
+/// Runs the faults of `plan_faults` at many phases of a tick, for `Property::SeparateRacks`.
+#[track_caller]
+fn run_at_each_phase(
+    (host_count, rack_count): (usize, usize),
+    spare_mode: SpareMode,
+    plan_faults: impl Fn(u64) -> Vec<PlannedFault>,
+) {
+    for time in (SETTLED_TIME..SETTLED_TIME + 270).step_by(27) {
+        run_variants(host_count, &plan_faults(time), |scenario| {
+            let (cluster, plan) = (&mut scenario.cluster, &mut scenario.matches[0]);
+            scenario.seed += 100 * u64::from(plan.spare_mode == SpareMode::Pages);
+            (cluster.rack_count, cluster.link_bytes_per_second) = (rack_count, 1_200 * MEBIBYTE);
+            // Only the console has output then, in every eighth tick.
+            (plan.spare_mode, plan.player_count) = (spare_mode, 0);
+        });
+    }
+}
+
+/// The race of seed 219947. Only the spare in the rack of the backup has its state.
+#[test]
+fn takeover_passes_over_a_spare_in_another_rack_that_has_drifted() {
+    run_at_each_phase((4, 2), SpareMode::Auto, |time| {
+        vec![
+            plan_fault(time, Primary, Fault::Crash, 0),
+            aim_fault(Stage::Sealed, Backup, Fault::PersistentDrift, 1_000),
+        ]
+    });
+}
+
+/// The race of seed 230608.
+#[test]
+fn vote_passes_over_a_spare_in_another_rack_that_the_primary_cannot_hear() {
+    let partition = Fault::Network(Remote::Host(Spare), Direction::Inbound, Impairment::PARTITION);
+    run_at_each_phase((6, 3), SpareMode::Auto, |time| {
+        vec![
+            plan_fault(time, Primary, partition, 2_000),
+            plan_fault(time + 60, Primary, Fault::Drift, 0),
+        ]
+    });
+}
+
+/// The race of seeds 43340 and 62453. The vote outlasts the time for which the checker remembers the crash.
+#[test]
+fn repair_in_one_rack_passes_over_a_spare_that_has_long_been_dead() {
+    let faults = [
+        plan_fault(SETTLED_TIME, Spare, Fault::Crash, 0),
+        plan_fault(SETTLED_TIME, Backup, Fault::Drift, 0),
+    ];
+    run_variants(3, &faults, |it| it.cluster.rack_count = 1);
+}
+
+/// The race of seed 509279. The request ends while the backup acts on it.
+#[test]
+fn withdrawn_migration_does_not_name_the_spare_that_it_has_not_chosen() {
+    for duration in 10..40 {
+        let faults =
+            [plan_fault(SETTLED_TIME, Primary, Fault::Migrate { destination: None }, duration)];
+        run_variants(5, &faults, |it| {
+            (it.cluster.rack_count, it.cluster.latency) = (2, 3 * MILLISECOND);
+            it.matches[0].spare_mode = SpareMode::Auto;
+        });
+    }
+}
+
+#[track_caller]
+fn run_generated_scenario(seed: u64) {
+    assert_eq!(run_scenario(generate_scenario(seed)).err(), None);
+}
+
+/// The spare drifts twice, so a repair copies to the rack of the backup, and its primary is partitioned.
+#[test]
+fn takeover_does_not_continue_a_copy_that_has_just_begun_in_its_own_rack() {
+    run_generated_scenario(174_501);
+}
+
+/// A program that drifts in every tick gets a new spare directly before its output differs.
+#[test]
+fn recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another() {
+    run_generated_scenario(186_202);
+}
+
+/// A repair for a preemption uses the second spare, and its claim is delayed.
+#[test]
+fn backup_that_competes_with_a_repair_knows_both_spares() {
+    run_generated_scenario(630_395);
 }

@@ -178,3 +178,19 @@ fn failover_does_not_wait_for_the_backoff_of_a_link() {
         assert_freeze(&outcomes, duration + 1_500);
     }
 }
+
+/// The open K7. The backup starts the tick with the primary, and spins from 1 s into it.
+#[test]
+#[should_panic(expected = "the freeze is")]
+fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_spinning_backup() {
+    let faults = [plan_fault(START + 1_000, Backup, Fault::SpinProcess, 20_000)];
+    let outcomes = run_variants(4, &faults, |scenario| {
+        scenario.matches[0].slow_tick = Some((20, 5 * SECOND));
+        scenario.matches[0].spare_mode = SpareMode::Pages;
+    });
+    assert_reconfigurations(&outcomes, 1);
+    for outcome in outcomes {
+        // The tick takes up to 6 s.
+        assert!(outcome.longest_gap <= 9 * SECOND, "the freeze is {} ns", outcome.longest_gap);
+    }
+}

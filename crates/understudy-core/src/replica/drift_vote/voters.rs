@@ -61,6 +61,12 @@ impl Replica {
         self.list_voters().filter_map(Spare::get_replica)
     }
 
+    /// Lists the replaying spares that this primary has described to its backup.
+    pub fn list_published_replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        let second_spare = self.provisioning.published_second_spare.as_deref();
+        self.provisioning.published_spare.iter().chain(second_spare).filter_map(|it| it.replica)
+    }
+
     /// Frees all spares but that on the host of `agent`, so that the successor of this primary names it.
     pub(super) fn designate_next_backup<E: Environment>(
         &mut self,

@@ -1,0 +1,26 @@
+# Rare races of the choice of racks and of the drift vote
+
+**Found by** a long run of the simulator on commit 7bd72fa. None lost data. A claim put both members in one rack, or a match froze for over 3 s.
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 509279 | A migration was withdrawn, and the primary published another spare. The backup still acted on the request, and named that unverified spare | The request names its spare | `withdrawn_migration_does_not_name_the_spare_that_it_has_not_chosen` |
+| 174501 | A takeover continued a copy that had just begun in its own rack | Placement is asked first, unless that host has most pages | `takeover_does_not_continue_a_copy_that_has_just_begun_in_its_own_rack` |
+| 186202 | The first spare was in the rack of the primary, and happened to be recent enough for a repair | The repair copies to the spare in another rack | `recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another` |
+| 630395 | A repair published the second spare as the first, so a competing backup knew only that one | The two change roles | `backup_that_competes_with_a_repair_knows_both_spares` |
+| 280687 | A backup won a vote, and sealed while its process was stopped. It could then not report that | It seals only while its process is idle | `backup_that_hangs_after_it_has_won_a_vote_does_not_seal` |
+| 500957, 503447 | With `--spare pages`, a vote waited 15 s for the absent spare of a migration | It waits 1 s | `vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages` |
+
+In these seeds the check `SeparateRacks` was wrong, since the claimant could not use the spare in the other rack.
+
+| Seed | That spare | Test |
+|---|---|---|
+| 43340, 62453 | Had long been dead, and the check panicked | `repair_in_one_rack_passes_over_a_spare_that_has_long_been_dead` |
+| 219947, 569459 | Had drifted, and the other spare had confirmed the claimant | `takeover_passes_over_a_spare_in_another_rack_that_has_drifted` |
+| 230608 | Was partitioned from the primary, which held the vote | `vote_passes_over_a_spare_in_another_rack_that_the_primary_cannot_hear` |
+| 399107 | Was not ready yet, so the backup did not know of it | None |
+
+**Open.** In seed 466152, the process of a backup spins after it has won a vote. That cannot be told from a long step, so the match waits 15 s as in [TC1](TC1-timeouts-of-the-drift-vote.md).
+`outvoted_primary_does_not_wait_for_a_backup_that_spins` is expected to fail.
+
+**Cost.** `ReplaceMe` has a new field. The second and third cases wait for a copy to another rack.
