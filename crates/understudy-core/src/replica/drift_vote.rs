@@ -271,6 +271,7 @@ impl Replica {
         &mut self,
         context: &mut AdvanceContext<'_, E>,
     ) {
+        self.confirm_new_copies(context.now);
         self.compare_members(context.now);
         self.update_former_members(context.now);
         let RoleState::Primary(state) = &mut self.role else { return };

@@ -9,6 +9,7 @@ mod fleet;
 mod former_members;
 mod gateways;
 mod migrations;
+mod new_copies;
 mod pauses;
 mod plans;
 mod players;

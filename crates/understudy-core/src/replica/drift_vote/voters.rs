@@ -13,7 +13,7 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::environment::Environment;
 use crate::replica::execution::Execution;
 use crate::replica::migration::MigrationPlan;
-use crate::replica::spare::Spare;
+use crate::replica::spare::{Holding, Spare};
 
 /// The consecutive passes over the memory in which a primary compares itself with its backup.
 #[derive(Debug, Default)]
@@ -129,6 +129,21 @@ impl Replica {
     pub(in crate::replica) fn confirm_copy(&mut self, now: HostTime, plan: &MigrationPlan) {
         let successor = self.find_successor(plan).filter(|spare| self.is_copy_unconfirmed(spare));
         if let Some(step) = successor.map(Spare::get_snapshot_step) {
+            self.require_comparison(now, step);
+        }
+    }
+
+    /// Compares the members in quick succession after each copy of this epoch. A failover may name that copy,
+    /// and no older spare can outvote two members that have the same damage.
+    pub(super) fn confirm_new_copies(&mut self, now: HostTime) {
+        let step = (self.spares.spares.iter())
+            .filter(|spare| {
+                matches!(spare.holding, Holding::Following { snapshot_step: Some(_), .. })
+            })
+            .filter(|spare| self.is_copy_unconfirmed(spare))
+            .map(Spare::get_snapshot_step)
+            .max();
+        if let Some(step) = step {
             self.require_comparison(now, step);
         }
     }
