@@ -91,6 +91,12 @@ impl MatchClock {
         self.anchor.0 = self.anchor.0.saturating_add_signed(nanoseconds);
     }
 
+    /// Sets the wall clock forward to `wall_time` at `now` without slewing, for a program that has not run yet.
+    pub fn advance_wall_time(&mut self, now: HostTime, wall_time: WallTime) {
+        (self.anchor, self.anchor_time) = (now, self.latest.time);
+        self.latest.wall_time = self.latest.wall_time.max(wall_time);
+    }
+
     /// Returns the header of the next record. Its time never passes `next_timer`.
     pub fn sample_header(
         &mut self,

@@ -67,6 +67,11 @@ impl FileLookup {
         self.state = result.map_or(LookupState::RetryAt(now + RETRY_DELAY), LookupState::Resolved);
     }
 
+    /// Returns whether the next record has the first result of the capture, which precedes the program.
+    pub fn has_finished_capture(&self) -> bool {
+        matches!(self.state, LookupState::Resolved(FileResult::ResolvedPaths(_)))
+    }
+
     /// Writes the result, if there is one. It must be the first event of its record.
     pub fn write_result(
         &mut self,

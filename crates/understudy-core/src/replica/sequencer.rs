@@ -201,6 +201,9 @@ impl Replica {
         let (sequencer, metadata) = (&mut self.sequencer, &mut self.execution.metadata);
         let time_limit = metadata.status.get_time_limit();
         sequencer.appended_wall_time = context.environment.get_wall_time();
+        if sequencer.files.has_finished_capture() {
+            self.clock.advance_wall_time(context.now, sequencer.appended_wall_time);
+        }
         let header =
             self.clock.sample_header(context.now, sequencer.appended_wall_time, time_limit);
         sequencer.running_time = header.time;

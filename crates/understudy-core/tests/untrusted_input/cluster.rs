@@ -67,6 +67,7 @@ struct Effects {
     records: Vec<Vec<u8>>,
     actions: Vec<Action>,
     console_length: u64,
+    wall_offset: Duration,
 }
 
 impl PacketSink for Effects {
@@ -77,7 +78,7 @@ impl PacketSink for Effects {
 
 impl Environment for Effects {
     fn get_wall_time(&self) -> WallTime {
-        WallTime(1 << 60)
+        WallTime(1 << 60) + self.wall_offset
     }
 
     fn get_health(&self, _: AgentId) -> PeerHealth {
@@ -159,6 +160,10 @@ pub struct Cluster {
     pub copy_host: Option<String>,
     /// The length of the longest copy of the console output.
     pub console_length: u64,
+    /// The advance of the wall clock of all hosts, which otherwise stands still.
+    pub wall_offset: Duration,
+    /// Whether the test supplies the results of file requests.
+    pub defers_file_results: bool,
     program: Program,
     now: HostTime,
     cluster_key: ClusterKey,
@@ -204,6 +209,8 @@ impl Cluster {
             dismissed_replicas: Vec::new(),
             copy_host: None,
             console_length: 0,
+            wall_offset: Duration::ZERO,
+            defers_file_results: false,
             player: Connection::new(now, token, &ConnectOptions::default(), [0; 16]).unwrap(),
             program,
             now,
@@ -291,7 +298,7 @@ impl Cluster {
     }
 
     fn advance_slot(&mut self, slot: &mut Slot) {
-        let mut effects = Effects::default();
+        let mut effects = Effects { wall_offset: self.wall_offset, ..Effects::default() };
         // A deadline may be due at once, but not again and again: that would spin the shard.
         let is_idle = |_| {
             slot.replica
@@ -327,6 +334,7 @@ impl Cluster {
                 }
                 self.read_record()
             }
+            Action::ResolveFile { .. } if self.defers_file_results => return None,
             Action::ResolveFile { .. } => ReplicaEvent::FileResolved(Ok(FileResult::Error(2))),
             Action::FetchContent { source, content } => ReplicaEvent::ContentFetched {
                 hash: content.hash,

@@ -1,5 +1,6 @@
 //! No peer and no match process can panic a replica, spin it, or grow it without bound.
 
+mod capture_time;
 mod changed_end;
 mod clock_pause;
 mod cluster;

@@ -158,16 +158,16 @@ impl LocalRunner {
     /// Starts a match process. The first step loads `program`.
     pub fn new(program: ProgramSpec, options: RunnerOptions) -> Result<Self, RunnerError> {
         let host = options.host.clone().map_or_else(LocalHost::new, Ok)?;
-        let wall_time = if options.uses_real_time {
-            WallTime::from(SystemTime::now())
-        } else {
-            VIRTUAL_START_TIME
-        };
         let files = HostFiles::new(&program, host.launcher.get_content_cache().clone(), &[]);
         let declarations = (options.captures_declared_paths)
             .then(|| files.capture_declared_paths(true, &Progress::default()))
             .transpose()
             .map_err(RunnerError::HostFile)?;
+        let wall_time = if options.uses_real_time {
+            WallTime::from(SystemTime::now())
+        } else {
+            VIRTUAL_START_TIME
+        };
         let mut runner = Self {
             declarations: [files.get_resolved_paths()]
                 .into_iter()
