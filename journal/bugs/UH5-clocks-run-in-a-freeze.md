@@ -26,4 +26,6 @@ Seconds that an idle server observed on a real cluster, with a failure timeout o
 **Tests.** `clocks_of_an_idle_match_stand_still_during_a_freeze`, `omits_the_time_after_a_stop_although_no_timer_is_due`. The tests of X4 are unchanged.
 
 **Cost.** A timer that is more than 0.1 s away can fire later by the length of a freeze, and the wall clock of an idle match then has to catch up too.
-A program still observes the first 0.5 s of a freeze.
+
+**What remains.** A program still observes the first 0.5 s of a freeze. A backup cannot tell when its primary died between two keepalives, so a margin below 0.25 s loses idle time,
+and one below 0.5 s stops the clocks of a healthy match at each late keepalive. `an_idle_match_observes_at_most_100_ms_of_a_freeze` is expected to fail.

@@ -8,5 +8,6 @@
 That state does not depend on where a replica entered the loop, so all find the same cycle. Emulating every iteration was rejected: it would take tens of milliseconds for each pass.
 
 **What remains.** Each hand-over between spinning threads waits for timer ticks. 20,000 requests took 24.5 s without a preemption, and 3.3 s in a plain process on one CPU.
+`cases/runtime/spinning_threads_are_slow.py` shows it.
 
 **Tests.** `spin_with_a_million_polls_in_each_round`, `a_skip_gives_a_state_that_the_iterations_reach`. **Cost.** None.

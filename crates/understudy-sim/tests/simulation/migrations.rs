@@ -186,6 +186,24 @@ fn copy_of_an_idle_match_keeps_its_clock() {
 }
 
 #[test]
+#[should_panic(expected = "UH5")]
+fn an_idle_match_observes_at_most_100_ms_of_a_freeze() {
+    const FREEZE: u64 = 5_000;
+    let faults = vec![
+        plan_fault(2_900, Primary, Fault::ArbiterOutage, FREEZE + 100),
+        plan_fault(3_000, Primary, Fault::Crash, FREEZE),
+        plan_fault(11_000, Primary, Fault::Pause, 1),
+    ];
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::new(seed, 6, faults.clone());
+        let plan = &mut scenario.matches[0];
+        (plan.is_ticking, plan.answers_inputs, plan.player_count) = (false, true, 2);
+        let clock_lag = run_scenario(scenario).unwrap().clock_lag;
+        assert!(clock_lag >= (FREEZE - 100) * MILLISECOND, "UH5: the clocks omit {clock_lag} ns");
+    }
+}
+
+#[test]
 fn clocks_of_an_idle_match_stand_still_during_a_freeze() {
     const FREEZE: u64 = 5_000;
     for (target, fault) in [
