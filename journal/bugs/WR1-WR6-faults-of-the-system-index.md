@@ -10,8 +10,4 @@
 
 **Cost.** The index has about three times its former size.
 
-| Open | Effect | Why | Test, expected to fail |
-|---|---|---|---|
-| WR1 | A match that starts within minutes of an edit in place compares that file with its old version | Reading the metadata of all files adds 1.8 s to every start. Watching 17,000 directories with `inotify` was not built | `a_match_that_starts_after_an_edit_in_place_gets_the_edited_file` |
-| WR3 | Files that only a read path such as `/` or `/usr/local` shows can mix the versions of two hosts | Such a path has no bound, so it cannot be indexed. Refusing all its files after a failover would end matches on equal hosts | `a_file_that_only_a_read_path_above_the_system_directories_shows_is_compared` |
-| WR6 | The wall clock of a match lags by the scan that its start waited for | The clocks stand still during a file request, and then catch up at 2% | None |
+[WR1](WR1-edit-in-place.md), [WR3](WR3-read-paths-above-the-system.md) and [WR6](WR6-wall-clock-after-the-capture.md) have files of their own.

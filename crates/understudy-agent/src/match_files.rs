@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::Mutex;
 use understudy_core::replica::{Replica, ReplicaEvent};
-use understudy_protocol::files::{ContentReference, FileRequest, FileResult, SYSTEM_INDEX_PATH};
+use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::program::ProgramSpec;
 use understudy_supervisor::{HostFiles, Progress};
@@ -34,8 +34,8 @@ struct State {
 pub(crate) struct MatchFiles {
     name: String,
     is_recorded: bool,
-    /// The system index of the first primary, unless this is that primary.
-    system_index: Option<ContentReference>,
+    /// The content that the match got from earlier primaries.
+    earlier_contents: Arc<Vec<ContentReference>>,
     host_files: Arc<OnceLock<HostFiles>>,
     state: Mutex<State>,
 }
@@ -45,12 +45,8 @@ impl MatchFiles {
     pub fn new(replica: &Replica) -> Self {
         let descriptor = replica.get_descriptor();
         let should_capture = replica.get_epoch() == Epoch(0);
-        let contents = replica.get_prerequisites().contents;
         Self {
-            system_index: contents
-                .iter()
-                .find(|content| content.path == SYSTEM_INDEX_PATH)
-                .cloned(),
+            earlier_contents: replica.get_prerequisites().contents,
             name: descriptor.name.clone(),
             is_recorded: descriptor.is_recorded,
             host_files: Arc::default(),
@@ -100,22 +96,22 @@ impl MatchFiles {
         should_capture: bool,
     ) -> Lookup {
         let (host_files, is_recorded) = (self.host_files.clone(), self.is_recorded);
-        let (system_index, name) = (self.system_index.clone(), self.name.clone());
+        let (earlier_contents, name) = (self.earlier_contents.clone(), self.name.clone());
         let progress = Arc::<Progress>::default();
         let resolved_request = request.clone();
         let results = start_file_operation(progress.clone(), move |progress| {
             let host_files = host_files.get_or_init(|| {
                 let mut host_files =
                     HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths);
-                if let Some(index) = system_index {
-                    host_files.set_system_index(index, name);
-                }
+                host_files.set_baseline(&program, &earlier_contents, name);
                 host_files
             });
             if should_capture {
                 let mut results = host_files.capture_declared_paths(is_recorded, progress)?;
                 if !results.is_empty() {
-                    let index = host.system_scanner.capture_index(&host.content_cache, progress)?;
+                    let trees = host_files.list_indexed_trees();
+                    let index =
+                        host.system_scanner.capture_index(&trees, &host.content_cache, progress)?;
                     results.splice(
                         ..0,
                         [host_files.get_resolved_paths(), FileResult::SystemIndex(index)],

@@ -80,10 +80,20 @@ impl HostFiles {
         }
     }
 
-    /// Restricts the system files to those that agree with the `index` of the first primary, which is in the
-    /// cache. Each difference is logged with `match_name`.
-    pub fn set_system_index(&mut self, index: ContentReference, match_name: String) {
-        self.baseline = Some(SystemBaseline { index, match_name });
+    /// Returns the directories that the system index of this match covers beside the system files.
+    pub fn list_indexed_trees(&self) -> Vec<PathBuf> {
+        self.visibility.list_indexed_trees()
+    }
+
+    /// Restricts the answers to those that agree with `contents`, which the match got from earlier primaries
+    /// and which are in the cache. Each difference is logged with `match_name`.
+    pub fn set_baseline(
+        &mut self,
+        program: &ProgramSpec,
+        contents: &[ContentReference],
+        match_name: String,
+    ) {
+        self.baseline = SystemBaseline::new(program, contents, match_name);
     }
 
     /// Returns the result that answers the very first request of the match.
@@ -186,6 +196,11 @@ impl HostFiles {
         self.visibility.resolve_hidden_paths();
         let comparison =
             self.baseline.as_ref().map(|baseline| Comparison::new(self, baseline)).transpose()?;
+        if let Some(comparison) = &comparison
+            && let Some(refusal) = comparison.check_request(request, progress)?
+        {
+            return Ok(refusal);
+        }
         let list_after =
             |path, name| self.list_directory(path, name, comparison.as_ref(), progress);
         let result = match request {

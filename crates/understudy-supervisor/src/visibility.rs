@@ -47,6 +47,8 @@ const SYSTEM_PATHS: &[&str] = &[
     "/etc/ssl/openssl.cnf",
     "/etc/timezone",
 ];
+/// The parts of the read path `/` that the system index covers, beside the system paths.
+const INDEXED_ROOT_DIRECTORIES: &[&str] = &["/etc", "/usr"];
 /// The name prefixes of the directories in `/etc` that belong to language runtimes.
 const RUNTIME_CONFIGURATION_PREFIXES: &[&str] = &["java", "mono", "perl", "python"];
 /// The entries of `PREFIX` that belong to the installation of an executable in `PREFIX/bin`.
@@ -144,6 +146,31 @@ impl Visibility {
         let search_path = search_path.map_or("", |(_, value)| value);
         visibility.declare_executable(Path::new(&program.program), search_path, 0);
         visibility
+    }
+
+    /// Adds full access to the canonical `trees`.
+    pub fn with_declared_trees(mut self, trees: &[PathBuf]) -> Self {
+        self.declared_trees.extend(trees.iter().cloned());
+        self
+    }
+
+    /// Returns the outermost declared directories that are indexed instead of captured.
+    pub fn list_indexed_trees(&self) -> Vec<PathBuf> {
+        let is_root_declared = self.declared_trees.contains(Path::new("/"));
+        let is_indexed = |path: &Path| {
+            let is_below_root = self.system_trees.contains(path)
+                || INDEXED_ROOT_DIRECTORIES.iter().any(|directory| path == *directory);
+            (self.declared_trees.contains(path) || is_root_declared && is_below_root)
+                && path != "/"
+                && self.system_paths.contains(path)
+                && path.is_dir()
+        };
+        let trees = self.system_paths.iter().filter(|path| is_indexed(path));
+        trees.filter(|path| !path.ancestors().skip(1).any(is_indexed)).cloned().collect()
+    }
+
+    pub fn is_declared_tree(&self, path: &Path) -> bool {
+        self.declared_trees.contains(path)
     }
 
     /// Hides what the hidden paths lead to now. A path may be created, or a link changed, at any time.

@@ -155,7 +155,7 @@ impl ContentSource {
         {
             let host = self.host.clone();
             let index = run_file_operation(FILE_TIMEOUT, move |progress| {
-                host.system_scanner.capture_index(&host.content_cache, progress)
+                host.system_scanner.capture_index(&[], &host.content_cache, progress)
             });
             if index.await.is_ok_and(|index| index == *content) {
                 return Ok(());

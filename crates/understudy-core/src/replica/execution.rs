@@ -141,8 +141,9 @@ impl ReplicatedMetadata {
         self.contents.binary_search_by_key(&content.hash, |known| known.hash).is_ok()
     }
 
+    /// Keeps each path of equal content, since a later primary compares its own file at each.
     pub fn insert_content(&mut self, content: ContentReference) {
-        if let Err(index) = self.contents.binary_search_by_key(&content.hash, |known| known.hash) {
+        if let Err(index) = self.contents.binary_search(&content) {
             Arc::make_mut(&mut self.contents).insert(index, content);
         }
     }

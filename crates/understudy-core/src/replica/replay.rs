@@ -139,12 +139,12 @@ impl Replica {
             if actual != expected {
                 return Err(ExecutionError::UnexpectedStep { expected, actual });
             }
-            if let Some(content) = record
-                .find_content()
-                .filter(|content| !self.execution.metadata.has_content(content))
-            {
-                self.fetch_content(context, content);
-                break;
+            if let Some(content) = record.find_content() {
+                if !self.execution.metadata.has_content(&content) {
+                    self.fetch_content(context, content);
+                    break;
+                }
+                self.execution.metadata.insert_content(content);
             }
             self.clock = MatchClock::resume_from_header(context.now, record.header);
             self.execution.submit_record(context.now, encoded_record, context.environment);

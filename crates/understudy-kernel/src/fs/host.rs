@@ -12,6 +12,7 @@ use understudy_protocol::files::{
     ContentReference, DirectoryEntry, FileKind, FileMetadata, FileRequest, FileResult,
     ResolvedPaths,
 };
+use understudy_protocol::log::MachineVersion;
 
 use super::data::{Base, FileData};
 use super::declared::DeclaredPaths;
@@ -28,6 +29,8 @@ const MAX_MISSING_PATH_COUNT: usize = 256;
 /// The number of entries beyond which listing a host directory fails with `EOVERFLOW`.
 const MAX_LISTING_ENTRY_COUNT: usize = 1_000_000;
 
+const ESTALE: Failure = Failure::Errno(libc::ESTALE);
+
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 /// Returns the modification time, and the change time if it differs.
@@ -39,6 +42,26 @@ fn convert_times(metadata: &FileMetadata) -> (Timestamp, Option<Timestamp>) {
         nanoseconds.rem_euclid(NANOSECONDS_PER_SECOND),
     ];
     (modified, Some(changed).filter(|_| metadata.inode.change_delay_nanoseconds != 0))
+}
+
+fn insert_bounded_path(paths: &mut BTreeSet<ByteBuf>, path: Vec<u8>) {
+    if paths.len() == MAX_MISSING_PATH_COUNT {
+        paths.clear();
+    }
+    paths.insert(ByteBuf::from(path));
+}
+
+fn get_file_name(path: &[u8]) -> &[u8] {
+    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+}
+
+/// The requests that have given `ESTALE`. Another primary may have the right version, so they are
+/// remembered only until a step ends without a request.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct StaleAnswers {
+    lookups: BTreeSet<ByteBuf>,
+    listings: BTreeSet<ByteBuf>,
+    contents: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -55,19 +78,24 @@ pub(super) struct HostCache {
     linked_files: BTreeMap<(u64, bool), (NodeId, u32)>,
     /// The last name of each listing whose remaining entries have not arrived, by path.
     partial_listings: BTreeMap<ByteBuf, ByteBuf>,
-    /// The system files of which the first primary had another version. Looking one up gives `ESTALE`.
+    /// The entries that a listing has marked as stale. Looking one up asks the host for its metadata.
     stale_nodes: BTreeSet<NodeId>,
-    /// The system directories of which the first primary had further entries. Listing one gives `ESTALE`.
-    stale_listings: BTreeSet<NodeId>,
+    stale_answers: StaleAnswers,
+    /// Whether `FileResult::Content` gives `ESTALE` if its size is not that of the node.
+    checks_content_size: bool,
     /// The unanswered request, with the node that it lists, fills or looks in.
     pending: Option<(FileRequest, NodeId)>,
 }
 
 impl HostCache {
-    pub fn new<'a>(owned_paths: impl Iterator<Item = &'a String>) -> Self {
+    pub fn new<'a>(owned_paths: impl Iterator<Item = &'a String>, version: MachineVersion) -> Self {
         let owned_paths =
             owned_paths.map(|path| ByteBuf::from(path.trim_end_matches('/'))).collect();
-        Self { owned_paths, ..Self::default() }
+        Self {
+            owned_paths,
+            checks_content_size: version >= MachineVersion::Third,
+            ..Self::default()
+        }
     }
 
     /// Adds the other names of the declared paths that lead through the symbolic link at `path`.
@@ -93,10 +121,7 @@ impl HostCache {
     }
 
     fn insert_missing_path(&mut self, path: Vec<u8>) {
-        if self.missing_paths.len() == MAX_MISSING_PATH_COUNT {
-            self.missing_paths.clear();
-        }
-        self.missing_paths.insert(ByteBuf::from(path));
+        insert_bounded_path(&mut self.missing_paths, path);
     }
 
     /// Returns the node for the host file at `path`, as an entry of `parent`.
@@ -176,24 +201,14 @@ impl FileSystem {
         parent: NodeId,
         name: &[u8],
     ) -> SyscallResult<Option<NodeId>> {
-        match self.load_entry(guest, parent, name)? {
-            Some(id) if self.host.stale_nodes.contains(&id) => Err(Failure::Errno(libc::ESTALE)),
-            entry => Ok(entry),
-        }
-    }
-
-    fn load_entry(
-        &mut self,
-        guest: &mut dyn Guest,
-        parent: NodeId,
-        name: &[u8],
-    ) -> SyscallResult<Option<NodeId>> {
         let entry = self.find_cached_entry(parent, name);
-        if entry.is_some() || self.get_directory(parent)?.is_complete {
+        let is_stale = entry.is_some_and(|id| self.host.stale_nodes.contains(&id));
+        if !is_stale && (entry.is_some() || self.get_directory(parent)?.is_complete) {
             return Ok(entry);
         }
         let path = self.get_host_path(parent, name)?;
-        if self.host.missing_paths.contains(Bytes::new(&path)) {
+        check_condition(!self.host.stale_answers.lookups.contains(Bytes::new(&path)), ESTALE)?;
+        if !is_stale && self.host.missing_paths.contains(Bytes::new(&path)) {
             return Ok(None);
         }
         let Some((index, relative_path)) = self.host.declared_paths.find_tree(&path) else {
@@ -217,9 +232,9 @@ impl FileSystem {
     /// Makes sure that directory `id` has all its entries.
     pub(super) fn load_listing(&mut self, guest: &mut dyn Guest, id: NodeId) -> SyscallResult<()> {
         let directory = self.get_directory(id)?;
-        check_condition(!self.host.stale_listings.contains(&id), Failure::Errno(libc::ESTALE))?;
         match &directory.host_path {
             Some(path) if !directory.is_complete => {
+                check_condition(!self.host.stale_answers.listings.contains(path), ESTALE)?;
                 let request = match self.host.partial_listings.get(path) {
                     None => FileRequest::Listing(path.to_vec()),
                     Some(_) if directory.entries.len() > MAX_LISTING_ENTRY_COUNT => {
@@ -263,10 +278,18 @@ impl FileSystem {
             }
             (_, FileResult::IndexPart(_) | FileResult::SystemIndex(_)) => {}
             (_, FileResult::ResolvedPaths(paths)) => self.apply_resolved_paths(paths),
-            (FileRequest::Metadata(path), FileResult::Metadata(metadata)) => {
-                self.add_host_node(id, path, metadata)
+            (FileRequest::Metadata(path), FileResult::Metadata(metadata))
+                if metadata.inode.is_stale =>
+            {
+                insert_bounded_path(&mut self.host.stale_answers.lookups, path)
             }
-            (FileRequest::Metadata(path), _) => self.host.insert_missing_path(path),
+            (FileRequest::Metadata(path), result) => {
+                self.remove_stale_node(id, get_file_name(&path));
+                match result {
+                    FileResult::Metadata(metadata) => self.add_host_node(id, path, metadata),
+                    _ => self.host.insert_missing_path(path),
+                }
+            }
             (
                 FileRequest::Listing(path) | FileRequest::ListingAfter(path, _),
                 FileResult::ListingPart(entries),
@@ -276,9 +299,9 @@ impl FileSystem {
                 self.host.partial_listings.insert(ByteBuf::from(path), ByteBuf::from(last_name));
             }
             (
-                FileRequest::Listing(_) | FileRequest::ListingAfter(..),
+                FileRequest::Listing(path) | FileRequest::ListingAfter(path, _),
                 FileResult::Error(libc::ESTALE),
-            ) => drop(self.host.stale_listings.insert(id)),
+            ) => insert_bounded_path(&mut self.host.stale_answers.listings, path),
             (FileRequest::Listing(path) | FileRequest::ListingAfter(path, _), result) => {
                 let entries = match result {
                     FileResult::Listing(entries) => entries.as_slice(),
@@ -293,6 +316,14 @@ impl FileSystem {
                 } else {
                     self.host.partial_listings.entry(ByteBuf::from(path)).or_default();
                 }
+            }
+            (FileRequest::Content(_), FileResult::Error(libc::ESTALE)) => {
+                self.mark_stale_content(id)
+            }
+            (FileRequest::Content(_), FileResult::Content(content))
+                if self.host.checks_content_size && content.size != self.get_data(id).size =>
+            {
+                self.mark_stale_content(id)
             }
             (FileRequest::Content(_), FileResult::Content(content)) => {
                 *self.get_data_mut(id) = FileData::from_content(content)
@@ -309,6 +340,35 @@ impl FileSystem {
             }
             (FileRequest::Content(_), _) => {
                 self.get_data_mut(id).base = Base::Unreadable(libc::EIO)
+            }
+        }
+    }
+
+    fn mark_stale_content(&mut self, id: NodeId) {
+        self.get_data_mut(id).base = Base::Unreadable(libc::ESTALE);
+        self.host.stale_answers.contents.insert(id);
+    }
+
+    /// No lookup has returned a stale node, so only its entry refers to it.
+    fn remove_stale_node(&mut self, parent: NodeId, name: &[u8]) {
+        if let Some(id) = self.find_cached_entry(parent, name)
+            && self.host.stale_nodes.remove(&id)
+        {
+            self.unlink_node(parent, name, id);
+            self.nodes.remove(id);
+        }
+    }
+
+    /// Lets the next steps repeat the requests that gave `ESTALE`, unless a syscall waits for a result.
+    pub fn expire_stale_answers(&mut self) {
+        if self.host.pending.is_some() {
+            return;
+        }
+        for id in std::mem::take(&mut self.host.stale_answers).contents {
+            if let Some(NodeKind::Regular(data)) = self.nodes.get_mut(id).map(|node| &mut node.kind)
+                && matches!(data.base, Base::Unreadable(libc::ESTALE))
+            {
+                data.base = Base::Unknown;
             }
         }
     }
@@ -331,7 +391,7 @@ impl FileSystem {
 
     /// Adds the host file at `path` to `parent`, unless its name is taken.
     fn add_host_node(&mut self, parent: NodeId, path: Vec<u8>, metadata: &FileMetadata) {
-        let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let name = get_file_name(&path);
         if self.find_cached_entry(parent, name).is_none() {
             let node = self.host.create_node(parent, &path, metadata);
             let id = self.add_host_entry(parent, name, node, metadata);

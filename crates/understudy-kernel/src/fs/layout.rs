@@ -146,7 +146,7 @@ impl FileSystem {
             file_system: Self {
                 umask: 0o022,
                 has_whole_extents: version < MachineVersion::Third,
-                host: HostCache::new(owned_paths()),
+                host: HostCache::new(owned_paths(), version),
                 ..Self::default()
             },
             declared_paths: owned_paths().chain([&program.program]).collect(),

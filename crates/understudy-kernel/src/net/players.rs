@@ -153,6 +153,7 @@ impl Player {
 impl Kernel {
     /// Emits the outputs that report the progress of the step. Call it last in every step.
     pub fn finish_step(&mut self, guest: &mut dyn Guest) {
+        self.file_system.expire_stale_answers();
         Context::new(self, guest).finish_outbound_step();
         for player in self.network.unreported_players.drain(..) {
             if let Some(state) = self.network.players.get_mut(player) {

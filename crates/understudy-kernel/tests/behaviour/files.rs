@@ -3,6 +3,7 @@
 mod changes;
 mod fifos;
 mod listings;
+mod stale_files;
 
 use libc::*;
 use understudy_kernel::{Errno, FileError, WrittenKind};

@@ -45,7 +45,7 @@ pub enum FileResult {
     Metadata(FileMetadata),
     /// The visible entries of the directory, sorted by name.
     Listing(Vec<DirectoryEntry>),
-    /// The content of a regular file whose metadata cannot have changed.
+    /// The content of a regular file, which keeps its known metadata. Another size gives `ESTALE`.
     Content(ContentReference),
     /// One of the declarations that precede all answers. The process repeats its request. The
     /// declaration of `/` is the last, and from then on the process answers what they cover by itself.
@@ -58,7 +58,7 @@ pub enum FileResult {
     /// The first entries of a listing that exceeds one record. The process asks for the others.
     ListingPart(Vec<DirectoryEntry>),
     /// The content of the regular file, with the metadata of that version. An earlier result may describe
-    /// another version, from another time or host.
+    /// another version, from another time.
     OpenedFile(Box<(ContentReference, FileMetadata)>),
     /// The fingerprints of the system files of the first primary, for later primaries. It precedes the
     /// declarations. The process ignores it, and repeats its request.

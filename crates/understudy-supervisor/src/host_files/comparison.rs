@@ -1,17 +1,30 @@
 //! Compares the answers of a later primary with the system index of the first one.
+//!
+//! The read path `/` has no bound, so the index covers only a part of it. A host serves the rest if it has
+//! the same content for all the files outside the system trees that the match already holds. The match then
+//! reads what it would have read if it had started on this host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use understudy_protocol::files::{
     ContentReference, FileKind, FileMetadata, FileRequest, FileResult, InodeMetadata,
+    SYSTEM_INDEX_PATH, VIRTUAL_DIRECTORIES,
 };
+use understudy_protocol::program::ProgramSpec;
 
-use super::{HostFiles, convert_path};
+use super::{HostFiles, convert_path, get_path_errno};
+use crate::Progress;
 use crate::system_index::SystemIndex;
 use crate::visibility::Access;
+
+/// The bound on the paths that one primary logs as different, each once. Further ones are not logged.
+const MAX_REPORTED_PATH_COUNT: usize = 1000;
+
+/// The files that differ between any two hosts, and so say nothing about the versions of other files.
+const HOST_IDENTITY_PATHS: [&str; 2] = ["/etc/machine-id", "/var/lib/dbus/machine-id"];
 
 const STALE_INODE: InodeMetadata =
     InodeMetadata { change_delay_nanoseconds: 0, hard_links: None, is_stale: true };
@@ -29,20 +42,103 @@ const MISSING_FILE: FileMetadata = FileMetadata {
 #[derive(Debug)]
 pub(super) struct SystemBaseline {
     pub index: ContentReference,
-    pub match_name: String,
+    match_name: String,
+    /// The files from earlier primaries that have not been found equal on this host.
+    unverified_files: Mutex<Vec<ContentReference>>,
+    /// The executable and the read paths, which only the first primary needs to have.
+    declared_paths: Vec<PathBuf>,
+    reported_paths: Mutex<BTreeSet<PathBuf>>,
+}
+
+impl SystemBaseline {
+    /// Returns `None` for the first primary, whose `contents` have no index yet.
+    pub fn new(
+        program: &ProgramSpec,
+        contents: &[ContentReference],
+        match_name: String,
+    ) -> Option<Self> {
+        let index = contents.iter().find(|content| content.path == SYSTEM_INDEX_PATH)?.clone();
+        let files = contents.iter().filter(|it| it.path.starts_with(b"/") && !it.is_tree());
+        let declared_paths = program.read_paths.iter().chain([&program.program]);
+        Some(Self {
+            index,
+            match_name,
+            unverified_files: Mutex::new(files.cloned().collect()),
+            declared_paths: declared_paths.map(PathBuf::from).collect(),
+            reported_paths: Mutex::default(),
+        })
+    }
+}
+
+fn create_stale_result(request: &FileRequest) -> FileResult {
+    match request {
+        FileRequest::Metadata(_) => FileResult::Metadata(MISSING_FILE),
+        _ => FileResult::Error(libc::ESTALE),
+    }
 }
 
 /// The state for one request.
 pub(super) struct Comparison<'a> {
     index: Arc<SystemIndex>,
     files: &'a HostFiles,
-    match_name: &'a str,
+    baseline: &'a SystemBaseline,
 }
 
 impl<'a> Comparison<'a> {
     pub fn new(files: &'a HostFiles, baseline: &'a SystemBaseline) -> io::Result<Self> {
         let index = SystemIndex::load_index(&files.cache, &baseline.index)?;
-        Ok(Self { index, files, match_name: &baseline.match_name })
+        Ok(Self { index, files, baseline })
+    }
+
+    /// Returns the refusal of a `request` that the index does not cover, if the match holds a file outside
+    /// the system trees of which this host has another version.
+    pub fn check_request(
+        &self,
+        request: &FileRequest,
+        progress: &Progress,
+    ) -> io::Result<Option<FileResult>> {
+        if !self.is_outside_index(request) {
+            return Ok(None);
+        }
+        let mut files = self.baseline.unverified_files.lock().expect("lock is not poisoned");
+        while let Some(file) = files.last() {
+            let path = convert_path(&file.path);
+            if !HOST_IDENTITY_PATHS.iter().any(|identity| path == *identity)
+                && !self.files.visibility.is_in_system_tree(path)
+                && self.has_other_version(file, progress)?
+            {
+                self.report_difference(path, "ESTALE for all paths outside the system index");
+                return Ok(Some(create_stale_result(request)));
+            }
+            files.pop();
+        }
+        Ok(None)
+    }
+
+    fn has_other_version(&self, file: &ContentReference, progress: &Progress) -> io::Result<bool> {
+        progress.record_advance();
+        let result = self.files.open_path(&file.path).and_then(|(_, metadata)| {
+            Ok(metadata.size != file.size
+                || self.files.import_content(&file.path, progress)?.0 != *file)
+        });
+        result.or_else(|error| {
+            let path = convert_path(&file.path);
+            let is_declared = self.baseline.declared_paths.iter().any(|it| it == path);
+            Ok(get_path_errno(error)? != libc::ENOENT || !is_declared)
+        })
+    }
+
+    /// Returns whether only a read path shows the subject of `request`, and the index does not describe it.
+    fn is_outside_index(&self, request: &FileRequest) -> bool {
+        let (path, visibility) = (convert_path(request.get_path()), &self.files.visibility);
+        let directory = match request {
+            FileRequest::Listing(_) | FileRequest::ListingAfter(..) => path,
+            _ if self.index.contains_path(path) || visibility.is_system_path(path) => return false,
+            _ => path.parent().unwrap_or(path),
+        };
+        !visibility.is_in_system_tree(directory)
+            && !self.index.contains_listing(directory)
+            && visibility.get_access(path) == Access::Full
     }
 
     /// Checks the `result` of this host. A listing has been checked while it was read.
@@ -53,6 +149,9 @@ impl<'a> Comparison<'a> {
     ) -> io::Result<FileResult> {
         let path = convert_path(request.get_path());
         let is_indexed = self.index.contains_path(path);
+        // The match asks for the content or the entries only of a path whose metadata it has.
+        let is_known = !matches!(request, FileRequest::Metadata(_))
+            && !VIRTUAL_DIRECTORIES.iter().any(|directory| path == *directory);
         let is_different = match &result {
             _ if !is_indexed && self.has_unknown_parent(path) => true,
             FileResult::Metadata(metadata) => {
@@ -68,17 +167,18 @@ impl<'a> Comparison<'a> {
             FileResult::OpenedFile(file) => self.is_additional(path, &file.1),
             FileResult::Error(libc::ESTALE) => true,
             FileResult::Error(libc::ENOENT | libc::ENOTDIR | libc::EISDIR | libc::ELOOP) => {
-                is_indexed
+                is_indexed || is_known && self.is_outside_index(request)
             }
             _ => false,
         };
-        if !is_different {
-            return Ok(result);
-        }
-        self.report_difference(path, "ESTALE");
-        Ok(match request {
-            FileRequest::Metadata(_) => FileResult::Metadata(MISSING_FILE),
-            _ => FileResult::Error(libc::ESTALE),
+        Ok(match result {
+            _ if is_different => {
+                self.report_difference(path, "ESTALE");
+                create_stale_result(request)
+            }
+            // The match keeps the metadata that it has seen, and refuses content of another size.
+            FileResult::OpenedFile(file) => FileResult::Content(file.0),
+            result => result,
         })
     }
 
@@ -102,16 +202,21 @@ impl<'a> Comparison<'a> {
     /// they are unknown.
     pub fn list_stale_entries(&self, directory: &Path) -> Option<BTreeMap<&[u8], FileMetadata>> {
         let entries = self.index.iterate_listing(directory);
-        (!self.index.omits_entries(directory)).then(|| {
+        let is_unknown = self.index.omits_entries(directory)
+            && self.files.visibility.is_in_system_tree(directory);
+        (!is_unknown).then(|| {
             entries.map(|(name, kind)| (name, FileMetadata { kind, ..MISSING_FILE })).collect()
         })
     }
 
     /// Returns whether the index would contain `path`, which it lacks, if the first primary had had it.
     fn is_additional(&self, path: &Path, metadata: &FileMetadata) -> bool {
-        u32::from(metadata.permissions) & libc::S_IROTH != 0
-            && self.files.visibility.is_system_path(path)
-            && path.parent().is_some_and(|parent| self.index.contains_path(parent))
+        path.parent().is_some_and(|parent| {
+            self.index.contains_listing(parent)
+                || u32::from(metadata.permissions) & libc::S_IROTH != 0
+                    && self.files.visibility.is_system_path(path)
+                    && self.index.contains_path(parent)
+        })
     }
 
     /// Returns whether the parent of `path` is a system directory whose entries on the first primary are
@@ -119,16 +224,17 @@ impl<'a> Comparison<'a> {
     fn has_unknown_parent(&self, path: &Path) -> bool {
         let visibility = &self.files.visibility;
         path.parent().filter(|parent| visibility.is_in_system_tree(parent)).is_some_and(|parent| {
-            // With full access, the parent may be one that is not world-readable, and so never indexed.
-            self.index.omits_entries(parent)
-                || !self.index.contains_path(parent)
-                    && visibility.get_access(parent) != Access::Full
+            self.index.omits_entries(parent) || !self.index.contains_path(parent)
         })
     }
 
     pub fn report_difference(&self, path: &Path, errno: &str) {
+        let mut paths = self.baseline.reported_paths.lock().expect("lock is not poisoned");
+        if paths.len() == MAX_REPORTED_PATH_COUNT || !paths.insert(path.into()) {
+            return;
+        }
         tracing::warn!(
-            name = self.match_name,
+            name = self.baseline.match_name,
             ?path,
             errno,
             "a system file differs from that of the first primary of the match"

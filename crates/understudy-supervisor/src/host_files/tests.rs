@@ -1,12 +1,13 @@
 //! The answers of a later primary, whose system files are those of the first after a change.
 
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
 
 use super::*;
 use crate::SystemScanner;
+use crate::content_cache::FileVersion;
 use crate::system_index::{SCAN_LIMITS, ScanLimits};
 
 const PACKAGE_TIME: Duration = Duration::from_secs(1000);
@@ -15,6 +16,7 @@ const STALE: FileResult = FileResult::Error(libc::ESTALE);
 
 struct Host {
     root: TempDir,
+    directory: &'static str,
     cache: Arc<ContentCache>,
     scanner: SystemScanner,
 }
@@ -31,11 +33,12 @@ impl Host {
             cache: Arc::new(ContentCache::open_directory(root.path().join("cache")).unwrap()),
             scanner: SystemScanner::with_system_paths(vec![root.path().join("usr")], limits),
             root,
+            directory: "usr/package",
         }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
-        self.root.path().join("usr/package").join(name).components().collect()
+        self.root.path().join(self.directory).join(name).components().collect()
     }
 
     fn encode_path(&self, name: &str) -> Vec<u8> {
@@ -50,21 +53,56 @@ impl Host {
 
     /// Starts a match now, and returns the files of its next primary.
     fn start_match(&self) -> HostFiles {
+        self.create_primary(&[], &[self.capture_index(&[])])
+    }
+
+    fn capture_index(&self, read_paths: &[PathBuf]) -> ContentReference {
+        let trees = self.create_primary(read_paths, &[]).list_indexed_trees();
+        self.scanner.capture_index(&trees, &self.cache, &Progress::default()).unwrap()
+    }
+
+    fn create_primary(&self, read_paths: &[PathBuf], contents: &[ContentReference]) -> HostFiles {
         let system_paths = [self.root.path().join("usr")];
         let mut files = HostFiles {
-            visibility: Visibility::for_system(Some(&system_paths), std::iter::empty()),
+            visibility: Visibility::for_system(Some(&system_paths), std::iter::empty())
+                .with_declared_trees(read_paths),
             cache: self.cache.clone(),
             system_file_bytes: AtomicU64::new(0),
             baseline: None,
         };
-        let index = self.scanner.capture_index(&self.cache, &Progress::default()).unwrap();
-        files.set_system_index(index, "duel".into());
+        let program = ProgramSpec::new(self.get_path("server").to_str().unwrap(), Vec::new());
+        files.set_baseline(&program, contents, "duel".into());
         files
+    }
+
+    /// Starts a match with the read path `/` that opens `names`, and returns the files of its next primary.
+    fn start_root_reader(&self, names: &[&str]) -> HostFiles {
+        let read_paths = ["/".into()];
+        let files = self.create_primary(&read_paths, &[]);
+        let open_file = |name: &&str| {
+            files.import_content(&self.encode_path(name), &Progress::default()).unwrap().0
+        };
+        let contents = names.iter().map(open_file).chain([self.capture_index(&read_paths)]);
+        self.create_primary(&read_paths, &contents.collect::<Vec<_>>())
+    }
+
+    /// Makes the names of later calls refer to a directory beside the system tree.
+    fn leave_system_tree(mut self) -> Self {
+        self.directory = "opt/game";
+        fs::create_dir_all(self.get_path("")).unwrap();
+        self
+    }
+
+    fn wait_until_settled(&self, name: &str) {
+        let version = FileVersion::new(&self.get_path(name).metadata().unwrap());
+        while !version.is_settled() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
     }
 
     fn can_open(&self, files: &HostFiles, name: &str) -> bool {
         match files.resolve_request(&FileRequest::Content(self.encode_path(name))).unwrap() {
-            FileResult::OpenedFile(_) => true,
+            FileResult::Content(_) => true,
             STALE => false,
             result => panic!("{result:?}"),
         }
@@ -147,11 +185,7 @@ fn a_hashed_system_file_is_compared_by_content_whatever_its_time() {
     let host = Host::new();
     host.write_file("equal", "a", PACKAGE_TIME);
     host.write_file("different", "a", PACKAGE_TIME);
-    let version =
-        crate::content_cache::FileVersion::new(&host.get_path("different").metadata().unwrap());
-    while !version.is_settled() {
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    host.wait_until_settled("different");
     host.scanner.refresh_index().unwrap();
     // The scan that this causes keeps the hashes.
     host.write_file("other", "a", PACKAGE_TIME);
@@ -194,13 +228,35 @@ fn a_file_in_a_system_directory_that_is_newer_than_the_match_is_stale() {
 }
 
 #[test]
-#[should_panic(expected = "K18")]
 fn a_system_file_with_an_equal_size_and_time_is_stale_before_it_is_hashed() {
     let host = Host::new();
     host.write_file("different", "a", PACKAGE_TIME);
     let files = host.start_match();
     host.write_file("different", "b", PACKAGE_TIME);
-    assert!(!host.can_open(&files, "different"), "K18: the match got the other version");
+    assert!(!host.can_open(&files, "different"));
+}
+
+#[test]
+fn a_generated_system_file_is_compared_beyond_its_prefix() {
+    let (host, prefix) = (Host::new(), "x".repeat(3 << 20));
+    host.write_file("different", &format!("{prefix}a"), Duration::new(1000, 1));
+    let files = host.start_match();
+    assert!(host.can_open(&files, "different"));
+    host.write_file("different", &format!("{prefix}b"), Duration::new(1000, 1));
+    assert!(!host.can_open(&files, "different"));
+}
+
+#[test]
+#[should_panic(expected = "K18")]
+fn a_system_file_with_an_equal_size_and_time_is_stale_beyond_the_hash_limit_of_a_start() {
+    let host = Host::with_limits(ScanLimits { hashed_file_count: 1, ..SCAN_LIMITS });
+    host.write_file("older", "a", PACKAGE_TIME);
+    host.wait_until_settled("older");
+    host.write_file("newer", "a", PACKAGE_TIME);
+    let files = host.start_match();
+    ["older", "newer"].iter().for_each(|name| host.write_file(name, "b", PACKAGE_TIME));
+    assert!(!host.can_open(&files, "newer"));
+    assert!(!host.can_open(&files, "older"), "K18: the match got the other version");
 }
 
 #[test]
@@ -219,29 +275,109 @@ fn a_request_does_not_read_the_index_again() {
 }
 
 #[test]
-#[should_panic(expected = "WR1")]
 fn a_match_that_starts_after_an_edit_in_place_gets_the_edited_file() {
     let host = Host::new();
     host.write_file("edited", "a", PACKAGE_TIME);
+    // A scan is reused only if its files are settled.
+    host.wait_until_settled("edited");
     host.start_match();
     host.write_file("edited", "aa", UPGRADE_TIME);
-    assert!(host.can_open(&host.start_match(), "edited"), "WR1: the index is outdated");
+    let files = host.start_match();
+    assert!(host.can_open(&files, "edited"));
+    host.write_file("edited", "a", PACKAGE_TIME);
+    assert!(!host.can_open(&files, "edited"));
 }
 
 #[test]
-#[should_panic(expected = "WR3")]
 fn a_file_that_only_a_read_path_above_the_system_directories_shows_is_compared() {
+    let host = Host::new().leave_system_tree();
+    for name in ["equal", "longer", "patched", "removed"] {
+        host.write_file(name, "a", PACKAGE_TIME);
+    }
+    let read_paths = [host.root.path().to_owned()];
+    let files = host.create_primary(&read_paths, &[host.capture_index(&read_paths)]);
+    for (name, content) in [("equal", "a"), ("longer", "bb"), ("patched", "b"), ("added", "a")] {
+        host.write_file(name, content, UPGRADE_TIME);
+    }
+    fs::remove_file(host.get_path("removed")).unwrap();
+    let names = ["equal", "longer", "patched", "removed", "added"];
+    assert_eq!(names.map(|name| host.can_open(&files, name)), [true, false, false, false, false]);
+    let expected = [("equal", false), ("longer", true), ("patched", false), ("removed", true)];
+    assert_eq!(host.list_entries(&files).unwrap(), expected.map(|it| (it.0.to_owned(), it.1)));
+    // The index of a match without the read path does not reveal the names.
+    assert_eq!(host.is_stale(&host.start_match(), "equal"), None);
+}
+
+#[test]
+fn a_private_system_file_that_a_read_path_shows_is_compared() {
     let host = Host::new();
-    let path = host.root.path().join("configuration");
-    fs::write(&path, "a").unwrap();
+    fs::create_dir(host.get_path("private")).unwrap();
+    let names = ["private/equal", "private/different"];
+    names.iter().for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+    fs::set_permissions(host.get_path("private"), fs::Permissions::from_mode(0o700)).unwrap();
+    let files = host.start_root_reader(&[]);
+    host.write_file("private/different", "b", UPGRADE_TIME);
+    assert_eq!(names.map(|name| host.can_open(&files, name)), [true, false]);
+}
+
+#[test]
+fn paths_outside_the_index_are_stale_while_an_opened_file_differs() {
+    let host = Host::new().leave_system_tree();
+    for name in ["opened", "server", "unopened"] {
+        host.write_file(name, "a", PACKAGE_TIME);
+    }
+    let files = host.start_root_reader(&["opened", "server"]);
+    let assert_stale = || {
+        assert!(!host.can_open(&files, "unopened"));
+        assert_eq!(host.is_stale(&files, "absent"), Some(true));
+        assert_eq!(host.list_entries(&files), None);
+    };
+    host.write_file("opened", "b", PACKAGE_TIME);
+    assert_stale();
+    fs::remove_file(host.get_path("opened")).unwrap();
+    assert_stale();
+
+    // Only the first primary needs the executable.
+    let files = {
+        host.write_file("opened", "a", PACKAGE_TIME);
+        [files, host.start_root_reader(&["opened", "server"])]
+    };
+    fs::remove_file(host.get_path("server")).unwrap();
+    host.write_file("opened", "a", UPGRADE_TIME);
+    for files in files {
+        assert!(host.can_open(&files, "unopened"));
+        assert_eq!(host.is_stale(&files, "absent"), None);
+        assert_eq!(host.list_entries(&files).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_known_path_outside_the_index_is_stale_if_this_host_lacks_it() {
+    let host = Host::new().leave_system_tree();
+    let files = host.start_root_reader(&[]);
+    assert!(!host.can_open(&files, "removed"));
+    fs::remove_dir(host.get_path("")).unwrap();
+    assert_eq!(host.list_entries(&files), None);
+}
+
+#[test]
+fn a_read_path_beyond_the_limits_of_the_scan_works_on_an_equal_host() {
+    let host = Host::with_limits(ScanLimits { entry_count: 3, ..SCAN_LIMITS });
+    host.write_file("library", "a", PACKAGE_TIME);
+    let library = FileRequest::Content(host.encode_path("library"));
+    let host = host.leave_system_tree();
+    host.write_file("map", "a", PACKAGE_TIME);
+    let read_paths = [host.root.path().to_owned()];
+    let files = host.create_primary(&read_paths, &[host.capture_index(&read_paths)]);
+    assert!(host.can_open(&files, "map"));
+    assert_eq!(host.list_entries(&files), Some(vec![("map".to_owned(), false)]));
+    assert_ne!(files.resolve_request(&library).unwrap(), STALE);
+}
+
+#[test]
+fn the_index_of_the_read_path_root_covers_etc_and_usr() {
     let program =
         ProgramSpec { read_paths: vec!["/".into()], ..ProgramSpec::new("/bin/true", Vec::new()) };
-    let files = HostFiles {
-        visibility: Visibility::new(&program, std::iter::empty()),
-        ..host.start_match()
-    };
-    fs::write(&path, "bb").unwrap();
-    let result =
-        files.resolve_request(&FileRequest::Content(path.into_os_string().into_vec())).unwrap();
-    assert!(result == STALE, "WR3: the match got the other version");
+    let trees = Visibility::new(&program, std::iter::empty()).list_indexed_trees();
+    assert_eq!(["/", "/etc", "/usr"].map(|path| trees.contains(&path.into())), [false, true, true]);
 }

@@ -2,6 +2,7 @@
 //! own system files that agree with them, and `ESTALE` for the others.
 
 mod scanner;
+mod walk;
 
 use std::collections::VecDeque;
 use std::ffi::OsStr;
@@ -184,6 +185,10 @@ impl SystemIndex {
 
     pub fn contains_path(&self, path: &Path) -> bool {
         self.iterate_entries(path).next().is_some()
+    }
+
+    pub fn contains_listing(&self, directory: &Path) -> bool {
+        self.iterate_by_key(hash_listing_path(directory)).next().is_some()
     }
 
     pub fn omits_entries(&self, directory: &Path) -> bool {

@@ -149,6 +149,43 @@ async fn a_later_primary_refuses_only_the_system_files_that_differ() {
 }
 
 #[tokio::test]
+async fn the_read_path_root_gives_no_mix_of_two_versions() {
+    if !enter_wrapper(&["unshare", "--map-root-user", "--mount"]) {
+        return;
+    }
+    let context = TestContext::acquire_context("root-read-path");
+    let indexed_directory = Path::new("/usr/src");
+    expect_success(Command::new("mount").args(["-t", "tmpfs", "tmpfs"]).arg(indexed_directory));
+    let [equal, different] = ["equal", "different"].map(|name| indexed_directory.join(name));
+    let [duplicate, opened, unopened] =
+        ["duplicate", "opened", "unopened"].map(|name| context.output_directory.join(name));
+    for path in [&equal, &different, &duplicate, &opened, &unopened] {
+        fs::write(path, "a").unwrap();
+    }
+    let mut program = build_tcp_server(&context, "storage_server.py");
+    program.read_paths.push("/".into());
+    let mut server = ProxiedMatch::start_match(context, &program).await;
+    let mut client = server.connect_client().await;
+    let mut run_command = async |command, path: &Path| {
+        client.fetch_reply(&format!("{command} {}", path.display())).await
+    };
+    for path in [&duplicate, &opened] {
+        assert_eq!(run_command("read", path).await, "a");
+    }
+    for (version, errno) in [("b", Errno::STALE.raw_os_error()), ("a", 0)] {
+        for path in [&different, &opened, &unopened] {
+            fs::write(path, version).unwrap();
+        }
+        server.fail_host(Member::Primary).await;
+        assert_eq!(run_command("read", &equal).await, "a");
+        for path in [&different, &unopened] {
+            assert_eq!(run_command("try", path).await, errno.to_string(), "{path:?} {version}");
+        }
+    }
+    server.assert_no_drift().await;
+}
+
+#[tokio::test]
 async fn hosts_without_the_executable_take_over() {
     let kind = ServerKind::StaticC;
     let (mut server, mut players) = start_tick_server("no-executable", kind, &[]).await;
