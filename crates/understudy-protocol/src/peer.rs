@@ -70,6 +70,8 @@ pub enum PeerBody<'a> {
         target_host: Option<&'a str>,
         /// Whether the process of the sender makes no progress.
         is_stalled: bool,
+        /// Whether it still computes a step that the receiver has long finished.
+        is_lagging: bool,
         /// Present if the sender is the member that has drifted: its delay before a replacement for drift.
         drift_backoff: Option<Duration>,
         /// The spare that a primary has prepared as the new backup.
@@ -193,6 +195,8 @@ pub struct Configuration {
     pub preemption_count: u32,
     /// The least duration of the epoch before the reports of players cause a takeover.
     pub player_report_delay: Duration,
+    /// The remaining time in which a drift counts as a repeat of the latest one.
+    pub drift_repeat_time: Duration,
     /// The best spare.
     pub spare: Option<SpareLocation>,
     /// The spare for a takeover that cannot use `spare`.

@@ -193,6 +193,11 @@ impl World {
                 self.matches[match_index].history.damaged_at = now;
                 is_lasting = false;
             }
+            (Fault::DamageSlowTick { is_fatal }, Some(slot)) => {
+                let program = &mut self.slots[slot].process.program;
+                (program.skips_slow_tick, program.crashes_in_slow_tick) = (true, is_fatal);
+                is_lasting = false;
+            }
             (Fault::PersistentDrift, _) => {
                 let drifts_until = &mut self.matches[match_index].drifts_until;
                 *drifts_until = ends_at.max(*drifts_until);

@@ -110,6 +110,8 @@ pub(crate) struct Program {
     pub damage_hash: u64,
     digest_cursor: u64,
     pub is_crashing: bool,
+    pub skips_slow_tick: bool,
+    pub crashes_in_slow_tick: bool,
     tick: u32,
     next_tick_at: Option<GuestTime>,
     is_listening: bool,
@@ -127,7 +129,8 @@ impl Program {
 
     /// Returns the CPU time of `encoded_record`, if it is the slow tick.
     pub fn get_slow_duration(&self, encoded_record: &[u8], plan: &MatchPlan) -> Option<Time> {
-        let (_, duration) = plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1)?;
+        let (_, duration) =
+            plan.slow_tick.filter(|(tick, _)| *tick == self.tick + 1 && !self.skips_slow_tick)?;
         (Some(Record::decode_bytes(encoded_record).ok()?.header.time) == self.next_tick_at)
             .then_some(duration)
     }
@@ -299,6 +302,11 @@ impl Program {
         status.was_preempted = plan.preemption_tick == Some(self.tick);
         if status.was_preempted || context.is_drifting {
             self.perturb_state(context.noise);
+        }
+        if self.skips_slow_tick && plan.slow_tick.is_some_and(|(tick, _)| tick == self.tick) {
+            self.perturb_state(context.noise);
+            self.exit_status =
+                self.crashes_in_slow_tick.then_some(ExitStatus::Signaled(SEGMENTATION_SIGNAL));
         }
         if plan.ticks_per_file.is_some_and(|period| self.state_hash.is_multiple_of(period)) {
             status.file_request = Some(self.request_file());

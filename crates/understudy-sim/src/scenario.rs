@@ -309,6 +309,11 @@ pub enum Fault {
     CrashProgram,
     /// The last slice of the memory of the match process changes. No output shows it.
     DamageMemory,
+    /// The slow tick is short in this process only, and has another result.
+    DamageSlowTick {
+        /// Whether that result is SIGSEGV.
+        is_fatal: bool,
+    },
     /// Every tick of the match differs between its processes.
     PersistentDrift,
     /// Links to the host carry nothing, while its datagrams pass.

@@ -178,6 +178,7 @@ mod tests {
                 _ => PeerBody::ReplaceMe {
                     target_host: Some(&padding),
                     is_stalled: false,
+                    is_lagging: false,
                     drift_backoff: None,
                     spare: None,
                 },

@@ -163,6 +163,7 @@ impl Replica {
                 drift_count: record.drift_count,
                 preemption_count: record.preemption_count,
                 player_report_delay: self.player_report_delay,
+                drift_repeat_time: state.drift_repeats_until - context.now,
                 spare: self.provisioning.published_spare.clone(),
                 second_spare: self.provisioning.published_second_spare.clone(),
             };

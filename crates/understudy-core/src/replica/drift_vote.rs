@@ -11,6 +11,7 @@
 //! A timeout makes the state of the primary permanent, so it runs only while it could end a freeze.
 
 mod former_members;
+mod long_steps;
 mod voters;
 
 use std::task::Poll;
@@ -23,6 +24,7 @@ use understudy_protocol::spare::SpareMode;
 use understudy_protocol::time::HostTime;
 
 pub(super) use self::former_members::FormerMember;
+pub(super) use self::long_steps::PrimaryLag;
 pub(super) use self::voters::MemberComparison;
 use super::Replica;
 use super::advance_context::AdvanceContext;
@@ -33,8 +35,8 @@ use super::rack_preference::{RackPreference, Readiness};
 use super::role::{Role, RoleState};
 use super::spare::Spare;
 use super::timeouts::{
-    CRASH_TAKEOVER_TIMEOUT, DRIFT_BACKOFF_RESET_TIME, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT,
-    FIRST_DRIFT_VOTE_TIMEOUT, FORMER_MEMBER_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
+    CRASH_TAKEOVER_TIMEOUT, DRIFT_TAKEOVER_TIMEOUT, DRIFT_VOTE_TIMEOUT, FIRST_DRIFT_VOTE_TIMEOUT,
+    FORMER_MEMBER_VOTE_TIMEOUT, MAX_DRIFT_BACKOFF,
 };
 
 /// The interval at which a [`VoteTimer`] reads the record. Each answer counts for at most twice this.
@@ -113,6 +115,15 @@ impl Difference {
         {
             *self = Self::Memory(latest.0, latest.1);
         }
+        // A former member may have passed the step. The backup gets the same records, and follows.
+        if let Self::Output(step, _) = *self
+            && spare.executed_step > step
+        {
+            if backup.executed_step < spare.executed_step {
+                return None;
+            }
+            *self = Self::Output(backup.executed_step, backup.digest);
+        }
         match *self {
             Self::Output(step, digest) => (spare.executed_step >= step)
                 .then(|| (spare.executed_step, spare.digest) == (step, digest)),
@@ -147,6 +158,11 @@ impl Replica {
             Some(_) => Verdict::BackupDrifted,
             None => vote.verdict,
         })
+    }
+
+    /// Unlike [`Self::get_drift_verdict`], it ignores a decision to replace the backup, which may be withdrawn.
+    pub(super) fn has_backup_lost_vote(&self) -> bool {
+        self.get_drift_vote().is_some_and(|vote| vote.verdict == Verdict::BackupDrifted)
     }
 
     /// Returns the drift backoff for the successor of this primary. After a migration it starts anew, since
@@ -282,8 +298,7 @@ impl Replica {
             Some((step, digest)) => Difference::Memory(step, digest),
             None => return,
         };
-        let is_repeated = !self.drift_backoff.is_zero()
-            && context.now - self.epoch_started_at < DRIFT_BACKOFF_RESET_TIME;
+        let is_repeated = context.now < state.drift_repeats_until;
         let mut vote = (state.drift_vote.take())
             .filter(|vote| !has_output_drift || matches!(vote.difference, Difference::Output(..)))
             .unwrap_or_else(|| {

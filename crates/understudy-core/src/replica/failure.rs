@@ -8,20 +8,22 @@ use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
-use super::drift_vote::Verdict;
+use super::drift_vote::{PrimaryLag, Verdict};
 use super::environment::Environment;
 use super::follower::FollowerProgress;
 use super::role::{Role, RoleState};
 use super::timeouts::{
     DRIFT_BACKOFF_RESET_TIME, MAX_DRIFT_BACKOFF, MAX_PLAYER_REPORT_DELAY, MIN_DRIFT_BACKOFF,
     MIN_PLAYER_REPORT_DELAY, PLAYER_REPORT_RESET_TIME, SEALED_PEER_TIMEOUT, SILENCE_TIMEOUT,
-    STALL_TIMEOUT,
 };
 use super::transfer::Transfer;
 use crate::detector::PeerHealth;
 
 /// The evidence for a takeover that only the reports of players cause.
 const PLAYER_EVIDENCE: &str = "unreachable_for_players";
+
+/// The evidence for a takeover that needs the confirmation of a spare, since this backup may be damaged.
+pub(super) const LAG_EVIDENCE: &str = "primary_lagging";
 
 /// A reason to replace the other member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,7 +55,7 @@ impl Replica {
                 let is_due = state
                     .primary
                     .get_replacement_request(context)
-                    .is_some_and(|it| spare.is_none() || it.spare == spare)
+                    .is_some_and(|it| !it.is_lagging && (spare.is_none() || it.spare == spare))
                     && self.migration_request.is_none();
                 (&state.primary, ReconfigurationCause::PrimaryLost, is_due)
             }
@@ -67,7 +69,7 @@ impl Replica {
             return decide(ReconfigurationCause::Preemption);
         }
         let has_backup_drifted =
-            backup.is_some_and(|it| it.drift_step.is_some()) && !self.is_state_disputed();
+            backup.is_some_and(|it| it.drift_step.is_some()) && self.has_backup_lost_vote();
         if (has_backup_drifted && context.is_due(self.epoch_started_at + self.drift_backoff))
             || peer.get_replacement_request(context).is_some_and(|it| it.drift_backoff.is_some())
         {
@@ -86,9 +88,7 @@ impl Replica {
         context: &mut AdvanceContext<'_, E>,
     ) -> Option<&'static str> {
         let peer = self.role.get_peer()?;
-        let stall_deadline = (self.role.get_backup_progress())
-            .filter(|backup| backup.drift_step.is_none())
-            .and_then(|backup| backup.get_stall_deadline(&self.execution, self.observing_since));
+        let stall_deadline = self.get_backup_stall_deadline();
         if peer.is_gone {
             Some("replica_gone")
         } else if context.environment.get_health(peer.member.host.agent) == PeerHealth::Failed {
@@ -109,35 +109,33 @@ impl Replica {
             && context.is_due(self.epoch_started_at + self.player_report_delay)
         {
             Some(PLAYER_EVIDENCE)
+        } else if peer.get_replacement_request(context).is_some_and(|request| {
+            // The request outlives the step, and a later spare may be a copy that has not run that.
+            request.is_lagging
+                && request.spare.is_some()
+                && request.spare == self.get_spare().and_then(|it| it.replica)
+        }) {
+            Some(LAG_EVIDENCE)
         } else {
             None
         }
     }
 
-    /// Returns whether the backup has long finished the step that the local process still runs, or the
-    /// process does not list its snapshot. No step follows a snapshot, so the backup cannot notice that.
-    /// A member whose host cannot provide a file has stalled too.
+    /// Returns whether the local process does not list its snapshot. No step follows a snapshot, so the
+    /// backup cannot notice that. A member whose host cannot provide a file has stalled too.
     fn is_stalled<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
-        if self.has_file_fault() {
-            return true;
-        }
         let transfer = self.provisioning.transfer.as_ref();
-        if let Some(started_at) = transfer.and_then(Transfer::get_listing_start) {
-            return context.is_due(started_at.max(self.observing_since) + SILENCE_TIMEOUT);
-        }
-        self.role.get_backup_progress().is_some_and(|backup| {
-            backup.get_executed_step() > Some(self.execution.get_executed_step())
-                && context.is_due(
-                    backup.stepped_at.max(self.observing_since)
-                        + STALL_TIMEOUT
-                        + backup.get_running_duration(),
-                )
-        })
+        self.has_file_fault()
+            || transfer.and_then(Transfer::get_listing_start).is_some_and(|started_at| {
+                context.is_due(started_at.max(self.observing_since) + SILENCE_TIMEOUT)
+            })
     }
 
     /// Repeats what the other member must know of this one until the epoch changes.
     pub(super) fn notify_peer<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
-        let is_stalled = self.is_stalled(context);
+        let lag = self.measure_primary_lag(context);
+        let is_stalled = self.is_stalled(context) || lag == Some(PrimaryLag::Stalled);
+        let is_lagging = lag == Some(PrimaryLag::Computing);
         // The backup takes over with the spare that it knows, so a primary asks only once that is the destination.
         let is_spare_known = matches!(&self.role, RoleState::Primary(state) if state.is_configuration_acknowledged());
         let is_leaving = match &self.role {
@@ -149,7 +147,7 @@ impl Replica {
         let has_drifted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)))
             && is_spare_known
             && context.is_due(self.epoch_started_at + self.drift_backoff);
-        if !(self.stage.is_sealed() || is_stalled || is_leaving || has_drifted)
+        if !(self.stage.is_sealed() || is_stalled || is_lagging || is_leaving || has_drifted)
             || !self.role.get_peer_mut().is_some_and(|peer| peer.is_notice_due(context))
         {
             return;
@@ -161,7 +159,7 @@ impl Replica {
             let target_host = request.and_then(|request| request.target_host.as_deref());
             let drift_backoff = has_drifted.then(|| self.get_successor_backoff());
             let spare = self.provisioning.published_spare.as_ref().and_then(|it| it.replica);
-            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff, spare }
+            PeerBody::ReplaceMe { target_host, is_stalled, is_lagging, drift_backoff, spare }
         };
         self.send_to_peer(context.environment, body);
     }

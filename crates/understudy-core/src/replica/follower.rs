@@ -18,9 +18,9 @@ use super::execution::Execution;
 use super::log_stream::LogSender;
 use super::retained_log::RetainedLog;
 use super::timeouts::{
-    BACKLOG_AGE, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION, MAX_BLOCKED_ALLOWANCE,
-    MAX_BURST_LEASE_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION, MAX_LEASE_DURATION,
-    MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
+    BACKLOG_AGE, COMPUTATION_VALIDITY, CONTENT_TIMEOUT, KEEPALIVE_INTERVAL, MAX_BATCH_DURATION,
+    MAX_BLOCKED_ALLOWANCE, MAX_BURST_LEASE_DURATION, MAX_FLUSH_DELAY, MAX_GRANT_DURATION,
+    MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
 };
 
 /// A smoothed duration and its mean deviation, as in RFC 6298.
@@ -98,6 +98,8 @@ pub(super) struct FollowerProgress {
     seen_running: (HostTime, HostTime),
     /// Since when all answers have shown the follower blocked before the same step.
     blocked_since: Option<HostTime>,
+    /// The latest answer that showed its process running a record.
+    pub computing_at: HostTime,
     /// The time of the latest request that was answered. Answers to earlier ones are ignored.
     answered_request_at: HostTime,
     /// When the latest answer arrived.
@@ -138,6 +140,7 @@ impl FollowerProgress {
             stepped_at: now,
             seen_running: (now, now),
             blocked_since: None,
+            computing_at: HostTime(0),
             answered_request_at: now,
             answered_at: now,
             latest_request_at: None,
@@ -201,6 +204,11 @@ impl FollowerProgress {
     /// which it was not heard, or lacked the records or their content, does not count.
     pub fn get_running_duration(&self) -> Duration {
         self.seen_running.1 - self.seen_running.0
+    }
+
+    /// Returns the last step that the follower has been given, if its process computes.
+    pub fn find_unfinished_step(&self, now: HostTime) -> Option<Step> {
+        (now < self.computing_at + COMPUTATION_VALIDITY).then_some(self.flushed_step)
     }
 
     /// Notes whether the follower is far behind the local `execution`.
@@ -325,6 +333,9 @@ impl FollowerProgress {
             self.seen_running = (now, now);
         } else if !has_run_all {
             self.seen_running.1 = now;
+            if !acknowledgement.is_blocked && !acknowledgement.is_fetching_content {
+                self.computing_at = now;
+            }
         }
         let blocked_since = self.blocked_since.filter(|_| !has_run_steps).unwrap_or(now);
         self.blocked_since = acknowledgement.is_blocked.then_some(blocked_since);

@@ -137,11 +137,14 @@ impl Replica {
             return;
         }
         self.confirm_copy(now, plan);
+        let undisputed_step = self.get_undisputed_step();
         let Some(spare) = replica.and_then(|id| self.spares.find_by_replica(id)) else { return };
         let Holding::Following { replica, progress, snapshot_step, .. } = &mut spare.holding else {
             return;
         };
-        if progress.memory_drift_step.is_some() && *snapshot_step <= Some(plan.start_step) {
+        if progress.memory_drift_step.is_some_and(|step| step <= undisputed_step)
+            && *snapshot_step <= Some(plan.start_step)
+        {
             return spare.keep_only_pages();
         }
         let scan = &self.execution.metadata.memory_scan;

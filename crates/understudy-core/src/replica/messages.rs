@@ -9,7 +9,7 @@ use super::Replica;
 use super::channel::Sender;
 use super::environment::Environment;
 use super::role::{ReplacementRequest, RoleState};
-use super::timeouts::MAX_PLAYER_REPORT_DELAY;
+use super::timeouts::{DRIFT_BACKOFF_RESET_TIME, MAX_PLAYER_REPORT_DELAY};
 
 /// Returns whether the sender of `body` waits for an answer. Refusals get none, so they cannot loop.
 pub(super) fn expects_answer(body: &PeerBody<'_>) -> bool {
@@ -148,12 +148,13 @@ impl Replica {
             PeerBody::Configuration(configuration) => {
                 self.handle_configuration(now, *configuration)
             }
-            PeerBody::ReplaceMe { target_host, is_stalled, drift_backoff, spare } => {
+            PeerBody::ReplaceMe { target_host, is_stalled, is_lagging, drift_backoff, spare } => {
                 let target_host = target_host.map(str::to_owned);
                 peer.replacement_request = Some(ReplacementRequest {
                     received_at: now,
                     target_host,
                     is_stalled,
+                    is_lagging,
                     drift_backoff,
                     spare,
                 });
@@ -194,6 +195,8 @@ impl Replica {
         }
         state.configuration_version = configuration.version;
         self.player_report_delay = configuration.player_report_delay.min(MAX_PLAYER_REPORT_DELAY);
+        state.drift_repeats_until =
+            now + configuration.drift_repeat_time.min(DRIFT_BACKOFF_RESET_TIME);
         // A primary that suspects this replica may prepare its successor on this host. A takeover with
         // that spare would put both members on one host.
         state.spare = configuration.spare.filter(|it| it.host.name != self.identity.host.name);

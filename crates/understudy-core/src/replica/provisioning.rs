@@ -474,6 +474,14 @@ impl Replica {
         }
     }
 
+    /// Asks the second spare if the first cannot confirm this replica. A copy would be no evidence.
+    pub(super) fn provide_confirming_spare(&mut self, now: HostTime) {
+        self.spares.spares.iter_mut().for_each(|it| it.has_lagged_with_primary |= it.has_stalled);
+        if self.find_shortest_backlog().is_none() {
+            self.promote_second_spare(now);
+        }
+    }
+
     fn find_shortest_backlog(&self) -> Option<Duration> {
         (self.spares.spares.iter())
             .filter(|spare| !spare.is_second && spare.is_replaying() && spare.is_responsive())

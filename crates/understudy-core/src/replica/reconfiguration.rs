@@ -14,15 +14,15 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
-use super::failure::ReplacementReason;
+use super::failure::{LAG_EVIDENCE, ReplacementReason};
 use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
 use super::rack_preference::{RackPreference, Readiness, is_separate_host};
 use super::role::{Peer, PrimaryState, RoleState};
 use super::spare::{Holding, Spare};
 use super::timeouts::{
-    KEEPALIVE_INTERVAL, MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY, NOTICE_INTERVAL,
-    PLANNED_WRITE_PROBE_VALIDITY, PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY,
+    DRIFT_BACKOFF_RESET_TIME, KEEPALIVE_INTERVAL, MAX_PLANNED_BACKLOG, MEMBERSHIP_CHECK_DELAY,
+    NOTICE_INTERVAL, PLANNED_WRITE_PROBE_VALIDITY, PRIMARY_HEAD_START, SPARE_REPLACEMENT_DELAY,
     WRITE_PROBE_VALIDITY,
 };
 use crate::authority::CommittedStep;
@@ -38,6 +38,8 @@ pub(super) struct Timeline {
     decided_at: Option<HostTime>,
     /// Why the other member counted as lost at `decided_at`.
     evidence: Option<&'static str>,
+    /// The last step that the backup had been given, if its process computed at `decided_at`.
+    overdue_step: Option<Step>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
     min_snapshot_step: Option<Step>,
 }
@@ -148,13 +150,13 @@ impl Replica {
         // A primary may have prepared the successor of this backup on its host.
         self.spares.spares.retain(|spare| spare.host.name != self.identity.host.name);
         self.advance_drift_vote(context);
-        let (since, is_disputed) = (self.observing_since, self.is_state_disputed());
-        self.spares.update_spares(context, &self.execution, &self.log, since, is_disputed);
+        let (since, undisputed_step) = (self.observing_since, self.get_undisputed_step());
+        self.spares.update_spares(context, &self.execution, &self.log, since, undisputed_step);
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
             && self.role.get_backup_progress().is_some_and(|it| it.memory_drift_step.is_none())
         {
-            self.spares.reject_memory_drift();
+            self.spares.reject_memory_drift(undisputed_step);
         }
         self.advance_transfer(context);
         self.plan_migration(context);
@@ -174,7 +176,9 @@ impl Replica {
             if cause != ReconfigurationCause::Migration && !has_plan {
                 self.promote_separate_spare(context);
             }
-            if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
+            if self.needs_confirming_spare(context) {
+                self.provide_confirming_spare(context.now);
+            } else if cause != ReconfigurationCause::Migration || self.stage.is_sealed() {
                 self.provide_candidate(context, cause);
             } else {
                 self.retry_attachment(context);
@@ -186,6 +190,11 @@ impl Replica {
             }
         }
         self.publish_spare(context.now);
+    }
+
+    /// Returns whether this backup may seal only once a spare has reproduced its latest step from the log.
+    fn needs_confirming_spare<E: Environment>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
+        !self.stage.is_sealed() && self.find_loss_evidence(context) == Some(LAG_EVIDENCE)
     }
 
     /// Withdraws a suspicion, if there was one, and lets a primary maintain its spare.
@@ -237,6 +246,8 @@ impl Replica {
             let peer_host = self.get_peer().map(|peer| peer.host.name.as_str());
             let evidence = self.find_loss_evidence(context);
             timeline.evidence = evidence;
+            timeline.overdue_step =
+                self.role.get_backup_progress().and_then(|it| it.find_unfinished_step(now));
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
         } else if !reason.is_decided {
             (timeline.cause, timeline.decided_at) = (cause, None);
@@ -293,6 +304,7 @@ impl Replica {
             noticed_at: now,
             decided_at: None,
             evidence: None,
+            overdue_step: None,
             min_snapshot_step: None,
         }
     }
@@ -344,11 +356,13 @@ impl Replica {
             let running_step = progress.get_executed_step().unwrap_or_default().get_next();
             !is_planned || self.execution.sum_work_after(running_step) <= MAX_PLANNED_BACKLOG
         };
+        let needs_confirmation = self.needs_confirming_spare(context);
         let is_prepared = |spare: &Spare| {
             spare.is_responsive()
                 && !spare.is_second
                 && spare.get_progress().is_some_and(is_close)
                 && spare.has_caught_up()
+                && (!needs_confirmation || self.is_confirming_spare(spare))
                 && spare.get_progress().is_some_and(|it| it.has_answered_since(timeline.noticed_at))
         };
         let has_prepared_spare = self.spares.spares.iter().any(is_prepared);
@@ -552,6 +566,16 @@ impl Replica {
             has_previous_host_drifted,
             drift_vote: None,
             former_members,
+            drift_repeats_until: match &self.role {
+                _ if timeline.cause == ReconfigurationCause::Drift => {
+                    now + DRIFT_BACKOFF_RESET_TIME
+                }
+                RoleState::Backup(state) => state.drift_repeats_until,
+                RoleState::Primary(state) => state.drift_repeats_until,
+                _ => HostTime(0),
+            },
+            overdue_step: timeline.overdue_step,
+            computing_at: now,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),
                 RoleState::Primary(state) => state.predecessor,

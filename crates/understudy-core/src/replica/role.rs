@@ -48,6 +48,12 @@ pub(super) struct PrimaryState {
     /// Present once the backup is known to differ.
     pub drift_vote: Option<Box<DriftVote>>,
     pub former_members: Vec<FormerMember>,
+    /// Until when a drift counts as a repeat of the latest one, in whichever epoch that was repaired.
+    pub drift_repeats_until: HostTime,
+    /// The last step of the previous backup, if that was replaced while it computed.
+    pub overdue_step: Option<Step>,
+    /// When the local process was last not blocked.
+    pub computing_at: HostTime,
     /// The primary that this replica has replaced, which can return its lease.
     pub predecessor: Option<ReplicaId>,
     /// The end of the latest pause of the local host. The backup may have taken over during it.
@@ -73,6 +79,8 @@ pub(super) struct BackupState {
     pub upstream: Upstream,
     pub replay: Replay,
     pub preview: Preview,
+    /// The `drift_repeats_until` of the primary, on the local clock.
+    pub drift_repeats_until: HostTime,
     /// The `version` of the latest `Configuration`, or 0.
     pub configuration_version: u32,
     /// The spare in that `Configuration`.
@@ -167,6 +175,7 @@ pub(super) struct ReplacementRequest {
     pub received_at: HostTime,
     pub target_host: Option<String>,
     pub is_stalled: bool,
+    pub is_lagging: bool,
     pub drift_backoff: Option<Duration>,
     pub spare: Option<ReplicaId>,
 }

@@ -68,6 +68,8 @@ pub(super) struct Spare {
     pub unresponsive_since: Option<HostTime>,
     /// Whether its replica has stalled on a live host. The other member could learn that only by waiting.
     pub has_stalled: bool,
+    /// Whether it has stalled in a step in which the primary lags too. It then does not confirm the backup.
+    pub has_lagged_with_primary: bool,
     /// Until when its pages are not used, because their former member is about to offer itself.
     pub offer_deadline: Option<HostTime>,
     /// Whether another spare is preferred. A reconfiguration then neither pins nor names this one.
@@ -241,6 +243,7 @@ impl SpareSet {
             is_ready: false,
             unresponsive_since: None,
             has_stalled: false,
+            has_lagged_with_primary: false,
             offer_deadline: None,
             is_second,
             was_placed_as_second,
@@ -324,13 +327,13 @@ impl SpareSet {
         execution: &Execution,
         log: &RetainedLog,
         observing_since: HostTime,
-        is_state_disputed: bool,
+        undisputed_step: Step,
     ) {
         for spare in &mut self.spares {
             if let Some(progress) = spare.get_progress_mut() {
                 progress.verify_digests(execution, log);
                 progress.update_backlog(context.now, execution);
-                if (progress.drift_step.is_some() && !is_state_disputed)
+                if progress.drift_step.is_some_and(|step| step <= undisputed_step)
                     || progress.was_preempted()
                     || progress.count_missing_bytes(log) > MAX_BUFFERED_BYTES as u64
                 {
@@ -379,10 +382,11 @@ impl SpareSet {
         }
     }
 
-    /// Stops using the replicas whose memory digests differ from the local ones.
-    pub fn reject_memory_drift(&mut self) {
+    /// Stops using the replicas whose memory digests differ from the local ones by `undisputed_step`.
+    pub fn reject_memory_drift(&mut self, undisputed_step: Step) {
         let has_drifted = |spare: &&mut Spare| {
-            spare.get_progress().is_some_and(|it| it.memory_drift_step.is_some())
+            (spare.get_progress().and_then(|it| it.memory_drift_step))
+                .is_some_and(|step| step <= undisputed_step)
         };
         self.spares.iter_mut().filter(has_drifted).for_each(Spare::record_failure);
     }

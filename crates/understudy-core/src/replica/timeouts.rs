@@ -70,6 +70,15 @@ pub(super) const REPLACEMENT_REQUEST_LIFETIME: Duration = from_milliseconds(500)
 /// that players wait for, if it does not advance for this long.
 pub(super) const STALL_TIMEOUT: Duration = from_milliseconds(350);
 
+/// The further time for a member that computes, while no third replica shows that the step is short.
+pub(super) const COMPUTATION_TIMEOUT: Duration = LOG_RETENTION;
+
+/// The same if the program has crashed on the other member, whose state would only end the match.
+pub(super) const CRASH_COMPUTATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A process computes if its host has seen it run this recently. One sample can find it in a page fault.
+pub(super) const COMPUTATION_VALIDITY: Duration = from_milliseconds(200);
+
 /// A spare has stalled much earlier if its host sees the process blocked after this long in one step.
 pub(super) const BLOCKED_STEP_TIMEOUT: Duration = from_milliseconds(50);
 

@@ -364,3 +364,17 @@ fn vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages() {
 fn outvoted_primary_does_not_wait_for_a_backup_that_spins() {
     run_with_hang_after_vote(Fault::SpinProcess);
 }
+
+#[test]
+fn failovers_do_not_prolong_the_vote_on_repeated_drift() {
+    for targets in [&[Primary][..], &[Backup], &[Primary, Primary]] {
+        let mut faults = vec![plan_fault(START, Backup, Fault::Drift, 0)];
+        faults.extend(
+            (targets.iter().zip([2_000, 4_000]))
+                .map(|(target, time)| plan_fault(time, *target, Fault::Crash, 0)),
+        );
+        faults.push(plan_fault(6_000, Spare, Fault::Crash, 0));
+        faults.push(plan_fault(6_100, Backup, Fault::Drift, 0));
+        assert_freeze(&run_faults(6, &faults), 1_500);
+    }
+}

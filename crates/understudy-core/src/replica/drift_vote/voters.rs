@@ -112,8 +112,12 @@ impl Replica {
             .filter(|spare| spare.is_replaying() && spare.is_available())
             .map(Spare::get_snapshot_step)
             .min();
-        self.execution.metadata.spare_mode != SpareMode::Pages
+        let metadata = &self.execution.metadata;
+        let is_exit_unconfirmed =
+            metadata.status.exit_status.is_some() && metadata.committed_step < metadata.status.step;
+        metadata.spare_mode != SpareMode::Pages
             && (self.get_drift_verdict() == Some(Verdict::Pending)
+                || is_exit_unconfirmed
                 || self.is_comparison_outstanding(oldest_step.unwrap_or(Step(u64::MAX))))
     }
 

@@ -1,0 +1,90 @@
+//! A member that computes for much longer than the other. It may spin or lack CPU, but damage may also
+//! have ended the step early on the other member. So it is replaced only with a third replica as evidence.
+
+use std::time::Duration;
+
+use understudy_protocol::ids::Step;
+use understudy_protocol::program::ExitStatus;
+use understudy_protocol::time::HostTime;
+
+use crate::replica::Replica;
+use crate::replica::advance_context::AdvanceContext;
+use crate::replica::role::RoleState;
+use crate::replica::spare::Spare;
+use crate::replica::timeouts::{
+    COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CRASH_COMPUTATION_TIMEOUT, STALL_TIMEOUT,
+};
+
+/// The state of a primary whose backup has long finished its running step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::replica) enum PrimaryLag {
+    /// Its process computes. The backup may take over with a spare that has the same result.
+    Computing,
+    /// Its process is blocked, or has exceeded its timeout.
+    Stalled,
+}
+
+fn get_computation_timeout(has_peer_exited: bool) -> Duration {
+    if has_peer_exited { CRASH_COMPUTATION_TIMEOUT } else { COMPUTATION_TIMEOUT }
+}
+
+impl Replica {
+    /// Returns the time at which the backup has stalled, unless it makes progress.
+    pub(in crate::replica) fn get_backup_stall_deadline(&self) -> Option<HostTime> {
+        let RoleState::Primary(state) = &self.role else { return None };
+        let backup = Some(&state.progress).filter(|backup| backup.drift_step.is_none())?;
+        let deadline = backup.get_stall_deadline(&self.execution, self.observing_since)?;
+        let has_crashed =
+            matches!(self.execution.metadata.status.exit_status, Some(ExitStatus::Signaled(_)));
+        // The first backup that lags is replaced by a spare, which runs the step too, and returns as a voter.
+        if !has_crashed && backup.get_executed_step() >= state.overdue_step {
+            return Some(deadline);
+        }
+        let last_deadline = deadline + get_computation_timeout(has_crashed);
+        Some((backup.computing_at + STALL_TIMEOUT).clamp(deadline, last_deadline))
+    }
+
+    /// Returns how the local process lags behind the backup, if it does.
+    pub(in crate::replica) fn measure_primary_lag<E>(
+        &mut self,
+        context: &mut AdvanceContext<'_, E>,
+    ) -> Option<PrimaryLag> {
+        let RoleState::Primary(state) = &mut self.role else { return None };
+        if !self.execution.is_blocked {
+            state.computing_at = context.now;
+        }
+        let (backup, executed_step) = (&state.progress, self.execution.get_executed_step());
+        let answer = backup.get_acknowledgement().filter(|it| it.executed_step > executed_step)?;
+        let deadline = backup.stepped_at.max(self.observing_since)
+            + STALL_TIMEOUT
+            + backup.get_running_duration();
+        let last_deadline = deadline + get_computation_timeout(answer.has_exited);
+        context.is_due(deadline).then(|| {
+            match context.is_due(last_deadline.min(state.computing_at + COMPUTATION_VALIDITY)) {
+                true => PrimaryLag::Stalled,
+                false => PrimaryLag::Computing,
+            }
+        })
+    }
+
+    /// Returns whether `spare` has run the steps of this backup in time, and with the same result.
+    pub(in crate::replica) fn is_confirming_spare(&self, spare: &Spare) -> bool {
+        let step = self.execution.get_executed_step();
+        !spare.has_lagged_with_primary
+            && spare.get_progress().is_some_and(|it| it.has_confirmed(step) && !it.has_drifted())
+    }
+
+    /// Returns the step after which a spare that differs from this replica may be right, and so must be kept.
+    pub(in crate::replica) fn get_undisputed_step(&self) -> Step {
+        match self.role.get_backup_progress() {
+            _ if self.is_state_disputed() => Step(0),
+            // A former backup can be ahead of the current one.
+            Some(backup)
+                if backup.drift_step.is_none() && self.stage.get_decision_time().is_none() =>
+            {
+                backup.verified_step
+            }
+            _ => Step(u64::MAX),
+        }
+    }
+}
