@@ -1,9 +1,11 @@
 # Rare races of the choice of racks and of the drift vote
 
-**Found by** a long run of the simulator on commit 7bd72fa. None lost data. A claim put both members in one rack, or a match froze for over 3 s.
+**Found by** a long run of the simulator on commit 7bd72fa. In one seed the record contradicted an exit status. In the others a claim put both members in one rack, or a match froze for over 3 s.
 
 | Seed | Cause | Fix | Test |
 |---|---|---|---|
+| 747775 | A takeover won after an exit, and its process failed before it had committed the sealed steps. An abort then replaced the exit status | A new primary commits them at once | `abort_keeps_the_exit_status_after_a_takeover_whose_process_has_failed` |
+| 336267 | An offer of pages from another rack kept a takeover from asking the second spare | Only a replaying spare does that | `offer_of_pages_in_another_rack_does_not_hide_the_second_spare` |
 | 509279 | A migration was withdrawn, and the primary published another spare. The backup still acted on the request, and named that unverified spare | The request names its spare | `withdrawn_migration_does_not_name_the_spare_that_it_has_not_chosen` |
 | 174501 | A takeover continued a copy that had just begun in its own rack | Placement is asked first, unless that host has most pages | `takeover_does_not_continue_a_copy_that_has_just_begun_in_its_own_rack` |
 | 186202 | The first spare was in the rack of the primary, and happened to be recent enough for a repair | The repair copies to the spare in another rack | `recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another` |
@@ -22,5 +24,7 @@ In these seeds the check `SeparateRacks` was wrong, since the claimant could not
 
 **Open.** In seed 466152, the process of a backup spins after it has won a vote. That cannot be told from a long step, so the match waits 15 s as in [TC1](TC1-timeouts-of-the-drift-vote.md).
 `outvoted_primary_does_not_wait_for_a_backup_that_spins` is expected to fail.
+In seed 746043, a spare drifts twice, and its host is excluded just before a repair. The members then share a rack until a migration separates them.
+`repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice` is expected to fail.
 
-**Cost.** `ReplaceMe` has a new field. The second and third cases wait for a copy to another rack.
+**Cost.** `ReplaceMe` has a new field. The repairs of seeds 174501 and 186202 wait for a copy to another rack.

@@ -214,6 +214,10 @@ impl World {
                 let drops_until = &mut self.hosts[host].drops_messages_until;
                 *drops_until = ends_at.max(*drops_until);
             }
+            (Fault::DropLongMessages, _) => self.hosts[host].drops_long_messages_until = ends_at,
+            (Fault::LimitMessageRate(rate), _) => {
+                self.hosts[host].message_limit = Some((rate, now))
+            }
             (Fault::Migrate { destination }, Some(slot)) => {
                 let name = destination.map(|host| format!("host-{host}"));
                 self.slots[slot].migration = Some((ends_at, name));

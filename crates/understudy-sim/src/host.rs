@@ -54,6 +54,9 @@ pub(crate) struct Host {
     /// Until when the links to this host carry nothing, while its datagrams pass.
     pub transfers_stalled_until: Time,
     pub drops_messages_until: Time,
+    pub drops_long_messages_until: Time,
+    /// The bytes per second of `Fault::LimitMessageRate`, and the time at which its queue is empty.
+    pub message_limit: Option<(u64, Time)>,
     /// The percentage of its memory that matches outside the scenario reserve.
     pub reserved_percent: u64,
     pub refuses_second_spares: bool,

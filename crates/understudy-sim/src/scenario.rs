@@ -320,6 +320,10 @@ pub enum Fault {
     StallTransfers,
     /// Replicas on the host receive no message, while heartbeats and links pass.
     DropMessages,
+    /// Long messages of the replicas on the host are lost, while short ones, heartbeats and links pass.
+    DropLongMessages,
+    /// Messages to the replicas on the host share this many bytes per second for the rest of the run.
+    LimitMessageRate(u64),
     /// The spare on the host is damaged.
     DamageSpare(SpareDamage),
     /// The replica asks to be replaced, until the duration is over.

@@ -31,6 +31,12 @@ const MAX_SCHEDULING_DELAY: Time = 200 * MICROSECOND;
 /// This many consecutive deadlines that are already due are a busy loop.
 const MAX_OVERDUE_COUNT: u32 = 8;
 
+/// The longest message that `Fault::DropLongMessages` lets pass.
+const MAX_SHORT_MESSAGE_BYTES: usize = 600;
+
+/// The bound on the queue of `Fault::LimitMessageRate`. Further long messages are dropped.
+const MAX_QUEUE_DELAY: Time = 20_000 * MICROSECOND;
+
 #[derive(Clone)]
 pub(crate) struct Process {
     pub program: Program,
@@ -171,6 +177,16 @@ impl World {
     }
 
     pub fn send_datagram(&mut self, source: usize, host: usize, mut bytes: Vec<u8>) {
+        let is_long = bytes.len() > MAX_SHORT_MESSAGE_BYTES;
+        if is_long && self.now < self.hosts[source].drops_long_messages_until {
+            return;
+        }
+        if let Some((rate, drained_at)) = &mut self.hosts[host].message_limit {
+            if is_long && *drained_at > self.now + MAX_QUEUE_DELAY {
+                return;
+            }
+            *drained_at = self.now.max(*drained_at) + bytes.len() as u64 * SECOND / *rate;
+        }
         let mut arrivals =
             self.network.route_packet(self.now, Node::Host(source), Node::Host(host)).peekable();
         while let Some(arrival) = arrivals.next() {

@@ -98,10 +98,12 @@ impl Replica {
         } else if let Some(sealed_at) = peer.sealed_at {
             // An outvoted primary competes with the claim of its backup only after the timeout of the vote.
             let is_outvoted = matches!(self.get_drift_verdict(), Some(Verdict::PrimaryDrifted(_)));
-            (!is_outvoted && context.is_due(sealed_at + SEALED_PEER_TIMEOUT))
+            (!is_outvoted && context.is_due(sealed_at + self.get_sealed_peer_timeout()))
                 .then_some("replica_sealed")
         } else if context.is_due(peer.heard_at.max(self.observing_since) + SILENCE_TIMEOUT) {
             Some("replica_silent")
+        } else if self.is_log_interrupted(context) {
+            Some("log_interrupted")
         } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {
             Some("backup_lagging")
         } else if self.get_role() == Role::Backup
@@ -119,6 +121,25 @@ impl Replica {
         } else {
             None
         }
+    }
+
+    /// Returns the time that this member leaves to the other, which has sealed. A primary that has not finished
+    /// a step could win the claim sooner, since its spare need not run that step, but could not resume.
+    fn get_sealed_peer_timeout(&self) -> Duration {
+        (self.role.get_backup_progress())
+            .filter(|backup| backup.get_executed_step() > Some(self.execution.get_executed_step()))
+            .map_or(SEALED_PEER_TIMEOUT, |backup| {
+                SILENCE_TIMEOUT + 2 * backup.get_running_duration()
+            })
+    }
+
+    /// Returns whether this backup hears its primary, but has long received none of the records that it lacks.
+    fn is_log_interrupted<E>(&self, context: &mut AdvanceContext<'_, E>) -> bool {
+        let RoleState::Backup(state) = &self.role else { return false };
+        state.interrupted_since.is_some_and(|since| {
+            self.execution.is_idle()
+                && context.is_due(since.max(self.observing_since) + SILENCE_TIMEOUT)
+        })
     }
 
     /// Returns whether the local process does not list its snapshot. No step follows a snapshot, so the

@@ -23,6 +23,9 @@ use super::timeouts::{
     MAX_LEASE_DURATION, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, SPARE_LAG, STALL_TIMEOUT,
 };
 
+/// The time after which a catch-up has shown the rate of its path.
+const DELIVERY_MEASUREMENT_TIME: Duration = Duration::from_millis(250);
+
 /// A smoothed duration and its mean deviation, as in RFC 6298.
 #[derive(Debug, Default)]
 struct DurationEstimate {
@@ -115,6 +118,8 @@ pub(super) struct FollowerProgress {
     peak_round_trip_time: Duration,
     /// The log bytes that were sent, with retransmissions.
     pub sent_byte_count: u64,
+    /// When the latest catch-up began, and the offset that was acknowledged then.
+    catch_up_start: (HostTime, u64),
 }
 
 impl FollowerProgress {
@@ -150,6 +155,7 @@ impl FollowerProgress {
             round_trip_time: DurationEstimate::default(),
             peak_round_trip_time: Duration::ZERO,
             sent_byte_count: 0,
+            catch_up_start: (now, position.offset),
         }
     }
 
@@ -209,6 +215,28 @@ impl FollowerProgress {
     /// Returns the last step that the follower has been given, if its process computes.
     pub fn find_unfinished_step(&self, now: HostTime) -> Option<Step> {
         (now < self.computing_at + COMPUTATION_VALIDITY).then_some(self.flushed_step)
+    }
+
+    /// Returns the last step that the follower has been sent, if it answers and lacks a part of the log.
+    pub fn find_undelivered_step(&self, now: HostTime) -> Option<Step> {
+        let has_gap = self.acknowledgement.as_ref().is_some_and(|it| it.has_gap);
+        (has_gap && now < self.answered_at + STALL_TIMEOUT).then_some(self.flushed_step)
+    }
+
+    /// Restarts the measurement of the log stream.
+    pub fn start_catch_up(&mut self, now: HostTime) {
+        self.sent_byte_count = 0;
+        self.catch_up_start = (now, self.sender.get_acknowledged_offset());
+    }
+
+    /// Returns the time until the follower has `log`, at the rate of this catch-up. It is zero until that is known.
+    pub fn estimate_delivery_time(&self, now: HostTime, log: &RetainedLog) -> Duration {
+        let (started_at, start_offset) = self.catch_up_start;
+        if !self.sender.is_window_limited() || now - started_at < DELIVERY_MEASUREMENT_TIME {
+            return Duration::ZERO;
+        }
+        let delivered_bytes = (self.sender.get_acknowledged_offset() - start_offset).max(1);
+        (now - started_at).mul_f64(self.count_missing_bytes(log) as f64 / delivered_bytes as f64)
     }
 
     /// Notes whether the follower is far behind the local `execution`.

@@ -21,7 +21,7 @@ use super::timeouts::{
 };
 
 /// The memory that one digest covers.
-const SLICE_BYTES: u64 = 4 << 20;
+pub(super) const SLICE_BYTES: u64 = 4 << 20;
 
 /// The progress of the memory digests of a match.
 #[derive(Debug, Default, Serialize, Deserialize)]

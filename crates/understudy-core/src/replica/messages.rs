@@ -131,7 +131,12 @@ impl Replica {
             PeerBody::Append(append) => {
                 if let (RoleState::Backup(state), false) = (&mut self.role, self.stage.is_sealed())
                 {
+                    let previous_offset = state.replay.receiver.received_offset;
                     let expiry = state.replay.handle_append(now, &mut state.upstream, &append);
+                    let receiver = &state.replay.receiver;
+                    state.interrupted_since = (receiver.has_gap()
+                        && receiver.received_offset == previous_offset)
+                        .then(|| state.interrupted_since.unwrap_or(now));
                     self.granted_lease_expiry = self.granted_lease_expiry.max(expiry);
                 }
             }

@@ -15,6 +15,7 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Environment, TransferKind};
+use super::memory_comparison::SLICE_BYTES;
 use super::migration::MigrationPlan;
 use super::rack_preference::{RackPreference, Readiness};
 use super::reconfiguration::Stage;
@@ -433,11 +434,12 @@ impl Replica {
     ) {
         let snapshot_time = self.estimate_snapshot_time();
         let is_short = |backlog| backlog <= snapshot_time.min(MAX_FAILOVER_BACKLOG);
-        if !self.find_shortest_backlog().is_some_and(is_short) {
+        self.abandon_slow_catch_ups(context.now);
+        if !self.find_shortest_catch_up(context.now).is_some_and(is_short) {
             self.promote_second_spare(context.now);
         }
         let backlog = self.find_shortest_backlog();
-        let has_replica = backlog.is_some_and(is_short);
+        let has_replica = self.find_shortest_catch_up(context.now).is_some_and(is_short);
         if let Some(transfer) = &self.provisioning.transfer {
             let is_better_available = !transfer.has_most_pages
                 && self.provisioning.abandoned_count < MAX_ABANDONED_COUNT
@@ -482,11 +484,42 @@ impl Replica {
         }
     }
 
-    fn find_shortest_backlog(&self) -> Option<Duration> {
+    fn list_candidates(&self) -> impl Iterator<Item = &Spare> {
         (self.spares.spares.iter())
             .filter(|spare| !spare.is_second && spare.is_replaying() && spare.is_responsive())
-            .map(|spare| self.get_backlog(spare))
-            .min()
+    }
+
+    fn find_shortest_backlog(&self) -> Option<Duration> {
+        self.list_candidates().map(|spare| self.get_backlog(spare)).min()
+    }
+
+    /// Returns the least time in which a spare can both receive and run the steps that it lacks.
+    fn find_shortest_catch_up(&self, now: HostTime) -> Option<Duration> {
+        let estimate_time = |spare: &Spare| {
+            let delivery_time =
+                spare.get_progress().map(|it| it.estimate_delivery_time(now, &self.log));
+            self.get_backlog(spare).max(delivery_time.unwrap_or_default())
+        };
+        self.list_candidates().map(estimate_time).min()
+    }
+
+    /// Stops the log to each spare that receives it slowly, and lacks more bytes than a snapshot has.
+    fn abandon_slow_catch_ups(&mut self, now: HostTime) {
+        // The estimate is rounded up to whole slices.
+        let size_bytes = self.estimate_size().saturating_sub(SLICE_BYTES).max(SLICE_BYTES / 4);
+        for spare in &mut self.spares.spares {
+            if spare.get_progress().is_some_and(|progress| {
+                progress.count_missing_bytes(&self.log) > size_bytes
+                    && progress.estimate_delivery_time(now, &self.log) > MAX_FAILOVER_BACKLOG
+            }) && spare.is_responsive()
+            {
+                spare.keep_only_pages();
+            }
+        }
+    }
+
+    fn estimate_size(&self) -> u64 {
+        self.execution.metadata.memory_scan.estimate_size(self.descriptor.memory_request_bytes)
     }
 
     /// Returns the time that `spare` needs for the steps that it has not run. It is zero once it has caught up.
@@ -497,9 +530,7 @@ impl Replica {
     }
 
     pub(super) fn estimate_snapshot_time(&self) -> Duration {
-        let size_bytes =
-            self.execution.metadata.memory_scan.estimate_size(self.descriptor.memory_request_bytes);
-        STALL_TIMEOUT + Duration::from_millis(size_bytes / SNAPSHOT_BYTES_PER_MILLISECOND)
+        STALL_TIMEOUT + Duration::from_millis(self.estimate_size() / SNAPSHOT_BYTES_PER_MILLISECOND)
     }
 
     /// Returns the host of the spare whose pages the snapshot for a repair should use.

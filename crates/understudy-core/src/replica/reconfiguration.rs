@@ -40,6 +40,8 @@ pub(super) struct Timeline {
     evidence: Option<&'static str>,
     /// The last step that the backup had been given, if its process computed at `decided_at`.
     overdue_step: Option<Step>,
+    /// The same if it answered, and reported a gap in its log.
+    undelivered_step: Option<Step>,
     /// Replay cannot reproduce the local state, so the new backup needs a snapshot of this step or later.
     min_snapshot_step: Option<Step>,
 }
@@ -246,6 +248,8 @@ impl Replica {
             let peer_host = self.get_peer().map(|peer| peer.host.name.as_str());
             let evidence = self.find_loss_evidence(context);
             timeline.evidence = evidence;
+            timeline.undelivered_step =
+                self.role.get_backup_progress().and_then(|it| it.find_undelivered_step(now));
             timeline.overdue_step =
                 self.role.get_backup_progress().and_then(|it| it.find_unfinished_step(now));
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
@@ -291,7 +295,7 @@ impl Replica {
             }
             if let Holding::Following { progress, catch_up_step, .. } = &mut spare.holding {
                 *catch_up_step = self.execution.metadata.committed_step;
-                progress.sent_byte_count = 0;
+                progress.start_catch_up(now);
                 progress.request_answer();
             }
         }
@@ -305,6 +309,7 @@ impl Replica {
             decided_at: None,
             evidence: None,
             overdue_step: None,
+            undelivered_step: None,
             min_snapshot_step: None,
         }
     }
@@ -575,6 +580,7 @@ impl Replica {
                 _ => HostTime(0),
             },
             overdue_step: timeline.overdue_step,
+            undelivered_step: timeline.undelivered_step,
             computing_at: now,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),
@@ -591,6 +597,8 @@ impl Replica {
         self.update_route();
         // Any other message of the new epoch would make the spare read the record.
         self.send_to_backup(context, false);
+        // The predecessor may have released the sealed steps, so they count even if this process has failed.
+        self.commit_steps(context);
     }
 
     /// Returns since when the reconfiguration with `timeline` has prevented output. An idle match may

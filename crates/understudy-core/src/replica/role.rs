@@ -52,6 +52,8 @@ pub(super) struct PrimaryState {
     pub drift_repeats_until: HostTime,
     /// The last step of the previous backup, if that was replaced while it computed.
     pub overdue_step: Option<Step>,
+    /// The last step of the previous backup, if that answered and did not receive the log.
+    pub undelivered_step: Option<Step>,
     /// When the local process was last not blocked.
     pub computing_at: HostTime,
     /// The primary that this replica has replaced, which can return its lease.
@@ -79,6 +81,8 @@ pub(super) struct BackupState {
     pub upstream: Upstream,
     pub replay: Replay,
     pub preview: Preview,
+    /// Since when the log has had a gap, and no append has extended it.
+    pub interrupted_since: Option<HostTime>,
     /// The `drift_repeats_until` of the primary, on the local clock.
     pub drift_repeats_until: HostTime,
     /// The `version` of the latest `Configuration`, or 0.

@@ -187,6 +187,7 @@ impl Replica {
             upstream,
             replay: std::mem::replace(&mut state.replay, Replay::new(self.log.get_end())),
             preview: Preview::default(),
+            interrupted_since: None,
             drift_repeats_until: HostTime(0),
             configuration_version: 0,
             spare: None,

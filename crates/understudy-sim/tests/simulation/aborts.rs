@@ -2,10 +2,12 @@
 
 use understudy_protocol::program::ExitStatus;
 use understudy_protocol::records::MatchOutcome;
-use understudy_sim::Outcome;
 use understudy_sim::scenario::Target::{Backup, Host, Primary, Seeder};
-use understudy_sim::scenario::{Direction, Fault, Impairment, PlannedFault, Remote, Stage};
+use understudy_sim::scenario::{
+    Direction, Fault, Impairment, PlannedFault, Remote, Scenario, Stage,
+};
 use understudy_sim::time::MILLISECOND;
+use understudy_sim::{Outcome, run_scenario};
 
 use crate::plans::{START, aim_fault, plan_fault};
 use crate::variants::{assert_each, run_faults, run_variants};
@@ -212,5 +214,23 @@ fn failovers_do_not_restart_the_wait_for_silent_players() {
         let mut faults = plan_player_outage(4, 20_000);
         faults.extend((1..=3).map(|it| plan_fault(START + it * 1_700, target, Fault::Pause, 250)));
         assert_ended_within(&run_with_exit(4, &faults, START + 100), 6_000..10_000);
+    }
+}
+
+/// The race of seed 747775. The backup does not learn that its primary has committed the exit.
+#[test]
+fn abort_keeps_the_exit_status_after_a_takeover_whose_process_has_failed() {
+    let faults = [
+        plan_fault(START, Primary, Fault::Terminate, 0),
+        plan_fault(START + 15, Primary, Fault::Crash, 0),
+        aim_fault(Stage::ClaimStored, Primary, Fault::KillProcess, 0),
+        aim_fault(Stage::ClaimStored, Primary, Fault::Abort, 0),
+    ];
+    for seed in 0..40 {
+        assert_eq!(
+            run_scenario(Scenario::new(seed, 4, faults.to_vec())).err(),
+            None,
+            "seed {seed}"
+        );
     }
 }

@@ -220,3 +220,21 @@ fn recent_copy_in_the_rack_of_the_primary_does_not_displace_a_spare_in_another()
 fn backup_that_competes_with_a_repair_knows_both_spares() {
     run_generated_scenario(630_395);
 }
+
+/// A former primary with a forked log offers itself during a takeover.
+#[test]
+fn offer_of_pages_in_another_rack_does_not_hide_the_second_spare() {
+    run_generated_scenario(336_267);
+}
+
+/// An open bug: the host of a spare that has drifted twice is excluded, also for the repair that follows.
+#[test]
+#[should_panic(expected = "SeparateRacks")]
+fn repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice() {
+    run_at_each_phase((4, 3), SpareMode::Replay, |time| {
+        vec![
+            plan_fault(time, Spare, Fault::DamageMemory, 0),
+            plan_fault(time + 8_000, Primary, Fault::PersistentDrift, 1_000),
+        ]
+    });
+}

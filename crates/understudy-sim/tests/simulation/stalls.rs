@@ -194,3 +194,44 @@ fn long_step_of_the_primary_does_not_prolong_the_wait_for_a_spinning_backup() {
         assert!(outcome.longest_gap <= 9 * SECOND, "the freeze is {} ns", outcome.longest_gap);
     }
 }
+
+#[test]
+fn hung_primary_does_not_compete_with_a_backup_whose_spare_runs_a_long_step() {
+    let faults = [plan_fault(START + 400, Primary, Fault::StopProcess, 10_000)];
+    for milliseconds in [550, 1_000] {
+        let outcomes = run_variants(4, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.slow_tick) =
+                (SpareMode::Auto, Some((20, milliseconds * MILLISECOND)));
+        });
+        assert_reconfigurations(&outcomes, 1);
+    }
+}
+
+#[test]
+fn failover_sends_a_snapshot_that_is_smaller_than_the_missing_log() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, Spare, Fault::LimitMessageRate(MEBIBYTE / 2), 0),
+            plan_fault(START, Spare, Fault::Pause, 12_000),
+            plan_fault(START + 12_100, target, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(3, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+        });
+        assert_freeze(&outcomes, 800);
+    }
+}
+
+#[test]
+fn primary_whose_log_reaches_no_follower_is_replaced() {
+    for host_count in [3, 5] {
+        let faults = [plan_fault(START, Primary, Fault::DropLongMessages, 10_000)];
+        let outcomes = run_variants(host_count, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Auto, 1_000);
+        });
+        assert_freeze(&outcomes, 2_200);
+    }
+}

@@ -12,7 +12,8 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
-    COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CRASH_COMPUTATION_TIMEOUT, STALL_TIMEOUT,
+    COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE,
+    SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 
 /// The state of a primary whose backup has long finished its running step.
@@ -34,6 +35,12 @@ impl Replica {
         let RoleState::Primary(state) = &self.role else { return None };
         let backup = Some(&state.progress).filter(|backup| backup.drift_step.is_none())?;
         let deadline = backup.get_stall_deadline(&self.execution, self.observing_since)?;
+        // If a second backup receives no records either, the fault is here, and that backup should take over.
+        if backup.get_executed_step() < state.undelivered_step
+            && backup.get_acknowledgement().is_some_and(|it| it.has_gap)
+        {
+            return Some(deadline + SILENCE_TIMEOUT);
+        }
         let has_crashed =
             matches!(self.execution.metadata.status.exit_status, Some(ExitStatus::Signaled(_)));
         // The first backup that lags is replaced by a spare, which runs the step too, and returns as a voter.
@@ -55,16 +62,15 @@ impl Replica {
         }
         let (backup, executed_step) = (&state.progress, self.execution.get_executed_step());
         let answer = backup.get_acknowledgement().filter(|it| it.executed_step > executed_step)?;
-        let deadline = backup.stepped_at.max(self.observing_since)
-            + STALL_TIMEOUT
-            + backup.get_running_duration();
-        let last_deadline = deadline + get_computation_timeout(answer.has_exited);
-        context.is_due(deadline).then(|| {
-            match context.is_due(last_deadline.min(state.computing_at + COMPUTATION_VALIDITY)) {
-                true => PrimaryLag::Stalled,
-                false => PrimaryLag::Computing,
-            }
-        })
+        let deadline = backup.stepped_at.max(self.observing_since) + STALL_TIMEOUT;
+        let allowance = backup.get_running_duration();
+        let blocked_deadline = (deadline + allowance.min(MAX_BLOCKED_ALLOWANCE))
+            .max(state.computing_at + COMPUTATION_VALIDITY);
+        let last_deadline = deadline + allowance + get_computation_timeout(answer.has_exited);
+        if context.is_due(blocked_deadline.min(last_deadline)) {
+            return Some(PrimaryLag::Stalled);
+        }
+        context.is_due(deadline + allowance).then_some(PrimaryLag::Computing)
     }
 
     /// Returns whether `spare` has run the steps of this backup in time, and with the same result.

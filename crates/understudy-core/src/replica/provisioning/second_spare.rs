@@ -96,7 +96,10 @@ impl Replica {
         let is_separate = |host| is_separate_host(&*context.environment, &self.identity.host, host);
         let has_separate_spare = |is_second| {
             self.spares.spares.iter().any(|spare| {
-                spare.is_second == is_second && spare.is_responsive() && is_separate(&spare.host)
+                spare.is_second == is_second
+                    && (is_second || spare.is_replaying())
+                    && spare.is_responsive()
+                    && is_separate(&spare.host)
             })
         };
         if !has_separate_spare(false)
