@@ -229,12 +229,14 @@ fn offer_of_pages_in_another_rack_does_not_hide_the_second_spare() {
 
 /// An open bug: the host of a spare that has drifted twice is excluded, also for the repair that follows.
 #[test]
-#[should_panic(expected = "SeparateRacks")]
+#[should_panic(expected = "the members share a rack")]
 fn repair_uses_the_only_other_rack_although_its_spare_has_drifted_twice() {
-    run_at_each_phase((4, 3), SpareMode::Replay, |time| {
-        vec![
-            plan_fault(time, Spare, Fault::DamageMemory, 0),
-            plan_fault(time + 8_000, Primary, Fault::PersistentDrift, 1_000),
-        ]
+    let faults = [(0, Spare), (1_000, Spare), (2_000, Backup)]
+        .map(|(delay, target)| plan_fault(SETTLED_TIME + delay, target, Fault::Drift, 0));
+    let outcomes = run_variants(4, &faults, |it| {
+        (it.cluster.rack_count, it.matches[0].spare_mode) = (3, SpareMode::Replay);
     });
+    for [primary, backup] in outcomes.iter().map(|it| it.records[1].member_hosts) {
+        assert_ne!(primary % 3, backup % 3, "the members share a rack");
+    }
 }
