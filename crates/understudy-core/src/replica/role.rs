@@ -27,6 +27,7 @@ pub enum Role {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a replica has one, and reads it in every step")]
 pub(super) enum RoleState {
     /// The primary of epoch 0, which has no backup and releases nothing.
     Starting,
