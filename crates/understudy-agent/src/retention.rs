@@ -8,10 +8,11 @@ use std::{fs, io};
 
 use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
+use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{HostRecord, MatchRecord, MatchStatus};
 
-use crate::api::list_holders;
+use crate::api::{ApiState, list_holders};
 use crate::clock::read_wall_time;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
@@ -37,8 +38,8 @@ pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
     }
 }
 
-pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
-    let mut sweeper = Sweeper { host, retention, names: HashMap::new(), unresolved_ids: None };
+pub(crate) async fn run_retention(host: Arc<Host>, api: Arc<ApiState>, retention: Duration) {
+    let mut sweeper = Sweeper { host, api, retention, names: HashMap::new(), unresolved_ids: None };
     loop {
         tokio::time::sleep((retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL)).await;
         if let Err(error) = sweeper.remove_expired_state().await {
@@ -49,6 +50,7 @@ pub(crate) async fn run_retention(host: Arc<Host>, retention: Duration) {
 
 struct Sweeper {
     host: Arc<Host>,
+    api: Arc<ApiState>,
     retention: Duration,
     /// The names of stored matches. A directory lacks its name after a failed write, or if 0.2.0 stored it.
     names: HashMap<MatchId, String>,
@@ -145,7 +147,12 @@ impl Sweeper {
             let record = arbiter.get_record::<MatchRecord>(name).await?;
             match record.filter(|record| record.value.descriptor.id == match_id) {
                 Some(record) if self.is_retained(&record.value).await? => return Ok(()),
-                Some(record) if record.value.end.is_none() => {}
+                Some(record) if record.value.end.is_none() => {
+                    if let Err(error) = self.api.copy_to_both_members(&record.value).await {
+                        tracing::info!(%error, "an expired copy stays until both members have its bytes");
+                        return Ok(());
+                    }
+                }
                 Some(record) => {
                     delete_status(arbiter, match_id, name).await?;
                     arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
@@ -154,21 +161,22 @@ impl Sweeper {
             }
         }
         let path = self.host.store.get_directory(match_id);
-        start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await
+        start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await?;
+        // A transfer that has arrived since the start of the sweep has omitted the removed bytes.
+        for kind in ArtifactKind::ALL {
+            self.host.store.report_gap(self.host.store.get_artifact_path(match_id, kind));
+        }
+        Ok(())
     }
 
-    /// Returns whether the copy on this host, which has no replica, may be part of the results of `record`.
+    /// Returns whether the copy on this host, which has no replica, stays even if other hosts have its bytes.
     async fn is_retained(&self, record: &MatchRecord) -> Result<bool, ArbiterError> {
         if record.end.is_some() {
             return Ok(!has_expired(&self.host.arbiter, record, self.retention).await?);
         }
         // A match that still names this host may be lost.
         let own_name = &self.host.identity.name;
-        if [&record.primary, &record.backup].iter().any(|member| member.host.name == *own_name) {
-            return Ok(true);
-        }
-        let status = self.host.arbiter.get_record::<MatchStatus>(&record.descriptor.name).await?;
-        Ok(status.is_some_and(|status| status.value.spare_host.as_ref() == Some(own_name)))
+        Ok([&record.primary, &record.backup].iter().any(|member| member.host.name == *own_name))
     }
 }
 

@@ -76,6 +76,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
         .context("cannot start the API server")?;
     tokio::spawn(crate::api::run_repairs(api.clone()));
     tokio::spawn(crate::api::run_settlement(api.clone()));
+    node.start_retention(api.clone(), config.limits.get_retention());
     if has_predecessor {
         api.request_settlement();
     }

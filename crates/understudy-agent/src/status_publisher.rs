@@ -1,5 +1,6 @@
 //! Writes the advisory status of one match to the arbiter, off the path of a failover.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ const WRITE_DELAY_PER_HOST: Duration = Duration::from_micros(2_500);
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(2);
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The bound on the former spares in a status. The oldest is dropped.
+const MAX_FORMER_SPARE_COUNT: usize = 4;
 
 /// Publishes the latest status that it was given. After it is dropped, one more attempt is made.
 pub(crate) struct StatusPublisher {
@@ -99,6 +103,17 @@ async fn is_current_match(
     Ok(record.is_some_and(|record| record.value.descriptor.id == status.id))
 }
 
+/// Returns the hosts of the current and former spares of `previous` that `status` does not name, newest first.
+fn list_former_spare_hosts(previous: &MatchStatus, status: &MatchStatus) -> Vec<String> {
+    let member_hosts = status.history.iter().flat_map(|it| [&it.primary_host, &it.backup_host]);
+    let mut named_hosts: HashSet<_> = status.list_spare_hosts().chain(member_hosts).collect();
+    (previous.list_spare_hosts().chain(&previous.former_spare_hosts))
+        .filter(|name| named_hosts.insert(name))
+        .take(MAX_FORMER_SPARE_COUNT)
+        .cloned()
+        .collect()
+}
+
 /// Stores `status` with the history of earlier primaries, unless a later primary has written.
 /// `stored` is what the arbiter is presumed to hold.
 async fn replace_status(
@@ -115,6 +130,7 @@ async fn replace_status(
             merge_history(&mut merged.history, previous.history.iter().cloned());
             merged.overload = merged.overload.or_else(|| previous.overload.clone());
             merged.has_listened |= previous.has_listened;
+            merged.former_spare_hosts = list_former_spare_hosts(previous, status);
             if previous.epoch > status.epoch {
                 merged = MatchStatus { history: merged.history, ..previous.clone() };
             }

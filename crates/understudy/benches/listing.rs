@@ -369,6 +369,8 @@ fn generate_match(index: usize, hosts: &[HostRecord]) -> (MatchRecord, MatchStat
         connection_failures: Vec::new(),
         unreachable_ports: Vec::new(),
         overload: None,
+        second_spare_host: None,
+        former_spare_hosts: Vec::new(),
     };
     let cause = causes[causes.len() - 1];
     let record = MatchRecord {

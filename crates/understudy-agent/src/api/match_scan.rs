@@ -182,6 +182,8 @@ mod tests {
                 connection_failures: Vec::new(),
                 unreachable_ports: Vec::new(),
                 overload: None,
+                second_spare_host: None,
+                former_spare_hosts: Vec::new(),
             };
             arbiter.put_record(&format!("{index:04}"), &status).await.unwrap();
         }))

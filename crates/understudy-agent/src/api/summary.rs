@@ -29,7 +29,9 @@ pub(super) fn derive_state(record: &MatchRecord, hosts: &HostTable) -> MatchStat
 /// Returns whether the program has listened on all its ports. Only a match with destinations has a
 /// record before that.
 pub(super) fn has_listened(record: &MatchRecord, status: Option<&MatchStatus>) -> bool {
-    record.descriptor.destinations.is_empty() || status.is_some_and(|status| status.has_listened)
+    record.descriptor.destinations.is_empty()
+        || record.end.as_ref().is_some_and(|end| end.has_listened)
+        || status.is_some_and(|status| status.has_listened)
 }
 
 /// Like [`derive_state`], but tells a match that is still starting from other protected ones.

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::mpsc;
@@ -21,6 +22,7 @@ use understudy_supervisor::{
 };
 
 use super::Node;
+use crate::api::ApiState;
 use crate::claim_collector::ClaimCollector;
 use crate::cpu_monitor::{ShardDropCounters, run_cpu_monitor};
 use crate::disk::monitor_directory;
@@ -193,7 +195,6 @@ impl Node {
         tokio::spawn(run_cpu_monitor(host.clone(), drop_counters));
         tokio::spawn(arbiter.monitor_shards());
         tokio::spawn(accept_links(host.clone(), listener));
-        tokio::spawn(run_retention(host.clone(), limits.get_retention()));
         tokio::spawn(run_pool_expiry(host.clone()));
         tokio::spawn(run_heap_trimming());
         let membership = host.membership.clone();
@@ -208,5 +209,10 @@ impl Node {
         tokio::spawn(node.clone().verify_records_after_removal());
         tokio::spawn(node.clone().watch_peers_of_failed_members());
         Ok(node)
+    }
+
+    /// Starts to remove what has been unused for `retention`.
+    pub(crate) fn start_retention(&self, api: Arc<ApiState>, retention: Duration) {
+        tokio::spawn(run_retention(self.host.clone(), api, retention));
     }
 }

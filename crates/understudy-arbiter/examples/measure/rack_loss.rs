@@ -271,6 +271,8 @@ async fn write_status(arbiter: &Arbiter, record: &MatchRecord) {
         connection_failures: Vec::new(),
         unreachable_ports: Vec::new(),
         overload: None,
+        second_spare_host: None,
+        former_spare_hosts: Vec::new(),
     };
     retry_call(|| arbiter.compare_and_swap(name, expected, &status)).await;
 }

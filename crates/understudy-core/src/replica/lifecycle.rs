@@ -170,6 +170,7 @@ impl Replica {
             artifact_lengths: (outcome != MatchOutcome::Lost).then_some(lengths),
             latest_signal: metadata.signals.get_latest_id().filter(|_| is_final),
             final_replica,
+            has_listened: !self.descriptor.destinations.is_empty() && self.has_listened(),
             ..MatchEnd::new(outcome, context.environment.get_wall_time())
         };
         self.arbiter.claim = Some(Box::new(MatchRecord {

@@ -614,6 +614,9 @@ impl Replica {
                 .collect(),
             unreachable_ports: self.execution.metadata.unreachable_ports.clone(),
             overload: self.sequencer.overload_monitor.get_report().cloned(),
+            second_spare_host: (self.provisioning.published_second_spare.as_ref())
+                .map(|location| location.host.name.clone()),
+            former_spare_hosts: Vec::new(),
         }
     }
 }

@@ -241,6 +241,9 @@ pub struct MatchEnd {
     /// when the members can be at different steps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub final_replica: Option<ReplicaId>,
+    /// The final value of [`MatchStatus::has_listened`]. The status may be written later, or never.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_listened: bool,
 }
 
 impl MatchEnd {
@@ -254,6 +257,7 @@ impl MatchEnd {
             latest_signal: None,
             copy_hosts: Vec::new(),
             final_replica: None,
+            has_listened: false,
         }
     }
 }
@@ -301,7 +305,10 @@ pub struct MatchRecord {
 impl MatchRecord {
     /// Returns whether this record is `claim`, apart from the hosts that have received its results since.
     pub fn is_result_of(&self, claim: &Self) -> bool {
-        let end = self.end.clone().map(|end| MatchEnd { copy_hosts: Vec::new(), ..end });
+        // An agent of an earlier release drops `has_listened` when it adds itself to those hosts.
+        let has_listened = claim.end.as_ref().is_some_and(|end| end.has_listened);
+        let end =
+            self.end.clone().map(|end| MatchEnd { copy_hosts: Vec::new(), has_listened, ..end });
         Self { end, ..self.clone() } == *claim
     }
 }
@@ -379,6 +386,19 @@ pub struct MatchStatus {
     /// The latest period in which the match did not keep up with real time.
     #[serde(default)]
     pub overload: Option<OverloadReport>,
+    /// The host of the second spare.
+    #[serde(default)]
+    pub second_spare_host: Option<String>,
+    /// The latest hosts that have had a spare, and so may store output, newest first.
+    #[serde(default)]
+    pub former_spare_hosts: Vec<String>,
+}
+
+impl MatchStatus {
+    /// Returns the hosts of the current spares.
+    pub fn list_spare_hosts(&self) -> impl Iterator<Item = &String> {
+        self.spare_host.iter().chain(&self.second_spare_host)
+    }
 }
 
 impl StoredRecord for MatchStatus {

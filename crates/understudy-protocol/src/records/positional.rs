@@ -56,7 +56,8 @@ define_field_order!(
 );
 define_field_order!(
     MatchStatus: id, epoch, spare_host, memory_drift_step, unsupported_features,
-    history as Positional; added: has_listened, connection_failures, unreachable_ports, overload
+    history as Positional; added: has_listened, connection_failures, unreachable_ports, overload,
+    second_spare_host, former_spare_hosts
 );
 define_field_order!(Port: transport, number);
 define_field_order!(HostIdentity: agent, name, rack, peer_address, player_address);

@@ -13,7 +13,10 @@ use crate::support::{TIMEOUT, TestCluster};
 
 /// Returns a cluster in which only host-2, which has the backup, can store the results of `one`.
 fn start_with_single_copy() -> TestCluster {
-    let cluster = TestCluster::start_cluster("--hosts 3");
+    add_match_with_single_copy(TestCluster::start_cluster("--hosts 3"))
+}
+
+fn add_match_with_single_copy(cluster: TestCluster) -> TestCluster {
     cluster.start_match("one", MEMBER_OPTIONS);
     break_directory(&cluster, "host-1");
     break_directory(&cluster, "host-3");
@@ -57,6 +60,43 @@ fn a_former_member_hands_over_the_output_of_a_match_that_has_ended_since() {
     restore_directory(&cluster, "host-3");
     cluster.run_command("host drain host-2");
     retire_host(&cluster, "host-2");
+    assert_early_output(&cluster);
+}
+
+#[test]
+fn a_former_member_keeps_an_expired_copy_until_both_members_have_its_bytes() {
+    let cluster =
+        add_match_with_single_copy(TestCluster::start_cluster("--hosts 3 --retention 1s"));
+    cluster.expect_failure("host drain host-2", "Not a directory");
+    let directory = get_match_directory(&cluster, "host-2");
+    let expired_path = directory.with_file_name("0123456789abcdef");
+    for host in ["host-1", "host-3"] {
+        // The second removal of a newer directory shows that a whole sweep has found the copy expired.
+        for _ in 0..2 {
+            fs::create_dir(&expired_path).unwrap();
+            wait_until(|| !expired_path.exists(), TIMEOUT);
+        }
+        assert!(directory.exists(), "the copy was removed before {host} had it");
+        restore_directory(&cluster, host);
+    }
+    wait_until(|| !directory.exists(), TIMEOUT);
+    assert_early_output(&cluster);
+}
+
+#[test]
+fn a_download_asks_a_former_member_that_the_status_no_longer_names() {
+    let cluster = TestCluster::start_cluster("--hosts 4");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    for host in ["host-1", "host-3", "host-4"] {
+        break_directory(&cluster, host);
+    }
+    wait_until(|| cluster.run_command("match logs one").contains("\n100\n"), TIMEOUT);
+    cluster.expect_failure("host drain host-2", "Not a directory");
+    for _ in 0..3 {
+        cluster.run_command("match migrate one");
+    }
+    wait_until(|| cluster.get_match("one")["history"].as_array().unwrap().len() >= 5, TIMEOUT);
+    cluster.run_command("match stop one");
     assert_early_output(&cluster);
 }
 

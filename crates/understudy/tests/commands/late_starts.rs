@@ -5,7 +5,8 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use understudy_operator::api::{ErrorCode, NameGeneration, StartMatchRequest};
 use understudy_operator::client::transport::{ApiRequest, Transport, decode_body, read_body};
-use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord};
+use understudy_protocol::ids::Epoch;
+use understudy_protocol::records::{MatchEnd, MatchOutcome, MatchRecord, MatchStatus};
 use understudy_protocol::time::WallTime;
 use understudy_testing::{assert_success, wait_until, wait_until_async};
 
@@ -180,4 +181,35 @@ async fn a_request_with_another_id_or_an_unknown_query_field_is_refused() {
         let error = transport.send_request(config.endpoints[0], &request).await.unwrap_err();
         assert_eq!(error.get_code(), Some(expected), "{path}: {error}");
     }
+}
+
+#[tokio::test]
+async fn a_start_succeeds_if_its_match_has_listened_and_ended_before_the_status_says_so() {
+    const SCRIPT: &str = "import signal, socket
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print('waiting', flush=True)
+signal.sigwait([signal.SIGUSR1])
+socket.socket(type=socket.SOCK_DGRAM).bind(('', 7000))";
+    let cluster = TestCluster::start_cluster("--hosts 3");
+    let mut command = cluster.create_command(
+        "match start --name one --udp 7000 --connect localhost:1 -- /usr/bin/python3 -c",
+    );
+    let start = command.arg(SCRIPT).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let read_output = || cluster.create_command("match logs one").output().unwrap().stdout;
+    wait_until(|| read_output() == b"waiting\n", TIMEOUT);
+    // The start then depends on the arbiter, and not on its own replica.
+    cluster.run_command("match migrate one");
+    // No primary replaces the status of a later epoch, so it lags for good.
+    let arbiter = cluster.connect_arbiter().await;
+    let freeze_status = async || {
+        let Some(stored) = arbiter.get_record::<MatchStatus>("one").await.unwrap() else {
+            return false;
+        };
+        let status = MatchStatus { epoch: Epoch(1_000), ..stored.value };
+        let current = arbiter.compare_and_swap("one", stored.revision, &status).await.unwrap();
+        current.is_some_and(|current| current.value == status)
+    };
+    wait_until_async(freeze_status, TIMEOUT).await;
+    cluster.run_command("match signal one 10");
+    assert_success(start.wait_with_output().unwrap());
 }

@@ -1,5 +1,6 @@
 //! The output, the files and the recording of a match are served whole, or not at all.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -7,8 +8,8 @@ use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
 use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
-use understudy_protocol::records::MatchRecord;
-use understudy_testing::{expect_success, wait_until};
+use understudy_protocol::records::{MatchRecord, MatchStatus};
+use understudy_testing::{expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::matches::assert_complete_output;
@@ -286,6 +287,59 @@ fn a_lost_match_has_the_output_of_its_spare() {
     assert!(fs::read(cluster.get_path("one.recording")).unwrap().starts_with(&recording));
     cluster.signal_host("host-3", Signal::STOP);
     cluster.expect_failure("match logs one", "may continue after offset");
+}
+
+/// Returns a cluster with the match `one`, the host of its second spare, and output that this host stores.
+async fn start_with_second_spare() -> (TestCluster, String, Vec<u8>) {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let (arbiter, host) = (cluster.connect_arbiter().await, OnceCell::new());
+    let has_second_spare = async || {
+        let status = arbiter.get_record::<MatchStatus>("one").await.unwrap();
+        status.and_then(|it| it.value.second_spare_host).is_some_and(|name| host.set(name).is_ok())
+    };
+    wait_until_async(has_second_spare, TIMEOUT).await;
+    let host = host.into_inner().unwrap();
+    let path = get_match_directory(&cluster, &host).join("console");
+    wait_until(|| fs::metadata(&path).is_ok_and(|file| file.len() > 100), TIMEOUT);
+    let output = fs::read(&path).unwrap();
+    // A later write shows that `output` has its checksums.
+    wait_until(|| fs::read(&path).unwrap().len() > output.len(), TIMEOUT);
+    (cluster, host, output)
+}
+
+/// Restarts all of four hosts except `survivor` without their output, and waits for the recorded loss.
+fn truncate_other_copies(cluster: &TestCluster, survivor: &str) {
+    let mut hosts = vec!["host-1", "host-2", "host-3", "host-4"];
+    hosts.retain(|host| *host != survivor);
+    let directories: Vec<_> = hosts.iter().map(|host| get_match_directory(cluster, host)).collect();
+    kill_hosts(cluster, &hosts);
+    directories.iter().for_each(|directory| fs::write(directory.join("console"), "").unwrap());
+    cluster.restart_dead_agents();
+    wait_until(|| cluster.get_match("one")["ended_at"].is_string(), TIMEOUT);
+}
+
+#[tokio::test]
+async fn a_lost_match_has_the_output_of_its_second_spare() {
+    let (cluster, host, output) = start_with_second_spare().await;
+    truncate_other_copies(&cluster, &host);
+    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
+    cluster.signal_host(&host, Signal::STOP);
+    cluster.expect_failure("match logs one", "may continue after offset");
+}
+
+#[tokio::test]
+async fn a_lost_match_has_the_output_of_a_former_spare() {
+    let (cluster, host, output) = start_with_second_spare().await;
+    kill_hosts(&cluster, &[&host]);
+    let arbiter = cluster.connect_arbiter().await;
+    let is_dropped = async || {
+        let status = arbiter.get_record::<MatchStatus>("one").await.unwrap().unwrap().value;
+        status.list_spare_hosts().all(|name| *name != host)
+    };
+    wait_until_async(is_dropped, TIMEOUT).await;
+    truncate_other_copies(&cluster, &host);
+    assert!(cluster.run_command("match logs one").as_bytes().starts_with(&output));
 }
 
 #[test]

@@ -272,6 +272,40 @@ impl ApiState {
         Ok(lengths)
     }
 
+    fn create_copy_request(
+        &self,
+        record: &MatchRecord,
+        stored_lengths: Option<[u64; 2]>,
+    ) -> ApiResult<ApiRequest> {
+        let MatchDescriptor { id, name, .. } = &record.descriptor;
+        let query = CopyQuery { id: Some(id.to_string()), from_host: Some(self.host_name.clone()) };
+        let request = ApiRequest::new(Method::POST, format_match_path(name, "/copy")?);
+        Ok(request.set_query(&query).set_body(&CopyRequest { stored_lengths }))
+    }
+
+    /// Returns once both members of the running match of `record` have all bytes that this host stores of it.
+    pub(crate) async fn copy_to_both_members(
+        &self,
+        record: &MatchRecord,
+    ) -> Result<(), HandOverError> {
+        let copy = async {
+            let stored_lengths = self.read_stored_lengths(record.descriptor.id).await?;
+            if stored_lengths == [0; 2] {
+                return Ok(());
+            }
+            let request = self.create_copy_request(record, Some(stored_lengths))?;
+            let hosts = self.read_match_hosts(record, None).await?;
+            if rank_members(record, &hosts) != [AgentCondition::Live; 2] {
+                return Err(RequestError::new(ErrorCode::HostUnavailable, "a member is down"));
+            }
+            for member in [&record.primary, &record.backup] {
+                self.offer_copy(record, &hosts.0[&member.host.name].record.value, &request).await?;
+            }
+            Ok(())
+        };
+        copy.await.map_err(|error| HandOverError::new(record, &error.0, true))
+    }
+
     /// Copies the results of the aborted match of `record` to one other host, if only a member on this
     /// host has them. The other member is usually gone or cut off.
     pub(super) async fn duplicate_aborted_results(&self, record: &MatchRecord) {
@@ -308,11 +342,8 @@ impl ApiState {
         if stored_lengths == Some([0; 2]) && !self.is_listed_holder(record) {
             return Ok(());
         }
-        let path = format_match_path(name, "/copy")
-            .map_err(|error| HandOverError::new(record, &error, false))?;
-        let query = CopyQuery { id: Some(id.to_string()), from_host: Some(self.host_name.clone()) };
-        let request = (ApiRequest::new(Method::POST, path).set_query(&query))
-            .set_body(&CopyRequest { stored_lengths });
+        let request = (self.create_copy_request(record, stored_lengths))
+            .map_err(|error| HandOverError::new(record, &error.0, false))?;
         let (mut record, mut hosts) = (Cow::Borrowed(record), Cow::Borrowed(hosts));
         loop {
             let result = match record.end {
@@ -323,7 +354,7 @@ impl ApiState {
             };
             let Err(error) = result else { return Ok(()) };
             // The match may have moved, ended or been removed since the listing.
-            match self.read_match(name, query.id.as_deref()).await {
+            match self.read_match(name, Some(&id.to_string())).await {
                 Err(error) if error.has_code(ErrorCode::NotFound) => return Ok(()),
                 Ok(view) if record.end.is_none() && *view.get_record() != *record => {
                     let Ok(current_hosts) = self.read_all_hosts().await else { return Err(error) };

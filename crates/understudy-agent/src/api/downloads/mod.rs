@@ -135,7 +135,7 @@ pub(super) async fn download_recording(
         DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
     let mut sources = Sources::new(state, view);
     let Chunk { bytes, length, .. } = sources.read_bytes(request).await?;
-    let length = length.max(sources.find_longest_length(request.kind).await);
+    let length = length.max(sources.find_longest_length(request.kind).await?);
     let start = (sources, offset + bytes.len() as u64);
     // A failure leaves the body shorter than announced. A request for the rest gets the reason.
     let rest = stream::try_unfold(start, move |(mut sources, offset)| async move {

@@ -9,7 +9,9 @@ use understudy_core::replica::ArtifactKind;
 use understudy_operator::api::{ErrorCode, MatchState};
 use understudy_operator::client::format_match_path;
 use understudy_operator::client::transport::ApiRequest;
-use understudy_protocol::records::{HostRecord, MatchRecord, Member};
+use understudy_protocol::records::{
+    HostRecord, MatchRecord, MatchStatus, Member, ReconfigurationReport,
+};
 
 use super::archives::open_local_archive;
 use super::chunks::{Chunk, ChunkRequest, read_local_chunk, read_remote_chunk};
@@ -17,6 +19,7 @@ use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::host_table::AgentCondition;
 use crate::api::records::MatchView;
+use crate::match_history::HistoryArchive;
 
 /// Returns the hosts that are expected to have all results. Files outlive a restart of the agent, so
 /// hosts are identified by name.
@@ -36,6 +39,21 @@ pub(super) fn is_holder(view: &MatchView, name: &str) -> bool {
     match view.require_running() {
         Ok(()) => is_member(&record.primary) || is_member(&record.backup),
         Err(_) => list_holders(record).any(|holder| holder == name),
+    }
+}
+
+/// Returns the hosts that `reports` name, newest first.
+fn list_reported_hosts(reports: &[ReconfigurationReport]) -> impl Iterator<Item = &String> {
+    reports.iter().rev().flat_map(|report| {
+        [&report.primary_host, &report.backup_host].into_iter().chain(&report.replaced_host)
+    })
+}
+
+fn add_host_names<'a>(host_names: &mut Vec<String>, names: impl Iterator<Item = &'a String>) {
+    for name in names {
+        if !host_names.contains(name) {
+            host_names.push(name.clone());
+        }
     }
 }
 
@@ -61,25 +79,37 @@ pub(super) struct Sources {
     host_names: Vec<String>,
     /// If present, only a failure of this host is a reason to try again later.
     required_host: Option<String>,
+    /// Whether `host_names` includes the former members that only the history archive names.
+    has_archived_hosts: bool,
 }
 
 impl Sources {
     pub fn new(state: Arc<ApiState>, view: MatchView) -> Self {
         let status = view.stored.status.as_ref();
-        let former_members = (status.iter().flat_map(|status| status.history.iter().rev()))
-            .flat_map(|report| [&report.primary_host, &report.backup_host]);
-        let spare = status.and_then(|status| status.spare_host.as_ref());
-        let mut host_names: Vec<String> = Vec::new();
-        for name in list_holders(view.get_record()).chain(spare).chain(former_members) {
-            if !host_names.contains(name) {
-                host_names.push(name.clone());
-            }
-        }
+        let other_hosts = status.into_iter().flat_map(|status| {
+            let former_members = list_reported_hosts(&status.history);
+            status.list_spare_hosts().chain(former_members).chain(&status.former_spare_hosts)
+        });
+        let mut host_names = Vec::new();
+        add_host_names(&mut host_names, list_holders(view.get_record()).chain(other_hosts));
         let is_silent = |name: &String| {
             view.hosts.0.get(name).is_some_and(|host| host.condition == AgentCondition::Silent)
         };
         host_names.sort_by_key(|name| (!is_holder(&view, name), is_silent(name)));
-        Self { state, view, host_names, required_host: None }
+        Self { state, view, host_names, required_host: None, has_archived_hosts: false }
+    }
+
+    /// Adds the former members that the status no longer names. Returns whether any is new.
+    async fn add_archived_hosts(&mut self) -> ApiResult<bool> {
+        let (descriptor, host_count) = (&self.view.get_record().descriptor, self.host_names.len());
+        if !self.has_archived_hosts {
+            let archive = self.state.arbiter.get_record::<HistoryArchive>(&descriptor.name).await?;
+            if let Some(archive) = archive.filter(|archive| archive.value.id == descriptor.id) {
+                add_host_names(&mut self.host_names, list_reported_hosts(&archive.value.reports));
+            }
+            self.has_archived_hosts = true;
+        }
+        Ok(self.host_names.len() > host_count)
     }
 
     /// Makes bytes count as missing for good unless `required_host` may have them.
@@ -93,15 +123,16 @@ impl Sources {
     }
 
     /// Returns the length of the longest available copy if the match is lost, and otherwise 0.
-    pub async fn find_longest_length(&self, kind: ArtifactKind) -> u64 {
+    pub async fn find_longest_length(&mut self, kind: ArtifactKind) -> ApiResult<u64> {
         if self.view.get_state() != MatchState::Lost {
-            return 0;
+            return Ok(0);
         }
+        self.add_archived_hosts().await?;
         let request = ChunkRequest { kind, offset: u64::MAX, should_wait: false };
         let chunks =
             join_all(self.host_names.iter().map(|name| self.read_chunk(name, request))).await;
         let chunks = chunks.into_iter().flatten().filter(|chunk| !chunk.is_length_unknown);
-        chunks.map(|chunk| chunk.length).max().unwrap_or(0)
+        Ok(chunks.map(|chunk| chunk.length).max().unwrap_or(0))
     }
 
     /// Returns the length of the artifact, if the record of the match has it.
@@ -148,6 +179,19 @@ impl Sources {
         &mut self,
         request: ChunkRequest,
     ) -> Result<Chunk, (RequestError, Option<u64>)> {
+        let result = self.search_known_hosts(request).await;
+        let is_lost = self.view.get_state() == MatchState::Lost;
+        let is_final = result.as_ref().is_ok_and(|chunk| !is_lost || !chunk.bytes.is_empty());
+        if !is_final && self.add_archived_hosts().await.map_err(|error| (error, None))? {
+            return self.search_known_hosts(request).await;
+        }
+        result
+    }
+
+    async fn search_known_hosts(
+        &mut self,
+        request: ChunkRequest,
+    ) -> Result<Chunk, (RequestError, Option<u64>)> {
         let offset = request.offset;
         let create_end = |length| Chunk::new(Bytes::new(), length, offset);
         // The end of a lost match is unknown, so any host may have the longest copy. All of them store
@@ -157,7 +201,8 @@ impl Sources {
         if let Some(length) = length.filter(|length| offset >= *length) {
             return Ok(create_end(length));
         }
-        let spare = self.view.stored.status.as_ref().and_then(|status| status.spare_host.as_ref());
+        let spare_hosts: Vec<_> =
+            self.view.stored.status.iter().flat_map(MatchStatus::list_spare_hosts).collect();
         let (mut failures, mut gap_end) = (Failures::default(), u64::MAX);
         for (index, name) in self.host_names.iter().enumerate() {
             let is_holder = is_holder(&self.view, name);
@@ -176,7 +221,9 @@ impl Sources {
                 }
                 // The members may have lost the end of their copies together with their power.
                 Err(error)
-                    if is_lost && spare == Some(name) && !error.has_code(ErrorCode::NotFound) =>
+                    if is_lost
+                        && spare_hosts.contains(&name)
+                        && !error.has_code(ErrorCode::NotFound) =>
                 {
                     self.add_failure(&mut failures, name, error);
                     continue;

@@ -242,7 +242,7 @@ impl Replica {
         host
     }
 
-    /// Tells the backup when the second spare changes.
+    /// Tells the backup and the status when the second spare changes.
     pub(super) fn publish_second_spare(&mut self, now: HostTime) {
         let RoleState::Primary(state) = &mut self.role else { return };
         let second = (self.spares.spares.iter())
@@ -252,6 +252,8 @@ impl Replica {
         if self.stage.is_stable()
             && second.and_then(Spare::get_replica) != published.as_ref().and_then(|it| it.replica)
         {
+            self.is_status_stale |=
+                second.map(|it| it.host.agent) != published.as_ref().map(|it| it.host.agent);
             *published = second.map(|spare| Box::new(spare.describe_location()));
             state.configuration_version += 1;
             state.next_configuration_at = now;
