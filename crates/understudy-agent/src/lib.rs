@@ -6,6 +6,7 @@ mod clock;
 mod cpu_monitor;
 mod disk;
 mod eviction;
+mod expiry;
 pub mod first_release;
 mod gateway_directory;
 mod gateways;

@@ -10,10 +10,9 @@ use futures_util::{StreamExt, stream};
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
 use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::records::{HostRecord, MatchRecord, MatchStatus};
+use understudy_protocol::records::{MatchRecord, MatchStatus};
 
-use crate::api::{ApiState, list_holders};
-use crate::clock::read_wall_time;
+use crate::api::ApiState;
 use crate::disk::{DiskTimeout, FILE_TIMEOUT, run_file_operation, start_file_operation};
 use crate::host::Host;
 use crate::match_history::HistoryArchive;
@@ -113,9 +112,15 @@ impl Sweeper {
 
     async fn inspect_directory(&self, match_id: MatchId) -> anyhow::Result<Option<IdleDirectory>> {
         let path = self.host.store.get_directory(match_id);
-        let inspect_directory =
-            move |_: &_| get_age(&path).map(|age| (age, read_match_name(&path)));
-        let (age, stored_name) = run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
+        let marker_path = self.host.store.get_end_marker_path(match_id);
+        let inspect_directory = move |_: &_| {
+            get_age(&path).map(|age| (age, read_match_name(&path), marker_path.exists()))
+        };
+        let (age, stored_name, is_over) =
+            run_file_operation(FILE_TIMEOUT, inspect_directory).await?;
+        if is_over {
+            self.api.expiry.observe_end(match_id);
+        }
         Ok((age >= self.retention).then_some(IdleDirectory { match_id, stored_name }))
     }
 
@@ -162,6 +167,7 @@ impl Sweeper {
         }
         let path = self.host.store.get_directory(match_id);
         start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await?;
+        self.api.expiry.forget_end(match_id);
         // A transfer that has arrived since the start of the sweep has omitted the removed bytes.
         for kind in ArtifactKind::ALL {
             self.host.store.report_gap(self.host.store.get_artifact_path(match_id, kind));
@@ -172,39 +178,12 @@ impl Sweeper {
     /// Returns whether the copy on this host, which has no replica, stays even if other hosts have its bytes.
     async fn is_retained(&self, record: &MatchRecord) -> Result<bool, ArbiterError> {
         if record.end.is_some() {
-            return Ok(!has_expired(&self.host.arbiter, record, self.retention).await?);
+            return Ok(!self.api.expiry.has_expired(&self.host.arbiter, record).await?);
         }
         // A match that still names this host may be lost.
         let own_name = &self.host.identity.name;
         Ok([&record.primary, &record.backup].iter().any(|member| member.host.name == *own_name))
     }
-}
-
-/// Returns whether the end of `record` is older than `own_retention` and than the retention of `holders`.
-pub(crate) fn is_past_retention<'a>(
-    record: &MatchRecord,
-    own_retention: Duration,
-    holders: impl IntoIterator<Item = &'a HostRecord>,
-) -> bool {
-    let retentions = holders.into_iter().map(|host| Duration::from_secs(host.retention_seconds));
-    let retention = retentions.fold(own_retention, Duration::max);
-    record.end.as_ref().is_some_and(|end| read_wall_time() - end.ended_at >= retention)
-}
-
-/// Does the same for the registered holders of `record`. Without the record, they cannot serve their copies.
-pub(crate) async fn has_expired(
-    arbiter: &Arbiter,
-    record: &MatchRecord,
-    own_retention: Duration,
-) -> Result<bool, ArbiterError> {
-    if !is_past_retention(record, own_retention, []) {
-        return Ok(false);
-    }
-    let mut holders = Vec::new();
-    for name in list_holders(record) {
-        holders.extend(arbiter.get_record::<HostRecord>(name).await?.map(|host| host.value));
-    }
-    Ok(is_past_retention(record, own_retention, &holders))
 }
 
 /// Returns the time since the latest change of `directory` or of one of its entries.

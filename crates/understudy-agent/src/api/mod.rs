@@ -47,6 +47,7 @@ use self::probe_failures::ProbeFailures;
 pub use self::server::start_api_server;
 pub use self::settlement::run_settlement;
 use self::upgrade_gate::UpgradeGate;
+use crate::expiry::ExpiryTracker;
 use crate::match_locks::MatchLocks;
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -67,7 +68,7 @@ pub struct ApiState {
     cluster_key: ClusterKey,
     /// Comparing hashes takes constant time.
     operator_token_hash: blake3::Hash,
-    retention: Duration,
+    pub(crate) expiry: ExpiryTracker,
     is_shutting_down: AtomicBool,
     settlement_request: tokio::sync::Notify,
     upgrade_gate: UpgradeGate,
@@ -99,7 +100,7 @@ impl ApiState {
             probe_failures: ProbeFailures::default(),
             cluster_key: ClusterKey::from_bytes(credentials.cluster_key),
             operator_token_hash: blake3::hash(credentials.operator_token.as_bytes()),
-            retention: config.limits.get_retention(),
+            expiry: ExpiryTracker::new(config.limits.get_retention()),
             is_shutting_down: AtomicBool::new(false),
             settlement_request: tokio::sync::Notify::new(),
             upgrade_gate: UpgradeGate::new(),

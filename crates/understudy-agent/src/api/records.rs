@@ -10,7 +10,7 @@ use super::state_changes::describe_members;
 use super::summary::{derive_state, rank_members, summarize_match};
 use super::{ApiState, list_holders};
 use crate::clock::read_wall_time;
-use crate::retention::{delete_status, has_expired, is_past_retention};
+use crate::retention::delete_status;
 
 /// The records of one match.
 #[derive(Clone)]
@@ -107,7 +107,7 @@ impl ApiState {
                 let holders = list_holders(record).filter_map(|name| hosts.0.get(name));
                 let holders = holders.map(|host| &host.record.value);
                 (best_condition >= AgentCondition::Expired || end.outcome == MatchOutcome::Lost)
-                    && is_past_retention(record, self.retention, holders)
+                    && self.expiry.is_past_retention(record, holders)
             }
         }
     }
@@ -125,7 +125,7 @@ impl ApiState {
         }
         if record.end.is_some() {
             // `hosts` may lack the holders that are no members.
-            let is_deleted = has_expired(&self.arbiter, record, self.retention).await?
+            let is_deleted = self.expiry.has_expired(&self.arbiter, record).await?
                 && self.delete_match(&stored.record).await?;
             return Ok((!is_deleted).then_some(stored));
         }
@@ -153,6 +153,7 @@ impl ApiState {
         if current.as_ref().is_some_and(|current| current.value == lost) {
             tracing::error!(name, id = %record.descriptor.id, reason, "both members of the match are gone");
             self.metrics.record_match_end(&MatchOutcome::Lost);
+            self.expiry.observe_end(record.descriptor.id);
         }
         Ok(current)
     }

@@ -1,6 +1,7 @@
 //! A delayed copy of a start request does not bring back a match that was stopped and removed.
 
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use understudy_operator::api::{ErrorCode, NameGeneration, StartMatchRequest};
@@ -133,9 +134,8 @@ async fn a_request_without_a_generation_that_waits_in_a_paused_agent_recreates_n
     assert!(cluster.list_items("match list").is_empty());
 }
 
-#[tokio::test]
-async fn a_start_replaces_a_lost_match_whose_retention_has_passed() {
-    let cluster = TestCluster::start_cluster("--hosts 2");
+/// Stores the lost match `one`, as a host with a wall clock of 1970 would.
+async fn record_early_loss(cluster: &TestCluster) {
     cluster.start_match("two", "");
     let arbiter = cluster.connect_arbiter().await;
     let mut record = arbiter.get_record::<MatchRecord>("two").await.unwrap().unwrap().value;
@@ -143,7 +143,28 @@ async fn a_start_replaces_a_lost_match_whose_retention_has_passed() {
     record.descriptor.id.0 ^= 1;
     record.end = Some(MatchEnd::new(MatchOutcome::Lost, WallTime(0)));
     arbiter.put_record("one", &record).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_start_replaces_a_lost_match_whose_retention_has_passed() {
+    let cluster = TestCluster::start_cluster("--hosts 2 --retention 1s");
+    record_early_loss(&cluster).await;
+    let config = load_admin_config(&cluster);
+    let transport = Transport::new(&config.ca_certificate, &config.token).unwrap();
+    let request = ApiRequest::new("GET".parse().unwrap(), "/v1/matches/one");
+    for endpoint in config.endpoints {
+        transport.send_request(endpoint, &request).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
     cluster.start_match("one", "");
+}
+
+#[tokio::test]
+async fn a_difference_between_wall_clocks_does_not_shorten_the_retention() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    record_early_loss(&cluster).await;
+    assert_eq!(cluster.list_items("match list").len(), 2);
+    assert_eq!(cluster.get_match("one")["state"], "lost");
 }
 
 #[test]

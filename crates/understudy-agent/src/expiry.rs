@@ -1,0 +1,78 @@
+//! Decides when the retention time of an ended match has passed.
+//!
+//! The end has the wall time of one host, and the clock of any host can be wrong. An agent therefore also
+//! measures for how long it has known of the end.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use understudy_arbiter::{Arbiter, ArbiterError};
+use understudy_protocol::ids::MatchId;
+use understudy_protocol::records::{HostRecord, MatchRecord};
+use understudy_protocol::time::HostTime;
+
+use crate::api::list_holders;
+use crate::clock::{read_host_time, read_wall_time};
+
+/// After this time the wall clock alone decides, since a longer retention may exceed every run of an agent.
+const MAX_OBSERVATION_TIME: Duration = Duration::from_hours(24);
+
+/// The bound on observed ends. On overflow all are forgotten, which only delays their expiry.
+const MAX_OBSERVATION_COUNT: usize = 200_000;
+
+pub(crate) struct ExpiryTracker {
+    own_retention: Duration,
+    /// When this run of the agent first knew of each end.
+    observation_times: Mutex<HashMap<MatchId, HostTime>>,
+}
+
+impl ExpiryTracker {
+    pub fn new(own_retention: Duration) -> Self {
+        Self { own_retention, observation_times: Mutex::default() }
+    }
+
+    /// Notes that the end of `match_id` is recorded, and returns the time since the first such call.
+    pub fn observe_end(&self, match_id: MatchId) -> Duration {
+        let mut times = self.observation_times.lock();
+        if times.len() > MAX_OBSERVATION_COUNT {
+            times.clear();
+        }
+        let now = read_host_time();
+        now - *times.entry(match_id).or_insert(now)
+    }
+
+    pub fn forget_end(&self, match_id: MatchId) {
+        self.observation_times.lock().remove(&match_id);
+    }
+
+    /// Returns whether the end of `record` is older than the retention of this host and of `holders`.
+    pub fn is_past_retention<'a>(
+        &self,
+        record: &MatchRecord,
+        holders: impl IntoIterator<Item = &'a HostRecord>,
+    ) -> bool {
+        let retentions = holders.into_iter().map(|it| Duration::from_secs(it.retention_seconds));
+        let retention = retentions.fold(self.own_retention, Duration::max);
+        record.end.as_ref().is_some_and(|end| {
+            self.observe_end(record.descriptor.id) >= retention.min(MAX_OBSERVATION_TIME)
+                && read_wall_time() - end.ended_at >= retention
+        })
+    }
+
+    /// Does the same for the registered holders of `record`. Without the record, they cannot serve their copies.
+    pub async fn has_expired(
+        &self,
+        arbiter: &Arbiter,
+        record: &MatchRecord,
+    ) -> Result<bool, ArbiterError> {
+        if !self.is_past_retention(record, []) {
+            return Ok(false);
+        }
+        let mut holders = Vec::new();
+        for name in list_holders(record) {
+            holders.extend(arbiter.get_record::<HostRecord>(name).await?.map(|host| host.value));
+        }
+        Ok(self.is_past_retention(record, &holders))
+    }
+}
