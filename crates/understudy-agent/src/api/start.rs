@@ -432,6 +432,8 @@ async fn start_locally(
         StartError::NoCapacity(_) => (ErrorCode::NoCapacity, ""),
         StartError::HostUnusable(_) => (ErrorCode::HostUnavailable, ""),
         StartError::ArbiterUnavailable => (ErrorCode::ArbiterUnavailable, ""),
+        // The start continues here, so no other host must get a further copy.
+        StartError::ClaimUnanswered | StartError::Recovering => (ErrorCode::Timeout, ""),
         StartError::ProgramEnded { console_tail, .. }
         | StartError::NotListening { console_tail, .. } => {
             (ErrorCode::ProgramFailed, console_tail.as_str())

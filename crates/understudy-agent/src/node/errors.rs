@@ -4,7 +4,7 @@ use understudy_core::replica::{LISTEN_TIMEOUT, MAX_SIGNAL_COUNT, SIGNAL_RETENTIO
 use understudy_protocol::program::{ExitStatus, Port};
 use understudy_protocol::records::MatchRecord;
 
-/// The reason why a match did not start. Nothing of it remains.
+/// The reason why a match did not start. Nothing of it remains, unless the variant says so.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// The record of another match has the name.
@@ -22,6 +22,12 @@ pub enum StartError {
     /// The arbiter did not answer.
     #[error("the arbiter is unavailable")]
     ArbiterUnavailable,
+    /// The arbiter has not answered the first claim. The start continues.
+    #[error("the arbiter has stopped answering, so the outcome is unknown")]
+    ClaimUnanswered,
+    /// The match has lost a member before its start was answered. It continues.
+    #[error("the match exists, but is still recovering")]
+    Recovering,
     /// The program ended before the match was protected.
     #[error("the program {status} before the match was protected")]
     ProgramEnded {

@@ -7,6 +7,7 @@ mod eviction;
 mod migration;
 mod rebalancer;
 mod results;
+mod start_timeout;
 mod startup;
 
 use std::sync::Arc;
@@ -196,7 +197,7 @@ impl Node {
         let process = host.spawn_process().await.map_err(|error| {
             StartError::HostUnusable(format!("cannot start a match process: {error:#}"))
         })?;
-        let mailbox = host.get_mailbox(descriptor.id);
+        let (id, mailbox) = (descriptor.id, host.get_mailbox(descriptor.id));
         let request = StartRequest {
             descriptor,
             program,
@@ -211,7 +212,11 @@ impl Node {
             request,
         ));
         let hosted = HostedProcess::new(process, reservation);
-        let result = mailbox.start_replica(replica, hosted, name_generation).await;
+        let result = tokio::select! {
+            biased;
+            result = mailbox.start_replica(replica, hosted, name_generation) => result,
+            error = self.wait_for_start_timeout(id) => return Err(error),
+        };
 
         let (record, status) =
             result.ok_or_else(|| StartError::ProcessFailed("the replica was removed".into()))??;

@@ -58,6 +58,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether this replica has sent a claim whose outcome it does not know.
+    pub fn has_pending_claim(&self) -> bool {
+        self.arbiter.claim.is_some()
+    }
+
     /// Fails a start that cannot succeed. Once the claim is sent, only its outcome decides.
     pub(super) fn check_start<E>(&mut self, context: &mut AdvanceContext<'_, E>) {
         if !matches!(self.role, RoleState::Starting) || self.arbiter.claim.is_some() {

@@ -1,15 +1,33 @@
 //! A match whose primary's host has lost the arbiter still obeys commands through other agents.
 
-use std::fs;
+use std::process::Stdio;
+use std::{fs, io};
 
 use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use understudy_testing::wait_until;
 
+use crate::api::load_admin_config;
 use crate::shutdown::ChildAgent;
 use crate::support::{TIMEOUT, TestCluster};
+
+/// The relay closes a connection instead of passing a request with this text on.
+const BLOCKED_TEXT: &str = "blocked-by-the-relay";
+
+async fn relay_requests(client: &mut ReadHalf<'_>, server: &mut WriteHalf<'_>) -> io::Result<()> {
+    let mut bytes = Vec::with_capacity(1 << 16);
+    while client.read_buf(&mut bytes).await? > 0
+        && !String::from_utf8_lossy(&bytes).contains(BLOCKED_TEXT)
+    {
+        server.write_all(&bytes).await?;
+        bytes.clear();
+    }
+    Ok(())
+}
 
 /// Restarts the agent of host-3, which then reaches the arbiter until the returned runtime is dropped.
 fn restart_behind_relay(cluster: &TestCluster) -> (ChildAgent<'_>, Runtime) {
@@ -22,7 +40,12 @@ fn restart_behind_relay(cluster: &TestCluster) -> (ChildAgent<'_>, Runtime) {
         while let Ok((mut client, _)) = listener.accept().await {
             let mut server = UnixStream::connect(&arbiter_path).await.unwrap();
             connections.spawn(async move {
-                tokio::io::copy_bidirectional(&mut client, &mut server).await
+                let ((mut requests, mut to_client), (mut responses, mut to_server)) =
+                    (client.split(), server.split());
+                tokio::select! {
+                    _ = tokio::io::copy(&mut responses, &mut to_client) => {}
+                    _ = relay_requests(&mut requests, &mut to_server) => {}
+                }
             });
         }
     });
@@ -54,4 +77,37 @@ fn the_backup_records_an_exit_that_the_primary_cannot() {
     drop(relay);
     cluster.run_command(&format!("match signal one {}", Signal::TERM.as_raw()));
     wait_until(|| cluster.get_match("one")["exit_status"]["exited"] == 7, TIMEOUT);
+}
+
+/// Runs `match start` with `options`, then `inject_fault`, and returns the error of the command.
+fn read_start_error(cluster: &TestCluster, options: &str, inject_fault: impl FnOnce()) -> String {
+    let arguments = format!("match start --name one --udp 7000 {options} -- ./counter handling");
+    let mut start = cluster.create_command(&arguments).stderr(Stdio::piped()).spawn().unwrap();
+    inject_fault();
+    wait_until(|| start.try_wait().unwrap().is_some(), 2 * TIMEOUT);
+    String::from_utf8(start.wait_with_output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_start_whose_claim_gets_no_answer_reports_an_unknown_outcome() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 2s");
+    let _agent_and_relay = restart_behind_relay(&cluster);
+    let options = format!("--primary-host host-3 --label key={BLOCKED_TEXT}");
+    let error = read_start_error(&cluster, &options, || ());
+    assert!(error.contains("the outcome is unknown; the match may still start"), "{error}");
+}
+
+#[test]
+fn a_start_returns_if_its_match_loses_the_backup_and_cannot_be_repaired() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    // A retry through another agent has a timeout of its own.
+    let mut config = load_admin_config(&cluster);
+    config.endpoints.truncate(1);
+    config.save_file(&cluster.get_path("cluster/admin.toml")).unwrap();
+    let options = "--primary-host host-1 --connect localhost:1 --env LISTEN_DELAY_SECONDS=100";
+    let error = read_start_error(&cluster, options, || {
+        wait_until(|| !cluster.list_items("match list").is_empty(), TIMEOUT);
+        cluster.signal_host("host-2", Signal::KILL);
+    });
+    assert!(error.contains("is still recovering"), "{error}");
 }
