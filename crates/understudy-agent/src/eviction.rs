@@ -1,9 +1,11 @@
 //! Ends spares to free their memory, above all for the repair of another match.
 
-use understudy_core::placement::choose_evicted_spares;
+use understudy_core::placement::{SecondSpareLimit, choose_evicted_spares};
 use understudy_core::replica::Replica;
+use understudy_core::transfer::Refusal;
 use understudy_protocol::ids::MatchId;
 
+use crate::disk::FILE_TIMEOUT;
 use crate::host::Host;
 use crate::load::{Reservation, Usage};
 use crate::shard::{SlotView, collect_from_replicas};
@@ -30,6 +32,16 @@ pub(crate) async fn retire_spare(
 /// Returns whether `replica` is a first spare that no claim may name. The first backup of a match is a member.
 fn is_evictable_first_spare(replica: &Replica) -> bool {
     replica.can_yield_process() && !replica.is_second_spare() && replica.get_epoch().0 > 0
+}
+
+/// Fails unless the disk has ample room for `added_bytes` of a second spare.
+pub(crate) async fn require_second_spare_space(
+    host: &Host,
+    added_bytes: u64,
+) -> Result<(), Refusal> {
+    let measurement = host.has_disk_space(SecondSpareLimit::ADMISSION, added_bytes);
+    let has_space = tokio::time::timeout(FILE_TIMEOUT, measurement).await.unwrap_or(false);
+    has_space.then_some(()).ok_or(Refusal::NoRoom)
 }
 
 /// Reserves `memory_bytes` for a repair. If the host lacks them, it ends first spares of other matches.

@@ -1,11 +1,13 @@
 //! The services that all parts of one agent share.
 
+use std::path::Path;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use understudy_arbiter::Arbiter;
+use understudy_core::placement::SecondSpareLimit;
 use understudy_core::replica::{ReplayPermits, ReplicaContext};
 use understudy_network::link::LinkPool;
 use understudy_network::udp::get_shard_index;
@@ -15,6 +17,7 @@ use understudy_protocol::token::{ClusterKey, generate_random_bytes};
 use understudy_supervisor::{ContentCache, Launcher, MatchProcess, SystemScanner};
 
 use crate::claim_collector::ClaimCollector;
+use crate::disk::start_file_operation;
 use crate::gateway_directory::GatewayDirectory;
 use crate::load::LoadTracker;
 use crate::match_store::MatchStore;
@@ -69,6 +72,20 @@ impl Host {
             failure_timeout: self.failure_timeout,
             random_seed: u64::from_le_bytes(generate_random_bytes()),
         }
+    }
+
+    /// Returns whether the disks of the results and of the content cache are within `limit` after a write of
+    /// `added_bytes`. It waits for a hung disk.
+    pub async fn has_disk_space(&self, limit: SecondSpareLimit, added_bytes: u64) -> bool {
+        let paths = [self.store.get_root(), self.content_cache.get_directory()].map(Path::to_owned);
+        let measurement = start_file_operation(Arc::default(), move |_| {
+            anyhow::Ok(paths.iter().flat_map(rustix::fs::statvfs).all(|disk| {
+                let [free_bytes, total_bytes] =
+                    [disk.f_bavail, disk.f_blocks].map(|count| count.saturating_mul(disk.f_frsize));
+                limit.allows_free_space(free_bytes.saturating_sub(added_bytes), total_bytes)
+            }))
+        });
+        measurement.await.unwrap_or(false)
     }
 
     /// A failure makes the host unusable until its next successful check.

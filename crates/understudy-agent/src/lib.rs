@@ -19,6 +19,7 @@ mod match_history;
 mod match_locks;
 mod match_store;
 pub mod membership;
+mod memory_limits;
 mod metrics;
 mod node;
 mod retention;

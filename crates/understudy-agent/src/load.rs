@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use procfs::{Current, Meminfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use understudy_core::placement::{
@@ -15,7 +14,12 @@ use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::{CpuLoad, HostLoad};
 
 use crate::membership::Membership;
+use crate::memory_limits::{MemoryLimit, check_memory_limits};
 use crate::metrics::Metrics;
+
+/// The `oom_score_adj` that the runtime gives its process, and that of a second spare.
+const MATCH_OOM_SCORE: &str = "500";
+const SECOND_SPARE_OOM_SCORE: &str = "1000";
 
 /// What a match process is used for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +37,8 @@ pub(crate) struct ProcessLoad {
     pub private_bytes: u64,
     /// Its CPU, once that is measured.
     pub millicores: Option<u32>,
+    /// The length of its output and its recording.
+    pub artifact_bytes: u64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -59,6 +65,8 @@ pub(crate) struct LoadTracker {
     /// Notified whenever second spares may have become too many.
     pub load_increase: Notify,
     pub allows_second_spares: bool,
+    /// Whether the state directory had too little free space for second spares at the latest measurement.
+    pub lacks_disk_space: AtomicBool,
     replica_capacity: u32,
     memory_capacity_bytes: u64,
     membership: Membership,
@@ -93,15 +101,10 @@ fn find_count(load: &mut HostLoad, usage: Usage) -> Option<&mut u32> {
     }
 }
 
-fn get_available_bytes(memory: &Meminfo) -> u64 {
-    memory.mem_available.unwrap_or(memory.mem_free)
-}
-
-/// Returns whether the memory in use on this machine, with `added_bytes`, is within `limit`.
+/// Returns whether the memory in use on this machine and in its cgroups, with `added_bytes`, is within `limit`.
 fn has_available_memory(limit: SecondSpareLimit, added_bytes: u64) -> bool {
-    Meminfo::current().is_ok_and(|memory| {
-        let used_bytes = memory.mem_total.saturating_sub(get_available_bytes(&memory));
-        limit.allows_used_memory(used_bytes.saturating_add(added_bytes), memory.mem_total)
+    check_memory_limits(|MemoryLimit { total_bytes, used_bytes }| {
+        limit.allows_used_memory(used_bytes.saturating_add(added_bytes), total_bytes)
     })
 }
 
@@ -123,6 +126,7 @@ impl LoadTracker {
             reservation_count: AtomicU64::new(0),
             load_increase: Notify::new(),
             allows_second_spares,
+            lacks_disk_space: AtomicBool::new(false),
             replica_capacity,
             memory_capacity_bytes,
             membership,
@@ -145,15 +149,16 @@ impl LoadTracker {
     }
 
     /// Reserves memory beyond the capacity, for the successor of a member on this host. Both exist only
-    /// until the claim. Returns `None` unless the machine has twice the memory of `process` available.
+    /// until the claim. Returns `None` unless twice the memory of `process` is available.
     pub fn reserve_successor(
         self: &Arc<Self>,
         memory_bytes: u64,
         process: ProcessLoad,
     ) -> Option<Reservation> {
-        let memory = Meminfo::current().ok()?;
-        let has_room = process.private_bytes <= get_available_bytes(&memory) / 2
-            && memory_bytes <= self.memory_capacity_bytes;
+        let has_room = memory_bytes <= self.memory_capacity_bytes
+            && check_memory_limits(|limit| {
+                process.private_bytes <= limit.total_bytes.saturating_sub(limit.used_bytes) / 2
+            });
         self.update_load(|load| {
             (has_room && !self.is_closed.load(Ordering::Relaxed))
                 .then(|| self.create_reservation(load, Usage::Spare, memory_bytes))
@@ -239,6 +244,7 @@ impl LoadTracker {
         let total = self.sum_second_spares(&self.cpu_meter.lock(), SecondSpareLoad::default());
         let load = *self.load.lock();
         let has_room = self.allows_second_spares
+            && !self.lacks_disk_space.load(Ordering::Relaxed)
             && SecondSpareLimit::EVICTION.allows_load(self.memory_capacity_bytes, load, total)
             && has_available_memory(SecondSpareLimit::EVICTION, 0);
         (!has_room).then_some(match_id)
@@ -322,6 +328,15 @@ impl Reservation {
             .and_modify(|it| it.process_id = self.process_id);
     }
 
+    /// Makes the kernel kill second spares first, if memory runs out between two measurements.
+    pub fn update_oom_score(&self) {
+        let score = if self.is_second_spare() { SECOND_SPARE_OOM_SCORE } else { MATCH_OOM_SCORE };
+        if let Some(process_id) = self.process_id {
+            // A host that forbids this only loses the preference.
+            let _ = std::fs::write(format!("/proc/{process_id}/oom_score_adj"), score);
+        }
+    }
+
     /// A spare that a claim has named counts as a member even on a full host.
     pub fn set_usage(&mut self, usage: Usage) {
         if usage != self.usage {
@@ -342,9 +357,13 @@ impl Reservation {
     }
 
     fn move_share(&mut self, load: &mut HostLoad, usage: Usage) {
+        let was_second_spare = self.is_second_spare();
         self.remove_share(load);
         self.usage = usage;
         self.add_share(load);
+        if self.is_second_spare() != was_second_spare {
+            self.update_oom_score();
+        }
     }
 
     fn add_share(&self, load: &mut HostLoad) {

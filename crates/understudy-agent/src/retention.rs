@@ -3,10 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fs, io};
 
 use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
 use understudy_arbiter::{Arbiter, ArbiterError, ListOptions};
 use understudy_core::replica::ArtifactKind;
 use understudy_protocol::ids::MatchId;
@@ -21,6 +23,9 @@ use crate::shard::{SlotView, collect_from_replicas};
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The interval while the disk is nearly full.
+const SHORTAGE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Content stays at least this long, which covers the time between its import and its log record.
 const MIN_CONTENT_AGE: Duration = Duration::from_secs(600);
@@ -40,7 +45,13 @@ pub(crate) async fn run_pool_expiry(host: Arc<Host>) {
 pub(crate) async fn run_retention(host: Arc<Host>, api: Arc<ApiState>, retention: Duration) {
     let mut sweeper = Sweeper { host, api, retention, names: HashMap::new(), unresolved_ids: None };
     loop {
-        tokio::time::sleep((retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL)).await;
+        let due_at = Instant::now() + (retention / 4).clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
+        loop {
+            tokio::time::sleep_until(due_at.min(Instant::now() + SHORTAGE_SWEEP_INTERVAL)).await;
+            if Instant::now() >= due_at || sweeper.lacks_disk_space() {
+                break;
+            }
+        }
         if let Err(error) = sweeper.remove_expired_state().await {
             tracing::warn!("cannot remove expired state: {error:#}");
         }
@@ -57,9 +68,11 @@ struct Sweeper {
     unresolved_ids: Option<HashSet<MatchId>>,
 }
 
-/// A directory without a replica, in which nothing has changed for the retention time.
+/// A directory without a replica.
 struct IdleDirectory {
     match_id: MatchId,
+    /// Whether nothing in it has changed for the retention time. If not, only a redundant copy is removed.
+    is_expired: bool,
     stored_name: Option<String>,
 }
 
@@ -121,7 +134,13 @@ impl Sweeper {
         if is_over {
             self.api.expiry.observe_end(match_id);
         }
-        Ok((age >= self.retention).then_some(IdleDirectory { match_id, stored_name }))
+        let is_expired = age >= self.retention;
+        let is_idle = is_expired || (!is_over && self.lacks_disk_space());
+        Ok(is_idle.then_some(IdleDirectory { match_id, is_expired, stored_name }))
+    }
+
+    fn lacks_disk_space(&self) -> bool {
+        self.host.load.lacks_disk_space.load(Ordering::Relaxed)
     }
 
     fn find_name<'a>(&'a self, directory: &'a IdleDirectory) -> Option<&'a String> {
@@ -154,16 +173,19 @@ impl Sweeper {
                 Some(record) if self.is_retained(&record.value).await? => return Ok(()),
                 Some(record) if record.value.end.is_none() => {
                     if let Err(error) = self.api.copy_to_both_members(&record.value).await {
-                        tracing::info!(%error, "an expired copy stays until both members have its bytes");
+                        tracing::info!(%error, "a copy stays until both members have its bytes");
                         return Ok(());
                     }
                 }
+                _ if !directory.is_expired => return Ok(()),
                 Some(record) => {
                     delete_status(arbiter, match_id, name).await?;
                     arbiter.remove_record::<MatchRecord>(name, record.revision).await?;
                 }
                 None => delete_status(arbiter, match_id, name).await?,
             }
+        } else if !directory.is_expired {
+            return Ok(());
         }
         let path = self.host.store.get_directory(match_id);
         start_file_operation(Arc::default(), |_| fs::remove_dir_all(path)).await?;

@@ -201,6 +201,11 @@ impl SpareWriter {
         });
     }
 
+    /// Sets the OOM score of the process, which must have answered a call, since it sets a score at its start.
+    pub fn update_oom_score(&self) {
+        let _ = self.access.visit_process(|pooled| pooled.hosted.reservation.update_oom_score());
+    }
+
     /// Records that the transfer advances, so that a competing one does not displace it.
     pub fn record_progress(&self) {
         let _ = self.access.visit_process(|_| ());

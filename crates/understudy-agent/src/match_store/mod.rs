@@ -155,6 +155,10 @@ impl MatchStore {
         })
     }
 
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
     pub fn get_directory(&self, match_id: MatchId) -> PathBuf {
         self.root.join(match_id.to_string())
     }

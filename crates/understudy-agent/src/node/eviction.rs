@@ -1,12 +1,29 @@
-//! Ends second spares before this host runs short of memory or CPU.
+//! Ends second spares before this host runs short of memory, CPU or disk space.
 
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use understudy_core::placement::SecondSpareLimit;
 use understudy_core::replica::Replica;
 
 use super::Node;
 use crate::eviction::retire_spare;
 use crate::load::Reservation;
 
+const DISK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
 impl Node {
+    pub(super) async fn monitor_disk_space(self) {
+        loop {
+            let has_space = self.host.has_disk_space(SecondSpareLimit::EVICTION, 0).await;
+            self.host.load.lacks_disk_space.store(!has_space, Ordering::Relaxed);
+            if !has_space {
+                self.host.load.load_increase.notify_one();
+            }
+            tokio::time::sleep(DISK_SAMPLE_INTERVAL).await;
+        }
+    }
+
     pub(super) async fn evict_second_spares(self) {
         let host = &self.host;
         loop {

@@ -206,6 +206,7 @@ impl Node {
         let node = Self { host };
         tokio::spawn(node.clone().run_rebalancer());
         tokio::spawn(node.clone().evict_second_spares());
+        tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(node.clone().verify_records_after_removal());
         tokio::spawn(node.clone().watch_peers_of_failed_members());
         Ok(node)

@@ -20,7 +20,7 @@ use super::messages::{
 };
 use super::runtime::send_runtime;
 use crate::clock::read_host_time;
-use crate::eviction::reserve_for_repair;
+use crate::eviction::{require_second_spare_space, reserve_for_repair};
 use crate::host::{Host, run_blocking};
 use crate::load::{ProcessLoad, Usage};
 use crate::metrics::Traffic;
@@ -118,6 +118,9 @@ async fn acquire_process(
     let (has_member, removal) = check_slots.await?;
     if let Some(removal) = removal {
         let _ = removal.await;
+    }
+    if transfer.kind == TransferKind::SecondSpare {
+        require_second_spare_space(host, process_load.artifact_bytes).await?;
     }
     if !host.spares.has_process(match_id) {
         let memory_bytes = descriptor.memory_request_bytes;
@@ -224,6 +227,9 @@ impl Receiver {
                 Item::QueryManifest => {
                     let call = spare.start_call(LONG_PROCESS_TIMEOUT, SnapshotPort::begin_load);
                     let manifest = run_with_keepalives(&mut self.link, call).await?;
+                    if kind == TransferKind::SecondSpare {
+                        spare.update_oom_score();
+                    }
                     self.link.send_message(&Reply::Ok(manifest.len())).await?;
                     for frame in manifest.chunks(FILE_FRAME_BYTES) {
                         self.link.send_frame(frame).await?;

@@ -231,6 +231,7 @@ impl Transfer {
                     private_bytes: snapshots.read_private_bytes(),
                     millicores: (host.load.find_replica_cpu(snapshots.get_process_id()))
                         .map(|cpu| cpu.cost.process_millicores as u32),
+                    artifact_bytes: request.prerequisites.artifact_lengths.iter().sum(),
                 },
                 runtime: Box::new(RuntimeSource::new(host, snapshots)),
             })

@@ -9,6 +9,8 @@ use super::cpu::{CpuCost, CpuUtilization, SATURATION_THRESHOLD};
 /// count against them. Ending them would free almost nothing.
 const NEGLIGIBLE_CPU_SHARE: f64 = 0.02;
 
+const MAX_COUNTED_DISK_BYTES: u64 = 10 << 30;
+
 /// What the second spares of one host use.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SecondSpareLoad {
@@ -23,18 +25,28 @@ pub struct SecondSpareLoad {
 pub struct SecondSpareLimit {
     /// Of `memory_capacity`, by reservations.
     memory_share: f64,
-    /// Of the memory of the machine, by actual use. Many matches reserve none.
+    /// Of the memory of the machine or of a cgroup, by actual use. Many matches reserve none.
     used_memory_share: f64,
     cpu_utilization: f64,
+    /// The share of a disk that stays free, counting at most `MAX_COUNTED_DISK_BYTES` of its size.
+    free_disk_share: f64,
 }
 
 impl SecondSpareLimit {
     /// Up to this limit, a host accepts a further second spare.
-    pub const ADMISSION: Self =
-        Self { memory_share: 0.8, used_memory_share: 0.7, cpu_utilization: 0.6 };
+    pub const ADMISSION: Self = Self {
+        memory_share: 0.8,
+        used_memory_share: 0.7,
+        cpu_utilization: 0.6,
+        free_disk_share: 0.2,
+    };
     /// Beyond this limit, it ends second spares.
-    pub const EVICTION: Self =
-        Self { memory_share: 0.9, used_memory_share: 0.8, cpu_utilization: 0.75 };
+    pub const EVICTION: Self = Self {
+        memory_share: 0.9,
+        used_memory_share: 0.8,
+        cpu_utilization: 0.75,
+        free_disk_share: 0.1,
+    };
 
     /// Returns whether a host with the published `load` and `second_spares` is within the limit.
     pub fn allows_load(
@@ -57,6 +69,11 @@ impl SecondSpareLimit {
     /// Returns whether a machine that uses `used_bytes` of its `total_bytes` of memory is within the limit.
     pub fn allows_used_memory(self, used_bytes: u64, total_bytes: u64) -> bool {
         used_bytes as f64 <= self.used_memory_share * total_bytes as f64
+    }
+
+    /// Returns whether a disk with `free_bytes` of its `total_bytes` is within the limit.
+    pub fn allows_free_space(self, free_bytes: u64, total_bytes: u64) -> bool {
+        free_bytes as f64 >= self.free_disk_share * total_bytes.min(MAX_COUNTED_DISK_BYTES) as f64
     }
 }
 
