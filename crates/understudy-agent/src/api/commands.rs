@@ -51,7 +51,16 @@ pub(super) async fn migrate_match(
             let message = format!("host {host} already holds a member of match {name}");
             return Err(RequestError::new(ErrorCode::Conflict, message));
         }
-        require_same_class(&source.record.value, &state.read_schedulable_host(host).await?)?;
+        let target = state.read_schedulable_host(host).await?;
+        require_same_class(&source.record.value, &target)?;
+        let (request_bytes, capacity_bytes) =
+            (record.descriptor.memory_request_bytes, target.memory_capacity_bytes);
+        if request_bytes > capacity_bytes {
+            let message = format!(
+                "match {name} reserves {request_bytes} bytes, but host {host} has a memory_capacity of {capacity_bytes}"
+            );
+            return Err(RequestError::new(ErrorCode::Conflict, message));
+        }
     }
     if !is_forwarded && *from_host != state.host_name {
         let path = format_match_path(&name, "/migrate")?;

@@ -37,7 +37,10 @@ pub enum StartError {
         console_tail: String,
     },
     /// The program did not listen in time.
-    #[error("the program did not listen on {} within {LISTEN_TIMEOUT:?}", format_ports(ports))]
+    #[error(
+        "the program did not listen on {} within {LISTEN_TIMEOUT:?}, or before its output reached the bound on held bytes",
+        format_ports(ports)
+    )]
     NotListening {
         /// The ports on which it does not listen.
         ports: Vec<Port>,
@@ -100,6 +103,11 @@ pub enum CommandError {
     /// A repair replaced the other member during a move to a named host, which is then withdrawn.
     #[error("the other member was replaced during the migration")]
     MigrationSuperseded,
+    /// The move of a backup has kept its primary on a draining host.
+    #[error(
+        "the target was not ready in time, and a drain of the host of the primary takes precedence"
+    )]
+    MigrationDelaysDrain,
     /// The host was uncordoned before it was empty.
     #[error("the host was uncordoned during its drain")]
     DrainCancelled,

@@ -8,6 +8,7 @@ use futures_util::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
+use understudy_core::replica::Role;
 use understudy_protocol::ids::MatchId;
 use understudy_protocol::records::ReconfigurationCause;
 
@@ -21,6 +22,9 @@ const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for which a migration waits for the next repair for drift to free its target. It covers the
 /// longest delay before such a repair, and the snapshot.
 const DRIFT_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The time for which the move of a backup to a named host may delay the drain of its primary.
+const MAX_DRAIN_DELAY: Duration = Duration::from_secs(5);
 
 /// The number of replicas that leave a draining host at once. Each costs its other member one seeding,
 /// and few enough of those share a link that none delays another. A move stops counting when it would
@@ -102,7 +106,30 @@ impl Node {
                 }
             }
         };
+        let (node, has_target) = (self.clone(), target_host.is_some());
+        let withdrawal = async move {
+            tokio::select! {
+                error = withdrawal => error,
+                () = node.wait_for_blocked_drain(id), if has_target => CommandError::MigrationDelaysDrain,
+            }
+        };
         self.migrate_until(id, target_host, withdrawal).await
+    }
+
+    /// Returns once the backup of the match `id` on this host has had its primary on a draining host for
+    /// `MAX_DRAIN_DELAY`. A backup that asks to leave goes first, and its named target may never have room.
+    async fn wait_for_blocked_drain(&self, id: MatchId) {
+        let mut unblocked_at = Instant::now();
+        while unblocked_at.elapsed() < MAX_DRAIN_DELAY {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            let primary_agent = self.host.get_mailbox(id).visit_replicas(Some(id), |mut slots| {
+                let slot = (&mut slots).find(|slot| slot.replica.get_role() == Role::Backup)?;
+                Some(slot.replica.get_peer()?.host.agent)
+            });
+            if !primary_agent.await.is_some_and(|agent| self.host.membership.is_draining(agent)) {
+                unblocked_at = Instant::now();
+            }
+        }
     }
 
     /// Does the same, and withdraws the request when `withdrawal` returns the reason.

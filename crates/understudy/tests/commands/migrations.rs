@@ -59,3 +59,30 @@ fn continues_when_another_request_for_the_member_is_withdrawn() {
         wait_until(|| migration.is_finished(), TIMEOUT / 2);
     });
 }
+
+#[test]
+fn refuses_a_target_whose_memory_capacity_is_below_the_request() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", "--memory 256MiB");
+    cluster.run_command("cluster up --state-dir cluster --hosts 3 --memory-capacity 64MiB");
+    cluster.expect_failure("match migrate one --to host-3", "has a memory_capacity of 67108864");
+}
+
+#[test]
+fn a_move_of_the_backup_to_an_unavailable_target_yields_to_a_drain_of_the_primary() {
+    // The long timeout keeps the stopped host-4 schedulable.
+    let cluster =
+        TestCluster::start_cluster("--hosts 3 --failure-timeout 60s --second-spares false");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("cluster up --state-dir cluster --hosts 4");
+    cluster.signal_host("host-4", Signal::STOP);
+    // The drain cannot finish before the request has arrived.
+    cluster.signal_host("host-3", Signal::STOP);
+    thread::scope(|scope| {
+        scope.spawn(|| cluster.run_command("host drain host-1 --timeout 120s"));
+        cluster.expect_failure("match migrate one --from host-2 --to host-4", "takes precedence");
+        for host in ["host-3", "host-4"] {
+            cluster.signal_host(host, Signal::CONT);
+        }
+    });
+}
