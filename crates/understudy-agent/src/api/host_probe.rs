@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use understudy_core::detector::PeerHealth;
+use understudy_operator::api::ErrorCode;
 use understudy_protocol::records::HostRecord;
 
 use super::ApiState;
+use super::error::{ApiResult, RequestError};
 use super::host_table::{AgentCondition, HostEntry};
 use crate::clock::read_host_time;
 use crate::membership::probe::{confirm_absence, probe_agent};
@@ -33,6 +35,32 @@ impl ApiState {
         };
         let probes: Vec<_> = entries.iter_mut().map(verify_expiry).collect();
         stream::iter(probes).buffer_unordered(PROBE_CONCURRENCY).collect::<()>().await;
+    }
+
+    /// Turns a timeout or a lack of capacity into `HostUnavailable` if this agent hears no other, although
+    /// several have liveness records. A client then tries another agent.
+    pub(super) async fn report_isolation<T>(&self, result: ApiResult<T>) -> ApiResult<T> {
+        let error = match result {
+            Err(error) if matches!(error.0.code, ErrorCode::Timeout | ErrorCode::NoCapacity) => {
+                error
+            }
+            result => return result,
+        };
+        let membership = self.node.get_membership();
+        let hears_other_host = membership.list_hosts().iter().any(|host| {
+            host.record.identity.name != self.host_name
+                && host.health != PeerHealth::Failed
+                && membership.get_last_heard(host.record.identity.agent).is_some()
+        });
+        if !hears_other_host
+            && let Ok(hosts) = self.read_all_hosts().await
+            && hosts.0.values().filter(|host| host.condition == AgentCondition::Silent).count() > 1
+        {
+            let message =
+                format!("host {} hears no other host: {}", self.host_name, error.0.message);
+            return Err(RequestError::new(ErrorCode::HostUnavailable, message));
+        }
+        Err(error)
     }
 
     /// Returns whether the agent of `host` runs. It sends no request if the heartbeats have failed too.

@@ -75,7 +75,8 @@ pub(super) async fn signal_match(
     }
     let view = state.read_match(&name, expected_id).await?;
     if !is_forwarded {
-        deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await?;
+        let result = deliver_signal(&state, view, command, SIGNAL_TIMEOUT).await;
+        state.report_isolation(result).await?;
     } else if key.is_none() {
         accept_anonymous_signal(&state, &view, number).await?;
     } else {

@@ -133,7 +133,7 @@ pub(super) async fn start_match(
         }
         None => {
             let scope = if is_forwarded { PlacementScope::Cell } else { PlacementScope::Fleet };
-            place_match(&state, start, backup_host, scope).await?
+            state.report_isolation(place_match(&state, start, backup_host, scope).await).await?
         }
     };
     Ok(Json(summary))

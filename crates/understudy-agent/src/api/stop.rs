@@ -57,7 +57,8 @@ pub(super) async fn stop_match(
         abort_locally(&state, &view, grace_period.max(FROZEN_TIMEOUT)).await?;
     } else {
         // The task ends the match even if the client disconnects.
-        view = tokio::spawn(end_match(state, view, grace_period)).await??;
+        let result = tokio::spawn(end_match(state.clone(), view, grace_period)).await?;
+        view = state.report_isolation(result).await?;
     }
     Ok(Json(view.summarize_match()))
 }

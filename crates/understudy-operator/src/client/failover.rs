@@ -18,7 +18,7 @@ use crate::api::ErrorCode;
 const HEDGE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The time that an agent may leave a health probe unanswered before its attempt is abandoned.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(5);
-/// The number of agents that must fail to reach the arbiter, or refuse the token, before the request
+/// The number of agents that must fail to reach the arbiter or a host, or refuse the token, before the request
 /// fails. One such agent may be partitioned from the rest of the cluster, or have another token.
 const MAX_AGENT_ERROR_COUNT: usize = 2;
 /// The number of unreachable agents that an error message lists.
@@ -94,11 +94,18 @@ impl EndpointSet {
                 Err(error)
                     if matches!(
                         error.get_code(),
-                        Some(ErrorCode::ArbiterUnavailable | ErrorCode::Unauthorized)
+                        Some(
+                            ErrorCode::ArbiterUnavailable
+                                | ErrorCode::HostUnavailable
+                                | ErrorCode::Unauthorized
+                        )
                     ) =>
                 {
                     agent_errors.push(error);
                     if agent_errors.len() == MAX_AGENT_ERROR_COUNT {
+                        // These agents may share a partition, so a retry starts with another.
+                        self.preferred_index
+                            .store((index + 1) % self.addresses.len(), Ordering::Relaxed);
                         break;
                     }
                 }
@@ -109,6 +116,8 @@ impl EndpointSet {
             }
         }
         failures.truncate(MAX_REPORTED_FAILURE_COUNT);
+        // The error of an agent that has accepted the token says more.
+        agent_errors.sort_by_key(|error| error.get_code() != Some(ErrorCode::Unauthorized));
         Err(agent_errors.pop().unwrap_or_else(|| ClientError::Unreachable(failures.join("; "))))
     }
 }

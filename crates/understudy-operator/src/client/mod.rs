@@ -70,7 +70,7 @@ pub fn format_host_path(name: &str, suffix: &str) -> Result<String, ClientError>
 
 /// A client of one cluster. Clones share their connections.
 ///
-/// A call goes to another agent when its agent is dead, stopped or cut off from the arbiter.
+/// A call goes to another agent when its agent is dead, stopped or cut off from the arbiter or from other hosts.
 #[derive(Clone)]
 pub struct ApiClient {
     endpoints: Arc<EndpointSet>,

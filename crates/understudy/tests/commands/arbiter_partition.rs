@@ -1,6 +1,6 @@
 //! A match whose primary's host has lost the arbiter still obeys commands through other agents.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::{fs, io};
 
 use rustix::process::Signal;
@@ -9,7 +9,9 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use understudy_testing::wait_until;
+use understudy_operator::ApiClient;
+use understudy_operator::api::{HostState, StartMatchRequest};
+use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
 use crate::shutdown::ChildAgent;
@@ -110,4 +112,34 @@ fn a_start_returns_if_its_match_loses_the_backup_and_cannot_be_repaired() {
         cluster.signal_host("host-2", Signal::KILL);
     });
     assert!(error.contains("is still recovering"), "{error}");
+}
+
+#[tokio::test]
+async fn a_start_through_an_agent_that_hears_no_other_goes_to_the_next_agent() {
+    if !enter_network_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 1s");
+    let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
+    let host = client.list_hosts().await.unwrap().pop().unwrap();
+    let port = host.peer_address.port();
+    expect_success(Command::new("nft").arg(format!(
+        "add table ip partition; add chain ip partition input {{ type filter hook input priority 0; }}; \
+         add rule ip partition input udp dport {port} drop; add rule ip partition input udp sport {port} drop"
+    )));
+    let isolated_client = client.select_agent(host.api_address);
+    let is_isolated = async || {
+        isolated_client.list_hosts().await.unwrap()[..2]
+            .iter()
+            .all(|it| it.state == HostState::Down)
+    };
+    wait_until_async(is_isolated, TIMEOUT).await;
+    let request = StartMatchRequest {
+        name: "one".into(),
+        program: cluster.get_path("counter").to_str().unwrap().into(),
+        arguments: vec!["handling".into()],
+        udp_ports: vec![7000],
+        ..StartMatchRequest::default()
+    };
+    client.prefer_agent(host.api_address).start_match(&request).await.unwrap();
 }
