@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use understudy_core::detector::PeerHealth;
-use understudy_core::replica::TRANSFER_PROGRESS_INTERVAL;
+use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::codec::decode_value;
 use understudy_protocol::files::{ContentReference, SYSTEM_INDEX_PATH};
@@ -29,6 +29,7 @@ use super::messages::{ContentOffer, Reply, Request};
 use crate::disk::{
     FILE_TIMEOUT, URGENT_FILE_TIMEOUT, run_file_operation, start_file_operation, wait_with_progress,
 };
+use crate::eviction::require_second_spare_space;
 use crate::host::Host;
 
 const FRAME_BYTES: usize = 256 << 10;
@@ -83,13 +84,18 @@ pub(super) async fn accept_contents(
     host: &Arc<Host>,
     link: &mut Link,
     offer: ContentOffer,
-    is_urgent: bool,
+    kind: TransferKind,
     record_progress: impl Fn(),
 ) -> anyhow::Result<()> {
+    let is_urgent = kind == TransferKind::Foreground;
     let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
     let source = ContentSource { host: host.clone(), source: offer.source, priority };
     let mut acquisition = pin!(async {
         for content in offer.contents.iter() {
+            if kind == TransferKind::SecondSpare && !host.content_cache.contains_content(content) {
+                require_second_spare_space(host, source.count_missing_bytes(content).await?)
+                    .await?;
+            }
             source.acquire_content(content).await?;
         }
         anyhow::Ok(())
@@ -162,6 +168,23 @@ impl ContentSource {
             }
         }
         result
+    }
+
+    /// Returns the disk space that the absent `content` needs. For a tree it first gets the index.
+    async fn count_missing_bytes(&self, content: &ContentReference) -> anyhow::Result<u64> {
+        if !content.is_tree() {
+            return Ok(content.size);
+        }
+        let index = self.start_entry(TreePart { content: content.clone(), members: Vec::new() });
+        wait_with_progress(index.result, &index.progress, FILE_TIMEOUT)
+            .await?
+            .map_err(anyhow::Error::msg)?;
+        let (cache, tree) = (self.host.content_cache.clone(), content.clone());
+        run_file_operation(FILE_TIMEOUT, move |_| {
+            let contents = cache.list_tree_parts(&tree)?.into_iter().map(|part| part.content);
+            anyhow::Ok(contents.filter(|it| !cache.contains_hash(&it.hash)).map(|it| it.size).sum())
+        })
+        .await
     }
 
     async fn import_or_download(&self, content: &ContentReference) -> anyhow::Result<()> {

@@ -205,11 +205,8 @@ impl Receiver {
             match self.link.receive_message().await? {
                 Item::QueryInventory(offer) => {
                     spare.retain_contents(offer.contents.clone());
-                    let is_urgent = kind == TransferKind::Foreground;
-                    accept_contents(host, &mut self.link, offer, is_urgent, || {
-                        spare.record_progress()
-                    })
-                    .await?;
+                    accept_contents(host, &mut self.link, offer, kind, || spare.record_progress())
+                        .await?;
                     host.store.store_name(match_id, &self.descriptor.name).await;
                     let artifact_lengths = read_artifact_lengths(&host.store, match_id).await;
                     self.link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;

@@ -1,8 +1,9 @@
 //! Second spares use only the room that nothing else needs.
 
-use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until};
@@ -178,6 +179,8 @@ fn a_host_refuses_a_second_spare_whose_output_or_files_would_nearly_fill_its_dis
     start_with_three_hosts(&cluster, "output", &format!("--env PADDING_BYTES={}", 12 << 20));
     start_with_three_hosts(&cluster, "files", "--read maps");
     start_with_three_hosts(&cluster, "two", "");
+    // A refusal leaves no trace, and a primary repeats its attempt within this time.
+    thread::sleep(Duration::from_secs(8));
     wait_for_second_spares(&cluster, &["one", "two"]);
     let disk = rustix::fs::statvfs(cluster.get_path("cluster/hosts/host-4/state")).unwrap();
     assert!(disk.f_bavail * disk.f_frsize >= 40 << 20);
