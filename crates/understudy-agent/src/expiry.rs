@@ -46,14 +46,34 @@ impl ExpiryTracker {
         self.observation_times.lock().remove(&match_id);
     }
 
+    fn get_retention<'a>(
+        &self,
+        record: &MatchRecord,
+        holders: impl IntoIterator<Item = &'a HostRecord>,
+    ) -> Duration {
+        (holders.into_iter().map(|host| host.retention_seconds))
+            .chain(record.end.as_ref().and_then(|end| end.retention_seconds))
+            .map(Duration::from_secs)
+            .fold(self.own_retention, Duration::max)
+    }
+
+    /// Returns the retention of `record` in seconds, if a removal of its other holders would shorten it.
+    pub async fn find_unrecorded_retention(
+        &self,
+        arbiter: &Arbiter,
+        record: &MatchRecord,
+    ) -> Result<Option<u64>, ArbiterError> {
+        let retention = self.get_retention(record, &read_holders(arbiter, record).await?);
+        Ok((retention > self.get_retention(record, [])).then_some(retention.as_secs()))
+    }
+
     /// Returns whether the end of `record` is older than the retention of this host and of `holders`.
     pub fn is_past_retention<'a>(
         &self,
         record: &MatchRecord,
         holders: impl IntoIterator<Item = &'a HostRecord>,
     ) -> bool {
-        let retentions = holders.into_iter().map(|it| Duration::from_secs(it.retention_seconds));
-        let retention = retentions.fold(self.own_retention, Duration::max);
+        let retention = self.get_retention(record, holders);
         record.end.as_ref().is_some_and(|end| {
             self.observe_end(record.descriptor.id) >= retention.min(MAX_OBSERVATION_TIME)
                 && read_wall_time() - end.ended_at >= retention
@@ -69,10 +89,17 @@ impl ExpiryTracker {
         if !self.is_past_retention(record, []) {
             return Ok(false);
         }
-        let mut holders = Vec::new();
-        for name in list_holders(record) {
-            holders.extend(arbiter.get_record::<HostRecord>(name).await?.map(|host| host.value));
-        }
-        Ok(self.is_past_retention(record, &holders))
+        Ok(self.is_past_retention(record, &read_holders(arbiter, record).await?))
     }
+}
+
+async fn read_holders(
+    arbiter: &Arbiter,
+    record: &MatchRecord,
+) -> Result<Vec<HostRecord>, ArbiterError> {
+    let mut holders = Vec::new();
+    for name in list_holders(record) {
+        holders.extend(arbiter.get_record::<HostRecord>(name).await?.map(|host| host.value));
+    }
+    Ok(holders)
 }

@@ -244,6 +244,9 @@ pub struct MatchEnd {
     /// The final value of [`MatchStatus::has_listened`]. The status may be written later, or never.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_listened: bool,
+    /// The longest retention of the hosts from which the results were copied, if a receiver has a shorter one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_seconds: Option<u64>,
 }
 
 impl MatchEnd {
@@ -258,6 +261,7 @@ impl MatchEnd {
             copy_hosts: Vec::new(),
             final_replica: None,
             has_listened: false,
+            retention_seconds: None,
         }
     }
 }
@@ -307,8 +311,12 @@ impl MatchRecord {
     pub fn is_result_of(&self, claim: &Self) -> bool {
         // An agent of an earlier release drops `has_listened` when it adds itself to those hosts.
         let has_listened = claim.end.as_ref().is_some_and(|end| end.has_listened);
-        let end =
-            self.end.clone().map(|end| MatchEnd { copy_hosts: Vec::new(), has_listened, ..end });
+        let end = self.end.clone().map(|end| MatchEnd {
+            copy_hosts: Vec::new(),
+            has_listened,
+            retention_seconds: None,
+            ..end
+        });
         Self { end, ..self.clone() } == *claim
     }
 }

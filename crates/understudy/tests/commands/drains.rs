@@ -145,6 +145,31 @@ fn a_host_with_a_shorter_retention_removes_no_results_of_other_hosts() {
     assert_eq!(cluster.get_match("one")["id"], id);
 }
 
+#[test]
+fn the_retention_of_retired_hosts_applies_to_the_copies_of_their_results() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    cluster.run_command("cluster up --state-dir cluster --hosts 3 --retention 1s");
+    let expired_path = get_match_directory(&cluster, "host-3").with_file_name("0123456789abcdef");
+    for host in ["host-1", "host-2"] {
+        cluster.run_command(&format!("host drain {host}"));
+        kill_hosts(&cluster, &[host]);
+    }
+    for arguments in ["host remove host-1", "host remove host-2"] {
+        wait_until(
+            || cluster.create_command(arguments).output().unwrap().status.success(),
+            TIMEOUT,
+        );
+    }
+    // The second removal of a newer directory shows a whole sweep.
+    for _ in 0..2 {
+        fs::create_dir(&expired_path).unwrap();
+        wait_until(|| !expired_path.exists(), TIMEOUT);
+    }
+    cluster.run_command("match files one --output-dir files");
+}
+
 /// K14: without a spare, output has one copy from the loss of a member's disk until its repair.
 #[test]
 #[should_panic(expected = "lacks the bytes from offset 0")]

@@ -101,6 +101,15 @@ pub(in crate::api) async fn copy_results(
         state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;
         view = state.reread_match(&view).await?;
     }
+    // The draining host may be removed, together with the record that has its retention.
+    while let Some(seconds) =
+        state.expiry.find_unrecorded_retention(&state.arbiter, view.get_record()).await?
+    {
+        let mut record = view.get_record().clone();
+        record.end.iter_mut().for_each(|end| end.retention_seconds = Some(seconds));
+        state.arbiter.compare_and_swap(&name, view.stored.record.revision, &record).await?;
+        view = state.reread_match(&view).await?;
+    }
     // A drain that has begun meanwhile may have listed the match before this host became a holder.
     let result = refuse_during_drain(&state);
     // Another host may have been unavailable.
