@@ -24,10 +24,15 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 /// A download is aborted if its client takes no frame for this long.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 
-static AGENT_PERMITS: Semaphore = Semaphore::const_new(MAX_DOWNLOAD_COUNT);
+/// Forwarded requests have their own permits, since their senders hold one. Two agents would otherwise
+/// wait for each other.
+static AGENT_PERMITS: [Semaphore; 2] = [const { Semaphore::const_new(MAX_DOWNLOAD_COUNT) }; 2];
+
+/// A match, and whether the request is forwarded.
+type PermitKey = (MatchId, bool);
 
 /// Entries without a holder or a waiter are removed by the next call.
-static MATCH_PERMITS: LazyLock<Mutex<HashMap<MatchId, Weak<Semaphore>>>> =
+static MATCH_PERMITS: LazyLock<Mutex<HashMap<PermitKey, Weak<Semaphore>>>> =
     LazyLock::new(Mutex::default);
 
 /// The right to stream one download.
@@ -36,20 +41,28 @@ pub(super) struct DownloadPermit {
     _agent_permit: SemaphorePermit<'static>,
 }
 
-fn get_match_permits(match_id: MatchId) -> Arc<Semaphore> {
+fn get_match_permits(key: PermitKey) -> Arc<Semaphore> {
     let mut matches = MATCH_PERMITS.lock();
     matches.retain(|_, permits| permits.strong_count() > 0);
-    let permits = (matches.get(&match_id).and_then(Weak::upgrade))
+    let permits = (matches.get(&key).and_then(Weak::upgrade))
         .unwrap_or_else(|| Arc::new(Semaphore::new(MAX_MATCH_DOWNLOAD_COUNT)));
-    matches.insert(match_id, Arc::downgrade(&permits));
+    matches.insert(key, Arc::downgrade(&permits));
     permits
 }
 
 impl DownloadPermit {
-    pub async fn acquire_permit(host_name: &str, match_id: MatchId) -> ApiResult<Self> {
+    pub async fn acquire_permit(
+        host_name: &str,
+        match_id: MatchId,
+        is_forwarded: bool,
+    ) -> ApiResult<Self> {
         let acquisition = async {
-            let _match_permit = get_match_permits(match_id).acquire_owned().await.ok()?;
-            Some(Self { _match_permit, _agent_permit: AGENT_PERMITS.acquire().await.ok()? })
+            let _match_permit =
+                get_match_permits((match_id, is_forwarded)).acquire_owned().await.ok()?;
+            Some(Self {
+                _match_permit,
+                _agent_permit: AGENT_PERMITS[usize::from(is_forwarded)].acquire().await.ok()?,
+            })
         };
         timeout(ADMISSION_TIMEOUT, acquisition).await.ok().flatten().ok_or_else(|| {
             let message = format!(
@@ -91,7 +104,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stalled_downloads_block_only_their_own_match_and_then_fail() {
         let start_download = async |match_id| {
-            let permit = DownloadPermit::acquire_permit("host-1", MatchId(match_id)).await?;
+            let permit = DownloadPermit::acquire_permit("host-1", MatchId(match_id), false).await?;
             let frames = stream::iter(["first", "second"].map(io::Result::Ok));
             ApiResult::Ok(permit.stream_body(Body::from_stream(frames)))
         };
@@ -102,6 +115,9 @@ mod tests {
         }
         assert!(start_download(1).await.unwrap_err().has_code(ErrorCode::HostUnavailable));
         assert_eq!(read_body(start_download(2).await.unwrap()).await.unwrap(), "firstsecond");
+
+        // The stalled downloads may wait for the sender of a forwarded one.
+        assert!(DownloadPermit::acquire_permit("host-1", MatchId(1), true).await.is_ok());
 
         tokio::time::sleep(CLIENT_TIMEOUT).await;
         assert_eq!(read_body(start_download(1).await.unwrap()).await.unwrap(), "firstsecond");

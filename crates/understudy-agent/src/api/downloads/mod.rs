@@ -89,8 +89,12 @@ pub(super) async fn download_files(
     UrlQuery(query): UrlQuery<MatchQuery>,
 ) -> ApiResult<Response> {
     let view = state.read_match(&name, query.id.as_deref()).await?;
-    let permit =
-        DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
+    let permit = DownloadPermit::acquire_permit(
+        &state.host_name,
+        view.get_record().descriptor.id,
+        is_forwarded,
+    )
+    .await?;
     let open_archive = async |view: &MatchView| match is_forwarded {
         true => archives::open_local_archive(&state, view).await,
         false => Sources::new(state.clone(), view.clone()).open_archive().await,
@@ -131,8 +135,12 @@ pub(super) async fn download_recording(
     if is_forwarded && id.is_some() {
         return Ok(read_local_chunk(&state, &view, request).await?.into_response());
     }
-    let permit =
-        DownloadPermit::acquire_permit(&state.host_name, view.get_record().descriptor.id).await?;
+    let permit = DownloadPermit::acquire_permit(
+        &state.host_name,
+        view.get_record().descriptor.id,
+        is_forwarded,
+    )
+    .await?;
     let mut sources = Sources::new(state, view);
     let Chunk { bytes, length, .. } = sources.read_bytes(request).await?;
     let length = length.max(sources.find_longest_length(request.kind).await?);
