@@ -81,12 +81,12 @@ impl ApiClient {
         }
     }
 
-    /// Writes the recording of the match to `output`. After a failure, `output` has a prefix of it.
+    /// Writes the recording of the match to `output`, and returns its length. After a failure, `output` has a prefix of it.
     pub async fn download_recording(
         &self,
         name: &str,
         output: &mut impl Write,
-    ) -> Result<(), ClientError> {
+    ) -> Result<u64, ClientError> {
         let summary = self.get_match(name).await?.summary;
         let request = ApiRequest::new(Method::GET, format_match_path(name, "/recording")?);
         let mut query = LogsQuery { id: Some(summary.id), ..LogsQuery::default() };
@@ -104,7 +104,7 @@ impl ApiClient {
                 Err(ClientError::Unreachable(_)) if interruption_count < MAX_INTERRUPTION_COUNT => {
                     interruption_count += 1;
                 }
-                result => return result,
+                result => return result.map(|()| query.offset),
             }
         }
     }

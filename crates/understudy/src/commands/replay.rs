@@ -1,7 +1,7 @@
 //! `understudy replay`.
 
 use std::fs::File;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -40,7 +40,8 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
         ensure!(!directory.exists(), "the output directory {directory:?} exists already");
     }
     let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
-    let is_at_quota = ends_at_quota(file.metadata()?.len());
+    // The limit counts the bytes, since a pipe has no length.
+    let mut source = file.take(u64::MAX);
     let describe_error = |error| match error {
         ReplayError::MissingContent { .. } => anyhow!(
             "{error} with that content; give --content-dir a directory that has it, such as a copy \
@@ -48,9 +49,12 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
         ),
         _ => anyhow!("cannot replay {path:?}: {error}"),
     };
-    let mut replayer =
-        Replayer::new(BufReader::new(file), LocalHost::new()?, arguments.content_directories)
-            .map_err(describe_error)?;
+    let mut replayer = Replayer::new(
+        BufReader::new(&mut source),
+        LocalHost::new()?,
+        arguments.content_directories,
+    )
+    .map_err(describe_error)?;
 
     let (mut status, mut update_count) = (StepStatus::default(), 0_u64);
     loop {
@@ -88,6 +92,8 @@ pub fn run_command(arguments: ReplayArguments) -> Result<()> {
             );
         }
     }
+    drop(replayer);
+    let is_at_quota = ends_at_quota(u64::MAX - source.limit());
     let ending = match status.exit_status {
         Some(exit_status) => format!("the program {exit_status}"),
         None if is_at_quota => {

@@ -4,10 +4,11 @@ use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use rustix::process::{Signal, kill_process};
 use understudy_operator::client::transport::{ApiRequest, Transport, read_body};
+use understudy_protocol::recording::RECORDING_QUOTA_BYTES;
 use understudy_protocol::records::{MatchRecord, MatchStatus};
 use understudy_testing::{expect_success, wait_until, wait_until_async};
 
@@ -513,4 +514,26 @@ async fn a_drained_host_refuses_the_results_of_another_drain() {
     assert!(error.to_string().contains("is being drained"), "{error}");
     cluster.run_command("host uncordon host-3");
     transport.send_request(address, &request).await.unwrap();
+}
+
+#[tokio::test]
+async fn warns_of_the_quota_of_a_recording_that_is_written_to_a_device() {
+    let cluster = TestCluster::start_cluster("--hosts 2");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    cluster.run_command("match stop one");
+    let length = RECORDING_QUOTA_BYTES + 1;
+    for host in ["host-1", "host-2"] {
+        let path = wait_for_archive(&cluster, host).with_file_name("recording");
+        File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+    }
+    let arbiter = cluster.connect_arbiter().await;
+    let mut record = arbiter.get_record::<MatchRecord>("one").await.unwrap().unwrap();
+    record.value.end.as_mut().unwrap().artifact_lengths = Some([0, length]);
+    arbiter.compare_and_swap("one", record.revision, &record.value).await.unwrap();
+    let mut command = cluster.create_command("match recording one --output /proc/self/fd/1");
+    let output = command.stdout(Stdio::null()).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("has reached its quota"),
+        "{output:?}"
+    );
 }

@@ -87,7 +87,8 @@ pub async fn download_files(client: &ApiClient, arguments: FilesArguments) -> Re
     result.with_context(|| format!("cannot write to {}", directory.display()))
 }
 
-pub async fn download_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<()> {
+/// Returns the length of the recording.
+async fn write_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<u64> {
     let describe_error = || format!("cannot write {}", arguments.output_path.display());
     let path = path::absolute(&arguments.output_path)?;
     // A rename would replace a link, a FIFO or a device.
@@ -106,7 +107,11 @@ pub async fn download_recording(client: &ApiClient, arguments: RecordingArgument
         file.persist(&partial_path).with_context(describe_error)?;
         bail!("{error}; the first {byte_count} bytes are in {}", partial_path.display());
     }
-    if ends_at_quota(file.persist(&path).with_context(describe_error)?.metadata()?.len()) {
+    Ok(file.persist(&path).with_context(describe_error)?.metadata()?.len())
+}
+
+pub async fn download_recording(client: &ApiClient, arguments: RecordingArguments) -> Result<()> {
+    if ends_at_quota(write_recording(client, arguments).await?) {
         eprintln!(
             "warning: the recording has reached its quota of {RECORDING_QUOTA_BYTES} bytes; \
              it replays up to that point, and later steps are not recorded"
