@@ -21,7 +21,7 @@ impl Node {
         let mut blocked_time = Duration::ZERO;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let blocked_epoch = self.host.get_mailbox(id).visit_replicas(Some(id), |mut slots| {
+            let blocked_epoch = self.host.get_mailbox(id).visit_replicas(Some(id), |slots| {
                 let replica = slots.next()?.replica;
                 let is_blocked = match replica.get_epoch() {
                     Epoch(0) => replica.has_pending_claim(),

@@ -205,8 +205,14 @@ impl Receiver {
             match self.link.receive_message().await? {
                 Item::QueryInventory(offer) => {
                     spare.retain_contents(offer.contents.clone());
-                    accept_contents(host, &mut self.link, offer, kind, || spare.record_progress())
-                        .await?;
+                    let result = accept_contents(host, &mut self.link, offer, kind, || {
+                        spare.record_progress()
+                    })
+                    .await;
+                    if result.as_ref().is_err_and(|error| error.is::<Refusal>()) {
+                        drop(spare.take_process());
+                    }
+                    result?;
                     host.store.store_name(match_id, &self.descriptor.name).await;
                     let artifact_lengths = read_artifact_lengths(&host.store, match_id).await;
                     self.link.send_message(&Reply::Ok(Inventory { artifact_lengths })).await?;
