@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use understudy_protocol::files::index::{EntryBody, IndexEntry, encode_index};
 use understudy_protocol::files::pack::MEMBER_ALIGNMENT_BYTES;
@@ -162,6 +163,7 @@ pub(crate) fn capture_tree(
     cache: &Arc<ContentCache>,
     progress: &Progress,
 ) -> io::Result<(ContentReference, Vec<u8>)> {
+    let requested_at = Instant::now();
     let mut scan = TreeScan::scan_tree(root, metadata, visibility, progress)?;
     let groups = std::mem::take(&mut scan.groups);
     let new_groups =
@@ -195,7 +197,7 @@ pub(crate) fn capture_tree(
         size: index.len() as u64,
         path: root.join("").into_os_string().into_vec(),
     };
-    if !cache.contains_content(&tree) {
+    if !cache.verify_content(&tree, requested_at, progress)? {
         progress.record_advance();
         let mut writer = cache.begin_insert(&tree)?;
         writer.write_all(&index)?;

@@ -1,11 +1,11 @@
 //! What a match may see of its host, and the cache of what it has read.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -242,4 +242,44 @@ fn a_reference_does_not_import_other_content_at_its_path() {
     let reference = ContentReference { hash, size: 3, path: host.encode_path("key") };
     assert!(!host.cache.import_from_path(&reference));
     assert_eq!(fs::read_dir(host.cache.get_directory()).unwrap().count(), 0);
+}
+
+/// Inverts the last byte of the file at `path`.
+fn invert_last_byte(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 0xff;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_new_match_replaces_damaged_cache_entries() {
+    let host = Host::new(&["server", "maps/a", "maps/b"]);
+    fs::write(host.get_path("maps/large"), vec![1; 5 << 20]).unwrap();
+    let capture_paths = || {
+        let files = host.open_files(&host.create_spec("server", &["maps"]));
+        files.capture_declared_paths(false, &Progress::default()).unwrap();
+        let paths = fs::read_dir(host.get_path("cache")).unwrap().map(|it| it.unwrap().path());
+        paths
+            .map(|path| (path.clone(), blake3::hash(&fs::read(path).unwrap())))
+            .collect::<BTreeMap<_, _>>()
+    };
+    let faults: [fn(&Path); 3] = [
+        invert_last_byte,
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    // The cache remembers an import only if its source is older than 2 s.
+    for source_age in [Duration::ZERO, Duration::from_millis(2_100)] {
+        std::thread::sleep(source_age);
+        let expected = capture_paths();
+        assert_eq!(expected.len(), 4, "expected two files, a pack and an index");
+        for damage_entry in faults {
+            expected.keys().for_each(|path| damage_entry(path));
+            assert_eq!(capture_paths(), expected);
+            for &hash in expected.values() {
+                let file = host.cache.find_open_content(&ContentHash(hash.into())).unwrap();
+                assert_eq!(blake3::Hasher::new().update_reader(file).unwrap().finalize(), hash);
+            }
+        }
+    }
 }

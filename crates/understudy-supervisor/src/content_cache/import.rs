@@ -1,4 +1,4 @@
-//! Copying host files into the cache. Each version of a file is read and hashed once.
+//! Copying host files into the cache. Each version of a file is copied once, and each reuse verifies the copy.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
@@ -131,7 +131,7 @@ fn protect_mapped_pages(file: &File, size: u64, progress: &Progress) -> bool {
     }
 }
 
-fn copy_bytes(
+pub(super) fn copy_bytes(
     mut source: impl Read,
     target: &mut impl Write,
     progress: &Progress,
@@ -277,11 +277,13 @@ impl ContentCache {
         ) -> io::Result<(Vec<Result<Identity, i32>>, bool)>,
     ) -> io::Result<Arc<Import>> {
         let is_expected = |hash| expected_hash.is_none_or(|expected| expected == hash);
+        let requested_at = Instant::now();
         let slot = self.lock_imports().entry(key).or_default().clone();
         progress.set_dependency(&slot.progress);
         let mut result = slot.result.lock().expect("lock is not poisoned");
         if let Some(import) = &*result
-            && (!is_expected(import.identity.0) || self.contains_hash(&import.identity.0))
+            && (!is_expected(import.identity.0)
+                || self.verify_entry(&import.identity.0, requested_at, &slot.progress)?)
         {
             return Ok(import.clone());
         }
@@ -289,7 +291,9 @@ impl ContentCache {
         slot.progress.record_advance();
         let (members, is_repeatable) = write_entry(&mut entry, &slot.progress)?;
         let import = Arc::new(Import { identity: entry.get_identity(), members });
-        if is_expected(import.identity.0) {
+        if is_expected(import.identity.0)
+            && !self.verify_entry(&import.identity.0, requested_at, &slot.progress)?
+        {
             self.commit_entry(entry)?;
         }
         *result = is_repeatable.then(|| import.clone());

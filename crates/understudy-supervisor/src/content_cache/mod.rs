@@ -2,6 +2,7 @@
 
 mod import;
 mod tree;
+mod verification;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -20,6 +21,7 @@ use understudy_protocol::ids::ContentHash;
 pub(crate) use self::import::{FileVersion, Identity, MAX_PACKED_FILE_BYTES, SourceFile};
 use self::import::{ImportKey, ImportSlot};
 pub use self::tree::TreePart;
+use self::verification::Verification;
 
 const TEMPORARY_PREFIX: &str = "partial-";
 
@@ -36,6 +38,9 @@ struct Entries {
     tree_parts: HashMap<ContentHash, HashSet<ContentHash>>,
     /// The sorted hashes of the files in each pack. All versions of a tree share them.
     pack_members: HashMap<ContentHash, Vec<ContentHash>>,
+    verifications: HashMap<ContentHash, Arc<Verification>>,
+    /// The entries that have failed a verification, until they are replaced or expire.
+    damaged_hashes: HashSet<ContentHash>,
 }
 
 impl Entries {
@@ -51,6 +56,8 @@ impl Entries {
         let (hash, _) = self.last_used.extract_if(is_removable).next()?;
         self.tree_parts.remove(&hash);
         self.pack_members.remove(&hash);
+        self.verifications.remove(&hash);
+        self.damaged_hashes.remove(&hash);
         Some(hash)
     }
 }
@@ -93,17 +100,20 @@ impl ContentCache {
         &self.directory
     }
 
-    /// Returns whether the cache holds `hash`, and counts that as a use. It does no I/O.
+    /// Returns whether the cache holds `hash`, and counts that as a use. It does no I/O, and
+    /// returns false for an entry that has failed a verification.
     pub fn contains_hash(&self, hash: &ContentHash) -> bool {
-        self.lock_entries()
-            .last_used
-            .get_mut(hash)
-            .map(|last_used| *last_used = Instant::now())
-            .is_some()
+        let mut entries = self.lock_entries();
+        entries.last_used.get_mut(hash).map(|last_used| *last_used = Instant::now()).is_some()
+            && !entries.damaged_hashes.contains(hash)
     }
 
-    /// Opens the content with `hash` for reading.
+    /// Opens the content with `hash` for reading, unless it has failed a verification.
     pub fn open_content(&self, hash: &ContentHash) -> io::Result<File> {
+        if self.lock_entries().damaged_hashes.contains(hash) {
+            let message = format!("entry {hash} of the content cache is damaged");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         File::open(self.get_entry_path(hash))
     }
 
@@ -164,7 +174,7 @@ impl ContentCache {
     fn commit_entry(&self, partial: PartialEntry) -> io::Result<()> {
         let (hash, _) = partial.get_identity();
         let _guard = self.lock_directory();
-        // An existing entry stays, so that all processes share its page cache.
+        // An undamaged entry stays, so that all processes share its page cache.
         if !self.contains_hash(&hash) {
             let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
             let open_count = self.lock_entries().open_files.len() as u64;
@@ -173,6 +183,8 @@ impl ContentCache {
             partial.file.persist(self.get_entry_path(&hash))?;
             let mut entries = self.lock_entries();
             entries.last_used.insert(hash, Instant::now());
+            entries.verifications.insert(hash, Arc::new(Verification::new(Instant::now())));
+            entries.damaged_hashes.remove(&hash);
             entries.open_files.extend(file.map(|file| (hash, file)));
         }
         Ok(())

@@ -22,9 +22,12 @@ impl ContentCache {
     /// Returns whether the cache holds `reference`, with all its files if it is a tree, and counts that
     /// as a use. It does no I/O.
     pub fn contains_content(&self, reference: &ContentReference) -> bool {
-        self.contains_hash(&reference.hash)
-            && (!reference.is_tree()
-                || self.lock_entries().tree_parts.contains_key(&reference.hash))
+        let has_all_parts = || {
+            let entries = self.lock_entries();
+            (entries.tree_parts.get(&reference.hash))
+                .is_some_and(|parts| parts.is_disjoint(&entries.damaged_hashes))
+        };
+        self.contains_hash(&reference.hash) && (!reference.is_tree() || has_all_parts())
     }
 
     /// Returns the parts of `tree`, whose index is in the cache.

@@ -119,7 +119,7 @@ impl SystemScanner {
             size: bytes.len() as u64,
             path: SYSTEM_INDEX_PATH.into(),
         };
-        if !cache.contains_content(&index) {
+        if !cache.verify_content(&index, requested_at, progress)? {
             let mut writer = cache.begin_insert(&index)?;
             writer.write_all(bytes)?;
             writer.finish_insert()?;
