@@ -21,12 +21,15 @@ const MIN_COMPACTION_BYTES: usize = 4 << 10;
 /// while the match is paused, but sends the pages of the store ahead of the pause.
 const MAX_INLINE_BYTES: usize = 8 << 10;
 const CHUNK_BYTES: usize = 256 << 10;
+/// A chunk is freed only as a whole, and thousands of connections can each have a partly read one.
+const SMALL_CHUNK_BYTES: usize = 16 << 10;
 const COPY_BYTES: usize = 16 << 10;
 
-/// Bytes in store allocations of [`CHUNK_BYTES`].
+/// Bytes in store allocations of `chunk_bytes`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Overflow {
     chunk_addresses: VecDeque<u64>,
+    chunk_bytes: usize,
     /// The position of the first byte, from the start of the first chunk.
     start: usize,
     length: usize,
@@ -36,8 +39,8 @@ impl Overflow {
     /// Returns the address of byte `index`, and the length of its chunk from there.
     fn locate_byte(&self, index: usize) -> (u64, usize) {
         let (chunk, offset) =
-            ((self.start + index) / CHUNK_BYTES, (self.start + index) % CHUNK_BYTES);
-        (self.chunk_addresses[chunk] + offset as u64, CHUNK_BYTES - offset)
+            ((self.start + index) / self.chunk_bytes, (self.start + index) % self.chunk_bytes);
+        (self.chunk_addresses[chunk] + offset as u64, self.chunk_bytes - offset)
     }
 }
 
@@ -61,25 +64,60 @@ impl ByteQueue {
         self.buffer.len() - self.start + self.overflow.length
     }
 
+    pub fn get_inline_length(&self) -> usize {
+        self.get_bytes().len()
+    }
+
+    /// Returns the total length of the store allocations.
+    pub fn count_store_bytes(&self) -> usize {
+        self.overflow.chunk_addresses.len() * self.overflow.chunk_bytes
+    }
+
+    /// Frees the capacity beyond `retained_bytes` once less than a quarter of it is used.
+    pub fn trim_capacity(&mut self, retained_bytes: usize) {
+        let length = self.get_inline_length();
+        if self.buffer.capacity() > 4 * length + retained_bytes {
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            self.buffer.shrink_to(retained_bytes);
+        }
+    }
+
     pub fn push_bytes(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
     }
 
     /// Like [`Self::push_bytes`], but moves a backlog to the store. Such a queue allows neither
     /// `push_bytes` nor `take_prefix`, and needs [`Self::free_removed_chunks`] after each removal.
-    pub fn push_with_overflow(
+    pub fn push_with_overflow(&mut self, guest: &mut dyn Guest, bytes: &[u8]) -> SyscallResult<()> {
+        self.push_in_chunks(guest, bytes, CHUNK_BYTES)
+    }
+
+    /// Like [`Self::push_with_overflow`], with [`SMALL_CHUNK_BYTES`].
+    pub fn push_with_small_chunks(
+        &mut self,
+        guest: &mut dyn Guest,
+        bytes: &[u8],
+    ) -> SyscallResult<()> {
+        self.push_in_chunks(guest, bytes, SMALL_CHUNK_BYTES)
+    }
+
+    fn push_in_chunks(
         &mut self,
         guest: &mut dyn Guest,
         mut bytes: &[u8],
+        chunk_bytes: usize,
     ) -> SyscallResult<()> {
         if self.overflow.length == 0 && self.get_length() + bytes.len() <= MAX_INLINE_BYTES {
             self.push_bytes(bytes);
             return Ok(());
         }
         let overflow = &mut self.overflow;
+        if overflow.chunk_addresses.is_empty() {
+            overflow.chunk_bytes = chunk_bytes;
+        }
         let end = overflow.start + overflow.length + bytes.len();
-        while overflow.chunk_addresses.len() * CHUNK_BYTES < end {
-            let address = guest.allocate_store(CHUNK_BYTES as u64).ok_or(ENOSPC)?;
+        while overflow.chunk_addresses.len() * overflow.chunk_bytes < end {
+            let address = guest.allocate_store(overflow.chunk_bytes as u64).ok_or(ENOSPC)?;
             overflow.chunk_addresses.push_back(address);
         }
         while !bytes.is_empty() {
@@ -94,11 +132,11 @@ impl ByteQueue {
     /// Frees the store allocations that hold only removed bytes.
     pub fn free_removed_chunks(&mut self, guest: &mut dyn Guest) {
         let overflow = &mut self.overflow;
-        while (overflow.start >= CHUNK_BYTES || overflow.length == 0)
+        while (overflow.start >= overflow.chunk_bytes || overflow.length == 0)
             && let Some(address) = overflow.chunk_addresses.pop_front()
         {
-            guest.free_store(address, CHUNK_BYTES as u64);
-            overflow.start = overflow.start.saturating_sub(CHUNK_BYTES);
+            guest.free_store(address, overflow.chunk_bytes as u64);
+            overflow.start = overflow.start.saturating_sub(overflow.chunk_bytes);
         }
     }
 

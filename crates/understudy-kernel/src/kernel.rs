@@ -164,8 +164,8 @@ impl Kernel {
             {
                 context.apply_gateway_acknowledgement(player, byte_count)
             }
-            Event::Input { player, payload } => self.apply_input(player, payload),
-            Event::InputEnd { player } => self.apply_input_end(player),
+            Event::Input { player, payload } => context.apply_input(player, payload),
+            Event::InputEnd { player } => context.apply_input_end(player),
             Event::Leave { player } => context.apply_leave(player),
             Event::UpdatesAcknowledged { player, byte_count, .. } => {
                 self.apply_acknowledgement(player, byte_count)

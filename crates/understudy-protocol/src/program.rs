@@ -71,6 +71,12 @@ pub struct ProgramSpec {
     pub hang_timeout_seconds: u32,
 }
 
+/// Returns the memory that unread inputs may have in a match process, in addition to `memory_limit_bytes`.
+/// With the runtime's own memory, it stays below the excess at which the supervisor kills the process.
+pub const fn compute_max_input_memory_bytes(memory_limit_bytes: u64) -> u64 {
+    (320 << 20) + memory_limit_bytes / 8
+}
+
 impl ProgramSpec {
     /// The default of `memory_limit_bytes`.
     pub const DEFAULT_MEMORY_LIMIT_BYTES: u64 = 4 << 30;

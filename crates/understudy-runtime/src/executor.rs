@@ -104,6 +104,8 @@ impl<'a> Executor<'a> {
                     event => self.call_kernel(|kernel, guest| kernel.apply_event(guest, &event)),
                 }
             }
+            let input_bytes = self.get_kernel().get_peak_input_memory_bytes();
+            self.memory.set_input_allowance(input_bytes);
             self.begin_computation();
             self.load_first_program();
             (status.next_timer, status.wakes_on_input) = self.run_threads();

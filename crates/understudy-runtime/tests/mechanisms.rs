@@ -8,7 +8,7 @@ use support::compile_program;
 use understudy_protocol::ids::Step;
 use understudy_protocol::log::{Record, RecordWriter};
 use understudy_protocol::output::{StepOutput, StepStatus};
-use understudy_protocol::program::{ExitStatus, ProgramSpec};
+use understudy_protocol::program::{ExitStatus, Port, ProgramSpec, Transport};
 use understudy_protocol::recording::{self, RecordingReader};
 use understudy_supervisor::runner::{LocalHost, LocalRunner, ReplayError, Replayer, RunnerOptions};
 
@@ -52,6 +52,28 @@ fn a_patched_site_keeps_registers_branches_and_restarts() {
 #[test]
 fn cpuid_and_rdtsc_are_virtual_in_files_and_generated_code() {
     run_repeatably("trapped_instructions", &[], 1);
+}
+
+#[test]
+fn unread_inputs_do_not_count_against_the_memory_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let port = Port { transport: Transport::Tcp, number: 7777 };
+    let program = ProgramSpec {
+        ports: vec![port],
+        memory_limit_bytes: 16 << 20,
+        ..compile_program(directory.path(), "late_reader", &["500"])
+    };
+    let mut runner = LocalRunner::new(program, RunnerOptions::default()).unwrap();
+    runner.run_until(TIMEOUT, |transcript| !transcript.stdout.is_empty()).unwrap();
+    for index in 0..500 {
+        if index == 499 {
+            runner.restore_in_fresh_process().unwrap();
+        }
+        let player = runner.join_player(port);
+        (0..4).for_each(|_| runner.send_input(player, &[index as u8; 60_000]));
+        runner.run_step().unwrap();
+    }
+    assert_eq!(runner.run_to_exit(TIMEOUT).unwrap(), ExitStatus::Exited(0));
 }
 
 #[test]

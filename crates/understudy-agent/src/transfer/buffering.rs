@@ -4,6 +4,7 @@
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use understudy_core::replica::TransferProgress;
+use understudy_protocol::program::compute_max_input_memory_bytes;
 use understudy_supervisor::{BufferedSnapshot, PageBuffer, SnapshotError, count_manifest_bytes};
 
 use super::scheduler::yield_core;
@@ -22,7 +23,8 @@ pub(super) fn needs_staging_pass(source: &Source, manifest: &[u8]) -> anyhow::Re
 
 /// Returns a buffer with nearly all pages of `source` that differ from `manifest`. The match plays on.
 pub(super) async fn fill_buffer(source: &Source, manifest: Vec<u8>) -> anyhow::Result<PageBuffer> {
-    let (snapshots, max_bytes) = (source.snapshots.clone(), source.memory_limit_bytes);
+    let (snapshots, limit_bytes) = (source.snapshots.clone(), source.memory_limit_bytes);
+    let max_bytes = limit_bytes.saturating_add(compute_max_input_memory_bytes(limit_bytes));
     let cancellation = CancellationToken::new();
     let _guard = cancellation.clone().drop_guard();
     run_blocking(move || {

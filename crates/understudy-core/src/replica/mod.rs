@@ -261,7 +261,8 @@ impl Replica {
         position: LogPosition,
     ) -> Self {
         let keys = context.cluster_key.derive_match_keys(descriptor.id);
-        let sessions = PlayerSessions::new(&keys, &descriptor);
+        let mut sessions = PlayerSessions::new(&keys, &descriptor);
+        sessions.set_memory_limit(metadata.program.memory_limit_bytes);
         let execution = Execution::new(now, metadata, descriptor.is_recorded);
         Self::new(now, context, descriptor, id, execution, sessions, RetainedLog::new(position))
     }

@@ -12,6 +12,7 @@ use understudy_protocol::program::{Port, Transport};
 use understudy_protocol::time::HostTime;
 
 use super::PlayerSessions;
+use super::input_window::InputWindows;
 use super::link::Link;
 use super::replicated::{FailedChecks, PlayerState};
 use super::schedule::round_deadline;
@@ -53,6 +54,8 @@ pub(super) struct PendingEvents {
     /// Whether the gateway is among `input_players`. Its inputs answer requests of the program, so they
     /// are not collected for a tick.
     has_gateway_input: bool,
+    /// The players whose leaves wait for the logging of their inputs.
+    final_input_players: VecDeque<PlayerIndex>,
     acknowledging_players: Vec<PlayerIndex>,
     acknowledgement_deadline: Option<HostTime>,
     /// `None` while the acknowledgements are being collected.
@@ -73,15 +76,21 @@ impl PendingEvents {
         now: HostTime,
         player: PlayerIndex,
         link: &mut Link,
+        windows: &mut InputWindows,
         total_unconsumed_bytes: u64,
     ) {
+        windows.update_reservation(link, total_unconsumed_bytes);
         if let Some(reason) = &link.leave_reason {
-            if !std::mem::replace(&mut link.queues.has_leave, true) {
+            if link.can_log_input() {
+                if !std::mem::replace(&mut link.queues.has_final_inputs, true) {
+                    self.final_input_players.push_back(player);
+                }
+            } else if !std::mem::replace(&mut link.queues.has_leave, true) {
                 self.leaving_players.push((player, reason.clone()));
             }
             return;
         }
-        if !link.queues.has_inputs && link.can_log_input(total_unconsumed_bytes) {
+        if !link.queues.has_inputs && windows.admits_input(link, total_unconsumed_bytes) {
             link.queues.has_inputs = true;
             self.input_players.push_back(player);
             self.has_gateway_input |= link.identity.is_gateway();
@@ -126,6 +135,7 @@ impl PlayerSessions {
         let events = &self.events;
         if !events.joins.is_empty()
             || !events.leaving_players.is_empty()
+            || !events.final_input_players.is_empty()
             || events.has_gateway_input
         {
             return Some(Urgency::Immediate);
@@ -173,21 +183,39 @@ impl PlayerSessions {
         self.events.has_gateway_input = false;
         let unconsumed_bytes = self.replicated.get_unconsumed_bytes();
         let mut written_bytes = 0;
-        while written_bytes < MAX_RECORD_INPUT_BYTES
-            && let Some(player) = self.events.input_players.pop_front()
-        {
+        while written_bytes < MAX_RECORD_INPUT_BYTES {
+            // Leaving players start only in the first part of a record, so that many of them do not delay the others.
+            let is_final = written_bytes < MAX_RECORD_INPUT_BYTES / 4
+                && !self.events.final_input_players.is_empty();
+            let queue = if is_final {
+                &mut self.events.final_input_players
+            } else {
+                &mut self.events.input_players
+            };
+            let Some(player) = queue.pop_front() else { break };
             let Some(link) = self.links.get_mut(player) else { continue };
-            link.queues.has_inputs = false;
-            while written_bytes < MAX_RECORD_INPUT_BYTES && link.can_log_input(unconsumed_bytes) {
+            match is_final {
+                true => link.queues.has_final_inputs = false,
+                false => link.queues.has_inputs = false,
+            }
+            while written_bytes < MAX_RECORD_INPUT_BYTES
+                && self.input_windows.admits_input(link, unconsumed_bytes)
+            {
                 match write_next_input(writer, player, link) {
                     Some(frame_length) => {
                         written_bytes += frame_length + INPUT_EVENT_OVERHEAD_BYTES
                     }
-                    None => link.request_leave(CloseReason::ProtocolViolation),
+                    None => link.leave_reason = Some(CloseReason::ProtocolViolation),
                 }
                 link.charge_rate_limit(self.now);
             }
-            self.events.update_link(self.now, player, link, unconsumed_bytes);
+            self.events.update_link(
+                self.now,
+                player,
+                link,
+                &mut self.input_windows,
+                unconsumed_bytes,
+            );
         }
     }
 

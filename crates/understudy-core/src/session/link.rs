@@ -11,6 +11,7 @@ use understudy_protocol::program::Transport;
 use understudy_protocol::sink::UdpPath;
 use understudy_protocol::time::HostTime;
 
+use super::input_window::INPUT_OVERHEAD_BYTES;
 use super::packet_size::PacketSizeLimit;
 use super::reachability::UnreachableReport;
 use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
@@ -18,14 +19,6 @@ use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 /// Further inputs of a player stay in its receive buffer while this many are logged but their
 /// consumption is not committed. It is 2 s of the inputs of a whole match.
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
-
-/// Unconsumed inputs are in the memory of every match process, and in every snapshot. Beyond the first total,
-/// TCP players in an accept queue have the reduced window. Beyond the second, UDP players have it too. Further
-/// inputs stay in the receive buffer. An accepted connection keeps the full window, because the program may wait
-/// for a whole request before it reads.
-const MAX_UNACCEPTED_INPUT_BYTES: u64 = 16 << 20;
-const MAX_DATAGRAM_INPUT_BYTES: u64 = 64 << 20;
-const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
 
 /// A player is disconnected when more committed update bytes than this have not reached it. One step
 /// cannot produce more, and for TCP only a process that ignores its send buffer of 1 MiB can.
@@ -100,6 +93,7 @@ impl ReplayWindow {
 #[derive(Debug, Default)]
 pub(super) struct QueueMembership {
     pub(super) has_inputs: bool,
+    pub(super) has_final_inputs: bool,
     pub(super) has_acknowledgement: bool,
     pub(super) has_failed_checks: bool,
     pub(super) has_leave: bool,
@@ -138,6 +132,8 @@ pub(super) struct Link {
     pub(super) inputs: StreamReceiver,
     pub(super) logged_input_count: u64,
     pub(super) is_input_ended: bool,
+    /// Whether it has the full input window whatever the total of the match is.
+    pub(super) has_reserved_window: bool,
     /// Whether the join is committed. No data packet is sent before.
     pub(super) is_accepted: bool,
     pub(super) committed: Progress,
@@ -186,6 +182,7 @@ impl Link {
             inputs: StreamReceiver::default(),
             logged_input_count: 0,
             is_input_ended: false,
+            has_reserved_window: false,
             is_accepted: false,
             committed: Progress::default(),
             announcement: None,
@@ -292,24 +289,37 @@ impl Link {
         self.rate_used_until = self.rate_used_until.max(now) + RATE_LIMIT_COST;
     }
 
-    /// Returns whether the next frame has arrived, or is invalid, and the window admits it. The match has
-    /// `total_unconsumed_bytes`; a window that this has reduced opens at the next packet or check.
-    pub(super) fn can_log_input(&self, total_unconsumed_bytes: u64) -> bool {
-        // Before `MachineVersion::Third`, only a consumed input shows that the program has accepted.
-        let is_queued = !self.committed.has_program_accepted && self.committed.consumed_offset == 0;
-        let max_total_bytes = match self.transport {
-            Transport::Tcp if is_queued => MAX_UNACCEPTED_INPUT_BYTES,
-            Transport::Tcp => u64::MAX,
-            Transport::Udp => MAX_DATAGRAM_INPUT_BYTES,
+    /// Before `MachineVersion::Third`, only a consumed input shows that the program has accepted.
+    pub(super) fn is_accepted_connection(&self) -> bool {
+        self.transport == Transport::Tcp
+            && (self.committed.has_program_accepted || self.committed.consumed_offset > 0)
+    }
+
+    /// Returns the memory of the logged inputs whose consumption is not committed.
+    pub(super) fn compute_unconsumed_bytes(&self) -> u64 {
+        self.inputs.get_read_offset() - self.committed.consumed_offset
+            + (self.logged_input_count - self.committed.consumed_count) * INPUT_OVERHEAD_BYTES
+    }
+
+    /// An accepted connection gets the inputs that have arrived also if its player is gone, before the leave.
+    pub(super) fn accepts_inputs(&self) -> bool {
+        let is_open = match self.leave_reason {
+            None => true,
+            Some(CloseReason::Left | CloseReason::IdleTimeout) => {
+                self.is_accepted_connection()
+                    && !self.identity.is_gateway()
+                    && !self.queues.has_leave
+            }
+            Some(_) => false,
         };
-        let is_reduced = total_unconsumed_bytes >= max_total_bytes && !self.identity.is_gateway();
-        let window_bytes =
-            if is_reduced { REDUCED_INPUT_WINDOW_BYTES } else { STREAM_WINDOW_BYTES };
-        self.is_accepted
-            && self.leave_reason.is_none()
-            && self.closing_reason.is_none()
+        is_open && self.is_accepted && self.closing_reason.is_none()
+    }
+
+    /// Returns whether the next frame has arrived, or is invalid, and the full window admits it.
+    pub(super) fn can_log_input(&self) -> bool {
+        self.accepts_inputs()
             && self.logged_input_count - self.committed.consumed_count < MAX_UNCONSUMED_INPUT_COUNT
-            && self.inputs.get_read_offset() - self.committed.consumed_offset < window_bytes
+            && self.inputs.get_read_offset() - self.committed.consumed_offset < STREAM_WINDOW_BYTES
             && self.inputs.peek_frame() != Ok(None)
     }
 
@@ -333,8 +343,14 @@ impl Link {
         announcement_deadline.into_iter().chain(self.inputs.get_acknowledgement_deadline()).min()
     }
 
+    /// Returns whether the next packet is the close. While a leave waits for inputs, the player gets answers,
+    /// since it would otherwise report the primary as unreachable.
+    pub(super) fn is_silent(&self) -> bool {
+        self.leave_reason.is_some() && !self.queues.has_final_inputs
+    }
+
     pub(super) fn has_packet(&self, now: HostTime) -> bool {
-        self.leave_reason.is_none()
+        !self.is_silent()
             && ((self.address.is_some() && self.updates.can_transmit(self.committed.update_length))
                 || self.get_control_deadline().is_some_and(|deadline| deadline <= now))
     }

@@ -9,6 +9,7 @@ mod admission;
 mod backlog;
 mod ended;
 mod events;
+mod input_window;
 mod link;
 mod packet_size;
 mod reachability;
@@ -43,6 +44,7 @@ pub use self::backlog::BacklogBudget;
 use self::ended::EndedSessions;
 use self::events::PendingEvents;
 pub use self::events::Urgency;
+use self::input_window::InputWindows;
 use self::link::Link;
 use self::reachability::ReachabilityMonitor;
 use self::replicated::{Change, ReplicatedState};
@@ -122,6 +124,7 @@ pub struct PlayerSessions {
     players_by_session: HashMap<SessionId, PlayerIndex>,
     admission: Admission,
     events: PendingEvents,
+    input_windows: InputWindows,
     schedule: Schedule,
     reachability: ReachabilityMonitor,
     /// Empty between calls; it keeps its allocation.
@@ -149,10 +152,16 @@ impl PlayerSessions {
             players_by_session: HashMap::default(),
             admission: Admission::new(keys, descriptor),
             events: PendingEvents::default(),
+            input_windows: InputWindows::default(),
             schedule: Schedule::default(),
             reachability: ReachabilityMonitor::default(),
             scratch_players: Vec::new(),
         }
+    }
+
+    /// Sets the memory limit of the match, from which the bound on its unconsumed inputs follows.
+    pub fn set_memory_limit(&mut self, limit_bytes: u64) {
+        self.input_windows.memory_limit_bytes = limit_bytes;
     }
 
     /// Applies the next executed step. After an error, the replica must be discarded or restored.
@@ -233,6 +242,7 @@ impl PlayerSessions {
             primary.epoch = epoch;
         } else {
             let mut held_changes = VecDeque::new();
+            self.input_windows.reserved_count = 0;
             for (player, link) in self.links.iterate_mut() {
                 let state =
                     self.replicated.get_player(player).expect("standby links are replicated");
@@ -387,7 +397,8 @@ impl PlayerSessions {
         };
         link.check_completion();
         if !primary.has_ended {
-            self.events.update_link(self.now, player, link, self.replicated.get_unconsumed_bytes());
+            let total_bytes = self.replicated.get_unconsumed_bytes();
+            self.events.update_link(self.now, player, link, &mut self.input_windows, total_bytes);
         } else if let Some(reason) = link.leave_reason.clone() {
             let close = Close { consumed_offset: link.committed.consumed_offset, reason };
             primary.sessions_ended_after_exit.add_session(link.identity, close.clone());

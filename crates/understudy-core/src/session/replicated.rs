@@ -17,6 +17,7 @@ use understudy_protocol::player::{CloseReason, MAX_MESSAGE_BYTES};
 use understudy_protocol::program::Transport;
 
 use super::ended::EndedSessions;
+use super::input_window::INPUT_OVERHEAD_BYTES;
 use super::link::MAX_UNCONSUMED_INPUT_COUNT;
 use super::table::PlayerTable;
 use super::{SessionError, StepEffects};
@@ -163,6 +164,12 @@ impl PlayerState {
         sum_frame_lengths(self.unconsumed_lengths.iter().copied())
     }
 
+    /// Returns the memory of the unconsumed inputs in the match process.
+    fn compute_input_memory_bytes(&self) -> u64 {
+        let overhead_bytes = self.unconsumed_lengths.len() as u64 * INPUT_OVERHEAD_BYTES;
+        self.sum_unconsumed_bytes() + overhead_bytes
+    }
+
     pub(super) fn get_logged_input_count(&self) -> u64 {
         self.consumed_count + self.unconsumed_lengths.len() as u64
     }
@@ -271,7 +278,7 @@ pub(super) struct ReplicatedState {
     /// The total length of the updates of `players`.
     #[serde(skip)]
     backlog_bytes: u64,
-    /// The total length of the logged inputs of `players` that are not consumed.
+    /// The total length of the logged inputs of `players` that are not consumed, with their overhead.
     #[serde(skip)]
     unconsumed_bytes: u64,
 }
@@ -300,7 +307,7 @@ impl ReplicatedState {
         decoded.backlog_bytes =
             decoded.players.get_values().iter().map(PlayerState::get_backlog_bytes).sum();
         decoded.unconsumed_bytes =
-            decoded.players.get_values().iter().map(PlayerState::sum_unconsumed_bytes).sum();
+            decoded.players.get_values().iter().map(PlayerState::compute_input_memory_bytes).sum();
         Ok((decoded, gateway_address))
     }
 
@@ -397,12 +404,13 @@ impl ReplicatedState {
             };
             // The program may still read the inputs of a player that has left.
             let Some(state) = self.players.get_mut(player) else { continue };
-            let (previous_bytes, previous_offset) =
-                (state.get_backlog_bytes(), state.consumed_offset);
+            let (previous_bytes, previous_offset, previous_count) =
+                (state.get_backlog_bytes(), state.consumed_offset, state.consumed_count);
             effects.has_player_output |= (state.apply_output(&output))
                 .map_err(|problem| SessionError::Inconsistent { player, problem })?;
             self.backlog_bytes += state.get_backlog_bytes() - previous_bytes;
-            self.unconsumed_bytes -= state.consumed_offset - previous_offset;
+            self.unconsumed_bytes -= state.consumed_offset - previous_offset
+                + (state.consumed_count - previous_count) * INPUT_OVERHEAD_BYTES;
             if let Output::Update { payload, .. } = output {
                 effects.update_bytes += payload.len();
             }
@@ -437,7 +445,7 @@ impl ReplicatedState {
                 let close = Close { consumed_offset, reason };
                 if let Some(state) = self.players.remove(player) {
                     self.backlog_bytes -= state.get_backlog_bytes();
-                    self.unconsumed_bytes -= state.sum_unconsumed_bytes();
+                    self.unconsumed_bytes -= state.compute_input_memory_bytes();
                 }
                 if self.gateway.take_if(|gateway| *gateway == player).is_some() {
                     self.unresponsive_gateway = identity.claims.get_gateway().filter(|_| {
@@ -467,7 +475,8 @@ impl ReplicatedState {
     }
 
     fn add_input(&mut self, player: PlayerIndex, frame: Frame<'_>) -> Result<(), SessionError> {
-        self.unconsumed_bytes += self.get_joined_player(player)?.add_input(frame);
+        self.unconsumed_bytes +=
+            self.get_joined_player(player)?.add_input(frame) + INPUT_OVERHEAD_BYTES;
         Ok(())
     }
 

@@ -38,7 +38,7 @@ impl Schedule {
     /// Queues `link` for transmission, or else sets its timer. The timers of a queued link are
     /// suspended until a lease lets it send.
     pub(super) fn update_link(&mut self, now: HostTime, player: PlayerIndex, link: &mut Link) {
-        if link.queues.is_ready || link.leave_reason.is_some() {
+        if link.queues.is_ready || link.is_silent() {
             return;
         }
         if link.has_packet(now) {

@@ -17,6 +17,10 @@ const DATAGRAM_OVERHEAD_BYTES: usize = 256;
 /// The number of envelopes that an empty inbox keeps room for.
 const RETAINED_ENVELOPE_COUNT: usize = 512;
 
+/// The bytes and envelopes that the inbox of a connection keeps room for. A match can have thousands.
+const RETAINED_STREAM_BYTES: usize = 2 << 10;
+const RETAINED_SEGMENT_COUNT: usize = 16;
+
 /// The description of one datagram, or of one stream segment of a player.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -103,6 +107,22 @@ impl Inbox {
         self.push_message(Some(player), input_index, payload);
     }
 
+    /// Adds the envelope of a segment of `player`, whose `length` bytes are the last of `bytes`.
+    pub fn push_segment_envelope(&mut self, player: PlayerIndex, input_index: u32, length: usize) {
+        let player = Some(player);
+        self.envelopes.push_back(Envelope { length, player, input_index, is_stored: false });
+    }
+
+    /// Frees the capacity that a burst has left in the inbox of a connection.
+    pub fn trim_stream_capacity(&mut self, expects_input: bool) {
+        let (byte_count, segment_count) =
+            if expects_input { (RETAINED_STREAM_BYTES, RETAINED_SEGMENT_COUNT) } else { (0, 0) };
+        self.bytes.trim_capacity(byte_count);
+        if self.envelopes.capacity() > 4 * self.envelopes.len() + segment_count {
+            self.envelopes.shrink_to(segment_count);
+        }
+    }
+
     pub fn push_local_datagram(&mut self, route: Route, payload: &[u8]) {
         self.local_routes.push_back(route);
         self.push_message(None, 0, payload);
@@ -156,10 +176,18 @@ impl Inbox {
     }
 
     pub fn remove_player_messages(&mut self, player: PlayerIndex) -> Vec<(Envelope, Vec<u8>)> {
+        self.remove_messages_of(|sender| sender == player)
+    }
+
+    /// Removes and returns the messages of each player for which `is_selected` is true.
+    pub fn remove_messages_of(
+        &mut self,
+        is_selected: impl Fn(PlayerIndex) -> bool,
+    ) -> Vec<(Envelope, Vec<u8>)> {
         let mut removed_messages = Vec::new();
         let local_routes = std::mem::take(&mut self.local_routes);
         for (envelope, payload) in self.take_messages() {
-            if envelope.player != Some(player) {
+            if !envelope.player.is_some_and(&is_selected) {
                 self.push_envelope(envelope, &payload);
             } else {
                 removed_messages.push((envelope, payload));

@@ -44,6 +44,10 @@ pub(super) struct InputBacklog {
 }
 
 impl InputBacklog {
+    pub fn iterate_queues(&self) -> impl Iterator<Item = &Inbox> {
+        self.queues.values()
+    }
+
     pub fn remove_player(&mut self, player: PlayerIndex) {
         self.queues.remove(&player);
     }

@@ -6,6 +6,7 @@ mod connection;
 mod datagram;
 mod inbox;
 mod input_backlog;
+mod input_memory;
 pub(crate) mod interfaces;
 mod linger;
 mod message;
@@ -51,6 +52,7 @@ pub(crate) struct Network {
     unreported_players: Vec<PlayerIndex>,
     /// Datagrams of players whose port has no socket at present. The senders bound it.
     undelivered_datagrams: inbox::Inbox,
+    input_memory: input_memory::InputMemory,
     send_budget: send_budget::SendBudget,
     outbound: outbound::Outbound,
 }

@@ -15,6 +15,7 @@ use super::address::Address;
 use super::connection::MAX_BACKLOG;
 use super::datagram::is_broadcast;
 use super::inbox::Envelope;
+use super::input_memory::RemoteSender;
 use super::player_address::PlayerAddresses;
 use super::socket::{Domain, Peer, Socket};
 use crate::context::Context;
@@ -187,14 +188,7 @@ impl Kernel {
         })
     }
 
-    pub(crate) fn apply_input(&mut self, player: PlayerIndex, payload: &[u8]) {
-        let Some(state) = self.network.players.get_mut(player) else { return };
-        let input_index = state.next_input_index;
-        state.next_input_index = input_index.wrapping_add(1);
-        self.deliver_input(player, input_index, payload, true);
-    }
-
-    /// Only an input that `is_new` may enter a backlog, which must follow all other inputs of its player.
+    /// Queues a datagram. Only one that `is_new` may enter a backlog, which must follow all others of its player.
     fn deliver_input(
         &mut self,
         player: PlayerIndex,
@@ -202,15 +196,15 @@ impl Kernel {
         payload: &[u8],
         is_new: bool,
     ) {
-        let Some(&Player { port, flow, connection, consumed_input_count, .. }) =
+        let Some(&Player { port, flow, consumed_input_count, .. }) =
             self.network.players.get(player)
         else {
             return;
         };
-        let Some(id) = connection.or_else(|| self.find_player_socket(player, port, flow)) else {
+        let Some(id) = self.find_player_socket(player, port, flow) else {
             return self.network.undelivered_datagrams.push_input(player, input_index, payload);
         };
-        let queue = if is_new && connection.is_none() {
+        let queue = if is_new {
             self.select_input_queue(
                 id,
                 player,
@@ -221,10 +215,6 @@ impl Kernel {
         };
         queue.push_input(player, input_index, payload);
         self.notify_watchers(id, READABLE);
-        if connection.is_some() && payload.is_empty() {
-            // An empty segment has nothing to read, so it is consumed with its predecessors.
-            self.consume_stream(id, 0);
-        }
     }
 
     /// Routes the inputs among `datagrams` again, after the sockets of a port have changed.
@@ -279,13 +269,6 @@ impl Kernel {
         self.network.players.get(player)?.connection
     }
 
-    pub(crate) fn apply_input_end(&mut self, player: PlayerIndex) {
-        if let Some(id) = self.get_connection(player) {
-            self.apply_input(player, &[]);
-            self.receive_end(id);
-        }
-    }
-
     pub(crate) fn apply_memory_pressure(&mut self, has_pressure: bool) {
         self.network.send_budget.has_memory_pressure = has_pressure;
     }
@@ -302,6 +285,37 @@ impl Kernel {
 }
 
 impl Context<'_> {
+    pub fn apply_input(&mut self, player: PlayerIndex, payload: &[u8]) {
+        let Some(state) = self.kernel.network.players.get_mut(player) else { return };
+        let input_index = state.next_input_index;
+        state.next_input_index = input_index.wrapping_add(1);
+        if let Some(id) = state.connection {
+            if self.push_remote_bytes(id, RemoteSender::Player(player), payload).is_err() {
+                return self.discard_player_stream(id);
+            }
+            let inbox = &mut self.kernel.get_socket_mut(id).inbox;
+            inbox.push_segment_envelope(player, input_index, payload.len());
+            self.kernel.notify_watchers(id, READABLE);
+            if payload.is_empty() {
+                // An empty segment has nothing to read, so it is consumed with its predecessors.
+                self.kernel.consume_stream(id, 0);
+            }
+        } else {
+            self.kernel.deliver_input(player, input_index, payload, true);
+        }
+        self.charge_input_memory(payload.len());
+    }
+
+    pub fn apply_input_end(&mut self, player: PlayerIndex) {
+        if self.kernel.get_connection(player).is_some() {
+            self.apply_input(player, &[]);
+        }
+        // That input may have evicted the player.
+        if let Some(id) = self.kernel.get_connection(player) {
+            self.kernel.receive_end(id);
+        }
+    }
+
     pub fn apply_join(&mut self, player: PlayerIndex, port: Port, identity: &[u8]) {
         if self.kernel.network.players.get(player).is_some() {
             return;
@@ -343,7 +357,7 @@ impl Context<'_> {
     }
 
     /// Forgets `player`. Its unread inputs stay readable, unless the program has let its queue
-    /// overflow: nothing else bounds what departed players leave there.
+    /// overflow, or until `input_memory` evicts them.
     pub fn apply_leave(&mut self, player: PlayerIndex) {
         self.kernel.network.send_budget.remove_player(player);
         if let Some(id) = self.kernel.get_connection(player) {
@@ -369,6 +383,7 @@ impl Context<'_> {
         };
         if self.kernel.machine_version >= MachineVersion::Third {
             self.kernel.reset_connection(id);
+            self.kernel.get_socket_mut(id).inbox.trim_stream_capacity(false);
         } else {
             self.kernel.get_socket_mut(id).peer = Peer::Departed;
             self.kernel.consume_stream(id, 0);

@@ -13,6 +13,7 @@ use understudy_protocol::program::Transport;
 use super::address::{Address, RawAddress};
 use super::inbox::Inbox;
 use super::input_backlog::InputBacklog;
+use super::input_memory::RemoteSender;
 use super::options::Options;
 use crate::context::Context;
 use crate::failure::*;
@@ -69,6 +70,9 @@ pub(crate) struct Socket {
     pub(super) accept_queue: Option<VecDeque<FileId>>,
     pub(super) inbox: Inbox,
     pub(super) input_backlog: InputBacklog,
+    pub(super) remote_sender: Option<RemoteSender>,
+    /// Whether unread bytes of a player were dropped at the bound on the memory of inputs.
+    pub(super) has_discarded_input: bool,
     /// The value of `SO_ERROR`.
     pub(super) error: Option<i32>,
     pub(super) is_read_shut: bool,
@@ -102,6 +106,8 @@ impl Socket {
             accept_queue: None,
             inbox: Inbox::default(),
             input_backlog: InputBacklog::default(),
+            remote_sender: None,
+            has_discarded_input: false,
             error: None,
             is_read_shut: false,
             is_write_shut: false,

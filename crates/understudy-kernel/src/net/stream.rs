@@ -130,6 +130,7 @@ impl Kernel {
         if let Some(segment) = socket.inbox.envelopes.front_mut() {
             segment.length -= count;
         }
+        socket.inbox.trim_stream_capacity(socket.peer != Peer::Reset);
         match socket.peer {
             Peer::Player(player) if input_count > 0 => {
                 self.network.count_consumed_inputs(player, input_count)
@@ -188,6 +189,7 @@ impl Context<'_> {
             return Ok(total_count);
         }
         socket.take_error()?;
+        check_condition(!socket.has_discarded_input, Failure::Errno(libc::ECONNRESET))?;
         if socket.is_read_shut {
             return Ok(0);
         }

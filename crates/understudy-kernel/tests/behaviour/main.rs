@@ -10,6 +10,7 @@ mod blocking;
 mod closed_descriptors;
 mod files;
 mod input_backlog;
+mod input_memory;
 mod outbound;
 mod players;
 mod resources;

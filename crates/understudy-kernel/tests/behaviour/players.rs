@@ -333,7 +333,6 @@ fn departed_players_leave_a_bounded_number_of_bytes_in_an_accept_queue() {
 }
 
 #[test]
-#[should_panic(expected = "the snapshot has")]
 fn departed_players_leave_a_bounded_number_of_bytes_in_accepted_connections() {
     let mut machine = create_machine();
     let listener = machine.open_server("0.0.0.0", TCP_PORT, SOCK_NONBLOCK);

@@ -192,3 +192,16 @@ fn keeps_the_backlog_of_local_datagrams_out_of_the_encoded_state() {
         assert!(machine.guest.store.is_empty());
     }
 }
+
+#[test]
+fn a_connection_keeps_little_memory_after_an_upload_is_read() {
+    for unread_bytes in [0, 1] {
+        let mut machine = create_machine();
+        let connection = machine.accept_player(0);
+        let initial_bytes = ALLOCATOR.get_live_bytes();
+        (0..2_000).for_each(|_| machine.send_input(PLAYER, &[1; 100]));
+        machine.read_bytes(connection, 200_000 - unread_bytes).unwrap();
+        let retained_bytes = ALLOCATOR.get_live_bytes() - initial_bytes;
+        assert!(retained_bytes < 4_096, "the connection keeps {retained_bytes} bytes");
+    }
+}

@@ -25,16 +25,23 @@ pub fn use_replay_allowance() {
 #[derive(Debug, Default)]
 pub(super) struct ResidentCheck {
     unchecked_bytes: usize,
+    input_allowance_bytes: u64,
     pub violation: Option<String>,
 }
 
 impl AddressSpace {
+    /// Exempts `byte_count` of resident memory, which unread inputs use, from the limit.
+    pub fn set_input_allowance(&mut self, byte_count: u64) {
+        self.resident_check.input_allowance_bytes = byte_count;
+    }
+
     /// Returns why the match must end, if it has too much resident memory.
     pub fn check_resident_memory(&self) -> Result<(), String> {
         let limit_bytes = self.get_limit_bytes();
-        let is_exceeded = || {
-            cpu::get_resident_bytes() > limit_bytes.saturating_add(ALLOWANCE_BYTES.load(Relaxed))
-        };
+        let allowance_bytes =
+            ALLOWANCE_BYTES.load(Relaxed) + self.resident_check.input_allowance_bytes;
+        let is_exceeded =
+            || cpu::get_resident_bytes() > limit_bytes.saturating_add(allowance_bytes);
         if is_exceeded() && (!self.free_retained_pages() || is_exceeded()) {
             return Err(format!("the program exceeded its memory limit of {limit_bytes} bytes"));
         }
@@ -47,8 +54,8 @@ impl AddressSpace {
     pub fn record_copy(&mut self, length: usize) -> Result<(), Errno> {
         self.resident_check.unchecked_bytes += length;
         if self.resident_check.unchecked_bytes >= CHECK_INTERVAL_BYTES {
-            let violation = self.check_resident_memory().err();
-            self.resident_check = ResidentCheck { unchecked_bytes: 0, violation };
+            self.resident_check.violation = self.check_resident_memory().err();
+            self.resident_check.unchecked_bytes = 0;
         }
         if self.resident_check.violation.is_some() { Err(Errno(libc::EFAULT)) } else { Ok(()) }
     }

@@ -135,3 +135,51 @@ fn accepted_connections_get_the_full_window_although_the_program_reads_nothing()
     let mut states = world.backup.sessions.replicated.iterate_players(PlayerIndex(0));
     assert!(states.all(|(_, state)| state.get_progress().has_program_accepted));
 }
+
+const UPLOAD_COUNT: usize = 700;
+const UPLOAD_INPUT_COUNT: usize = 15;
+
+/// Returns a world whose game has accepted, and not read, uploads that exceed the total for accepted connections.
+fn create_world_with_unread_uploads() -> World {
+    let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
+    let mut world = World::new(1, Conditions::PERFECT, behavior);
+    world.get_primary().sessions.set_memory_limit(32 << 20);
+    world.backup.sessions.set_memory_limit(32 << 20);
+    world.connect_players(TCP_PORT, UPLOAD_COUNT);
+    let players = Vec::from_iter((0..UPLOAD_COUNT as u32).map(PlayerIndex));
+    world.get_primary().game.players_to_accept = players.clone();
+    world.backup.game.players_to_accept = players;
+    for _ in 0..UPLOAD_INPUT_COUNT {
+        world.players.iter_mut().for_each(|it| it.send_input(Some(vec![1; 16_000])).unwrap());
+        world.run_for(Duration::from_millis(200));
+    }
+    let unconsumed_bytes = world.backup.sessions.replicated.get_unconsumed_bytes();
+    assert!((100 << 20..117 << 20).contains(&unconsumed_bytes), "{unconsumed_bytes}");
+    world
+}
+
+#[test]
+fn inputs_that_wait_in_the_primary_are_logged_before_the_leave() {
+    let mut world = create_world_with_unread_uploads();
+    let now = world.now;
+    world.players.iter_mut().for_each(|player| player.close(now));
+    world.run_until(Duration::from_secs(20), |world| {
+        let links = world.primary.as_ref().unwrap().sessions.links.get_values();
+        assert!(links.iter().all(|link| !link.is_silent() || link.queues.has_leave));
+        world.backup.sessions.get_player_count() == 0
+    });
+    assert_eq!(world.backup.game.departed_input_count, UPLOAD_COUNT * UPLOAD_INPUT_COUNT);
+    assert_eq!(world.get_primary().sessions.input_windows.reserved_count, 0);
+}
+
+#[test]
+fn accepted_connections_are_bounded_and_each_gets_its_whole_request_in_turn() {
+    let mut world = create_world_with_unread_uploads();
+    let behavior = Behavior { min_input_count: UPLOAD_INPUT_COUNT, ..Behavior::TICKING };
+    world.get_primary().game.behavior = behavior;
+    world.backup.game.behavior = behavior;
+    world.run_until(Duration::from_secs(20), |world| {
+        world.players.iter().all(|player| player.are_inputs_acknowledged())
+    });
+    assert_eq!(world.get_primary().sessions.input_windows.reserved_count, 0);
+}

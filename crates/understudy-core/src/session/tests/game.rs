@@ -28,13 +28,23 @@ pub struct Behavior {
     pub tick_update_bytes: Option<usize>,
     pub echoes_inputs: bool,
     pub reads_inputs: bool,
+    /// The game reads nothing of a player until this many of its inputs have arrived.
+    pub min_input_count: usize,
 }
 
 impl Behavior {
-    pub const TICKING: Self =
-        Self { tick_update_bytes: Some(400), echoes_inputs: false, reads_inputs: true };
-    pub const ECHOING: Self =
-        Self { tick_update_bytes: None, echoes_inputs: true, reads_inputs: true };
+    pub const TICKING: Self = Self {
+        tick_update_bytes: Some(400),
+        echoes_inputs: false,
+        reads_inputs: true,
+        min_input_count: 0,
+    };
+    pub const ECHOING: Self = Self {
+        tick_update_bytes: None,
+        echoes_inputs: true,
+        reads_inputs: true,
+        min_input_count: 0,
+    };
 }
 
 /// A datagram, a segment, or `None` for the end of a stream.
@@ -66,6 +76,8 @@ pub struct Game {
     pub behavior: Behavior,
     /// The echoed bytes that were unacknowledged when their players left.
     pub abandoned_byte_count: u64,
+    /// The inputs that were unread when their players left.
+    pub departed_input_count: usize,
     /// The players whose connections the next step accepts.
     pub players_to_accept: Vec<PlayerIndex>,
     players: BTreeMap<PlayerIndex, Player>,
@@ -79,6 +91,7 @@ impl Game {
         Self {
             behavior,
             abandoned_byte_count: 0,
+            departed_input_count: 0,
             players_to_accept: Vec::new(),
             players: BTreeMap::new(),
             tick: 0,
@@ -119,6 +132,8 @@ impl Game {
             }
             let (mut is_closed, mut is_aborted, mut is_lingering) = (false, false, false);
             while behavior.reads_inputs
+                && state.consumed_count as usize + state.unread_inputs.len()
+                    >= behavior.min_input_count
                 && !is_closed
                 && (state.transport == Transport::Udp
                     || state.sent_bytes - state.acknowledged_bytes < TCP_SEND_BUFFER_BYTES)
@@ -184,6 +199,7 @@ impl Game {
             }
             Event::Leave { player } => {
                 let state = self.players.remove(&player)?;
+                self.departed_input_count += state.unread_inputs.len();
                 self.abandoned_byte_count +=
                     state.sent_bytes.saturating_sub(state.acknowledged_bytes);
             }

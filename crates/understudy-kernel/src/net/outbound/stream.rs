@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::failure::*;
 use crate::kernel::Kernel;
 use crate::net::address::Address;
+use crate::net::input_memory::RemoteSender;
 use crate::net::socket::Peer;
 use crate::open_file::FileId;
 use crate::readiness::{READABLE, STATE_CHANGE, WRITABLE};
@@ -139,13 +140,17 @@ impl Context<'_> {
         }
         let final_bytes =
             if self.kernel.has_third_outbound_version() { MAX_FINAL_BYTES } else { 0 };
-        let bytes = &mut self.kernel.get_socket_mut(id).inbox.bytes;
+        let bytes = &self.kernel.get_socket(id).inbox.bytes;
         if bytes.get_length() + payload.len() > CONNECTION_WINDOW_BYTES + final_bytes {
             self.send_frame(&MatchFrame::Abort(request));
             return self.fail_connection(request, FailureCause::Errno(libc::EPROTO));
         }
-        bytes.push_bytes(payload);
+        if self.push_remote_bytes(id, RemoteSender::Backend, payload).is_err() {
+            self.send_frame(&MatchFrame::Abort(request));
+            return self.fail_connection(request, FailureCause::Errno(libc::ENOBUFS));
+        }
         self.kernel.notify_watchers(id, READABLE);
+        self.charge_input_memory(payload.len());
     }
 
     pub(in crate::net) fn send_stream_end(&mut self, request: RequestId) {
