@@ -63,6 +63,8 @@ pub(crate) struct UdpListener {
     /// The sum of the paced updates of its sessions. A session is removed only once it has none.
     pub(crate) queued_update_bytes: usize,
     pub(crate) next_eviction_at: HostTime,
+    /// The latest datagram of each source that waits for a session. Beyond `MAX_SESSION_COUNT`, none is added.
+    pub(crate) waiting_sources: HashMap<SocketAddr, HostTime>,
     pub(crate) input_schedule: InputSchedule,
     /// The time of the next read, while datagrams do not wake the worker.
     next_read_at: Option<HostTime>,
@@ -123,6 +125,7 @@ impl Listener {
                     sessions: HashMap::default(),
                     queued_update_bytes: 0,
                     next_eviction_at: HostTime(0),
+                    waiting_sources: HashMap::default(),
                 };
                 (listener.socket.local_addr()?, ListenerSocket::Udp(Box::new(listener)))
             }

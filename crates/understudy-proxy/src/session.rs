@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use understudy_client::{CloseReason, Connection, DisconnectReason, Event};
+use understudy_client::{CloseReason, Connection, DisconnectReason, Event, Transport};
 use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
@@ -29,8 +29,6 @@ pub(crate) struct UdpPeer {
     /// The address of this host to which the client sent its latest datagram.
     pub(crate) local_ip: Option<IpAddr>,
     pacer: CatchUpPacer,
-    /// Present while the client is silent.
-    eviction_flag: Option<Arc<AtomicBool>>,
     /// When the entry of an ended session is removed.
     removal_deadline: Option<HostTime>,
 }
@@ -41,7 +39,6 @@ impl UdpPeer {
             last_input_at: now,
             local_ip: None,
             pacer: CatchUpPacer::new(now),
-            eviction_flag: None,
             removal_deadline: None,
         }
     }
@@ -60,6 +57,8 @@ pub(crate) struct Session {
     pub(crate) connection: Connection,
     /// Absent once the connection is over.
     pub(crate) permit: Option<SessionPermit>,
+    /// Present while the client is silent.
+    pub(crate) eviction_flag: Option<Arc<AtomicBool>>,
     /// When a TCP session began to close.
     pub(crate) closing_start: Option<HostTime>,
     pub(crate) closing_guard: Option<ClosingGuard>,
@@ -71,18 +70,36 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Offers the permit of a silent UDP client to the other listeners, and leaves if one has asked for it.
+    /// Offers the permit of a silent UDP client or an idle half-closed TCP client to the other listeners, and
+    /// leaves if one has asked for it.
     pub(crate) fn check_eviction(&mut self, now: HostTime) {
-        let Peer::Udp(peer) = &mut self.peer else { return };
-        match self.permit.as_ref().filter(|_| now - peer.last_input_at >= EVICTION_SILENCE) {
+        let (transport, idle_start) = match &self.peer {
+            Peer::Udp(peer) => (Transport::Udp, peer.last_input_at),
+            Peer::Tcp(peer) if !self.connection.accepts_inputs() => {
+                (Transport::Tcp, peer.get_idle_start(now))
+            }
+            // An evicted session keeps its offer until it has left, so that no other is asked.
+            Peer::Detached if self.permit.is_some() => return,
+            _ => (Transport::Tcp, now),
+        };
+        match self.permit.as_ref().filter(|_| now - idle_start >= EVICTION_SILENCE) {
             Some(permit) => {
-                let flag = peer.eviction_flag.get_or_insert_with(|| permit.offer_eviction());
+                let flag =
+                    self.eviction_flag.get_or_insert_with(|| permit.offer_eviction(transport));
                 if flag.load(Ordering::Relaxed) {
-                    self.connection.close(now);
+                    self.evict_client(now);
                 }
             }
-            None => peer.eviction_flag = None,
+            None => self.eviction_flag = None,
         }
+    }
+
+    /// Leaves the match, and resets a TCP client.
+    pub(crate) fn evict_client(&mut self, now: HostTime) {
+        if let Peer::Tcp(_) = self.peer {
+            self.peer = Peer::Detached;
+        }
+        self.connection.close(now);
     }
 
     /// Tells the other listeners whether this TCP session is about to return its permit.

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use slab::Slab;
 use understudy_client::Route;
 use understudy_protocol::ids::MatchId;
-use understudy_protocol::player::SessionId;
+use understudy_protocol::player::{MAX_SESSION_COUNT, SessionId};
 use understudy_protocol::prefetch::prefetch_value;
 use understudy_protocol::time::HostTime;
 
@@ -80,6 +80,7 @@ impl SessionTable {
         let session = Session {
             connection,
             permit,
+            eviction_flag: None,
             closing_start: None,
             closing_guard: None,
             listener_index,
@@ -113,19 +114,28 @@ impl SessionTable {
         else {
             return None;
         };
-        // Without a client to evict, the match refuses the join, and the log gives the reason.
-        if !has_capacity && !udp_listener.sessions.is_empty() {
-            if udp_listener.next_eviction_at <= now {
-                udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
-                if !self.evict_silent_client(now, udp_listener.sessions.values().copied()) {
-                    forwarding.token.request_eviction(forwarding.port);
-                }
+        if !has_capacity && udp_listener.waiting_sources.len() < MAX_SESSION_COUNT {
+            udp_listener.waiting_sources.insert(source, now);
+        }
+        if !has_capacity && udp_listener.next_eviction_at <= now {
+            udp_listener.next_eviction_at = now + EVICTION_INTERVAL;
+            udp_listener.waiting_sources.retain(|_, sent_at| now - *sent_at < EVICTION_SILENCE);
+            let (token, client_count) = (&forwarding.token, udp_listener.waiting_sources.len());
+            if self.evict_silent_client(now, udp_listener.sessions.values().copied())
+                || token.evict_half_closed_sessions(forwarding.port, client_count)
+                || token.request_eviction(forwarding.port)
+            {
+                return None;
             }
+        }
+        // Without a client to evict, the match refuses the join, and the log gives the reason.
+        if !has_capacity
+            && (!udp_listener.sessions.is_empty()
+                || forwarding.token.request_eviction(forwarding.port))
+        {
             return None;
         }
-        if !has_capacity && forwarding.token.request_eviction(forwarding.port) {
-            return None;
-        }
+        udp_listener.waiting_sources.remove(&source);
         let key = self.add_session(
             now,
             (listener_index, listener),
@@ -136,15 +146,21 @@ impl SessionTable {
         self.sessions.get_mut(key)
     }
 
-    /// Returns whether a TCP session of the listener `listener_index` may soon return its permit. Unless
-    /// one is leaving, it evicts the half-closed one that has been idle the longest.
+    /// Returns whether a TCP session of the listener `listener_index` may soon return its permit. It evicts the
+    /// half-closed ones that have been idle the longest, until `client_count` are leaving. Each can take 5 s.
     pub(crate) fn make_room_for_tcp_client(
         &mut self,
         now: HostTime,
         listener_index: usize,
+        client_count: usize,
     ) -> bool {
         let sessions = (self.sessions.iter())
             .filter(|(_, it)| it.listener_index == listener_index && it.permit.is_some());
+        if sessions.clone().filter(|(_, it)| matches!(it.peer, Peer::Detached)).count()
+            >= client_count
+        {
+            return true;
+        }
         // A detached session has no time, so it comes first.
         let closing_sessions = sessions.filter_map(|(key, session)| match &session.peer {
             Peer::Tcp(peer) if !peer.is_closing() => None,
@@ -152,14 +168,16 @@ impl SessionTable {
             Peer::Tcp(peer) => Some((Some(peer.get_idle_start(now)), key)),
             _ => Some((None, key)),
         });
-        let Some((idle_start, key)) = closing_sessions.min() else { return false };
-        if idle_start.is_some_and(|idle_start| now - idle_start >= EVICTION_SILENCE)
-            && let Some(session) = self.queue_session(key)
-        {
-            session.peer = Peer::Detached;
-            session.connection.close(now);
+        let mut closing_sessions = Vec::from_iter(closing_sessions);
+        closing_sessions.sort_unstable();
+        for &(idle_start, key) in closing_sessions.iter().take(client_count) {
+            if idle_start.is_some_and(|idle_start| now - idle_start >= EVICTION_SILENCE)
+                && let Some(session) = self.queue_session(key)
+            {
+                session.evict_client(now);
+            }
         }
-        true
+        !closing_sessions.is_empty()
     }
 
     /// Returns whether one of the sessions `keys` is evicted.
@@ -227,7 +245,7 @@ mod tests {
         let peer = Peer::Tcp(TcpPeer::new(stream));
         let key = table.add_session(now, (0, &listener), listen_address, peer).unwrap();
         assert!(!listener.has_session_capacity());
-        assert!(!table.make_room_for_tcp_client(now, 0));
+        assert!(!table.make_room_for_tcp_client(now, 0, 1));
 
         drop(client);
         poll.poll(&mut events, None).unwrap();
@@ -237,8 +255,77 @@ mod tests {
         peer.note_readiness(events.iter().next().unwrap());
         peer.forward_data(now, connection, &mut [0; SEGMENT_BYTES]).unwrap();
         for (now, is_evicted) in [(now, false), (now + EVICTION_SILENCE, true)] {
-            assert!(table.make_room_for_tcp_client(now, 0));
+            assert!(table.make_room_for_tcp_client(now, 0, 1));
             assert_eq!(matches!(table.sessions[key].peer, Peer::Detached), is_evicted);
+        }
+    }
+
+    /// Returns a table with `session_count` TCP sessions whose clients have closed at time 0.
+    fn create_half_closed_sessions(token: &SharedToken, session_count: usize) -> SessionTable {
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let forwarding = Forwarding { listen_address, port: TCP_PORT, token: token.clone() };
+        let (listener, _) = Listener::bind_socket(forwarding).unwrap();
+        let socket = std::net::TcpListener::bind(listen_address).unwrap();
+        let mut table = SessionTable::default();
+        for _ in 0..session_count {
+            drop(std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap());
+            let mut stream = mio::net::TcpStream::from_std(socket.accept().unwrap().0);
+            let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+            poll.registry().register(&mut stream, mio::Token(0), mio::Interest::READABLE).unwrap();
+            poll.poll(&mut events, None).unwrap();
+            let mut peer = TcpPeer::new(stream);
+            peer.note_readiness(events.iter().next().unwrap());
+            let key =
+                table.add_session(HostTime(0), (0, &listener), listen_address, Peer::Tcp(peer));
+            table.sessions[key.unwrap()].forward_data(
+                HostTime(0),
+                None,
+                Duration::MAX,
+                &mut [0; SEGMENT_BYTES],
+            );
+        }
+        table
+    }
+
+    fn count_detached_sessions(table: &SessionTable) -> usize {
+        table.sessions.iter().filter(|(_, it)| matches!(it.peer, Peer::Detached)).count()
+    }
+
+    #[test]
+    fn evicts_one_half_closed_session_for_each_waiting_client_at_once() {
+        let mut table = create_half_closed_sessions(&SharedToken::new(create_token(1, 1, 5)), 5);
+        for _ in 0..2 {
+            assert!(table.make_room_for_tcp_client(HostTime(0) + EVICTION_SILENCE, 0, 3));
+            assert_eq!(count_detached_sessions(&table), 3);
+        }
+    }
+
+    #[test]
+    fn each_waiting_udp_client_evicts_one_half_closed_session() {
+        let token = SharedToken::new(create_token(1, 1, 5));
+        let mut old_table = create_half_closed_sessions(&token, 5);
+        let listen_address = ([127, 0, 0, 1], 0).into();
+        let (mut listener, _) =
+            Listener::bind_socket(Forwarding { listen_address, port: UDP_PORT, token }).unwrap();
+        let mut table = SessionTable::default();
+        for index in 0..10_u16 {
+            let now = HostTime(0) + EVICTION_SILENCE + u32::from(index) * EVICTION_INTERVAL;
+            old_table.sessions.iter_mut().for_each(|(_, session)| session.check_eviction(now));
+            let source: SocketAddr = ([127, 0, 0, 1], 1 + index % 3).into();
+            assert!(table.find_udp_session(now, (0, &mut listener), source).is_none());
+        }
+        assert_eq!(count_detached_sessions(&old_table), 3);
+    }
+
+    #[test]
+    fn a_client_of_another_listener_evicts_one_idle_half_closed_session() {
+        let token = SharedToken::new(create_token(1, 1, 2));
+        let mut table = create_half_closed_sessions(&token, 2);
+        for (index, expected_count) in (0..).zip([0, 0, 1, 1, 1]) {
+            let now = HostTime(0) + index * EVICTION_SILENCE;
+            table.sessions.iter_mut().for_each(|(_, session)| session.check_eviction(now));
+            assert_eq!(count_detached_sessions(&table), expected_count);
+            assert_eq!(token.request_eviction(UDP_PORT), index > 0);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::SystemTime;
 
-use understudy_client::{ConnectToken, Port};
+use understudy_client::{ConnectToken, Port, Transport};
 use understudy_protocol::player::MAX_SESSION_COUNT;
 use understudy_protocol::time::WallTime;
 
@@ -17,6 +17,8 @@ pub(crate) struct SessionPermit(Arc<Mutex<PermitOffers>>);
 struct PermitOffers {
     /// The flags of the silent sessions, oldest first. Dropped ones are removed when another is added.
     eviction_flags: Vec<Weak<AtomicBool>>,
+    /// The same for the idle TCP sessions whose clients have ended their streams.
+    half_closed_flags: Vec<Weak<AtomicBool>>,
     /// The original of the guards of the closing sessions.
     closing_guard: ClosingGuard,
 }
@@ -31,8 +33,12 @@ impl SessionPermit {
     }
 
     /// Returns a flag that any worker sets if it needs this permit. Dropping it withdraws the offer.
-    pub(crate) fn offer_eviction(&self) -> Arc<AtomicBool> {
-        let (flag, flags) = (Arc::default(), &mut self.lock_offers().eviction_flags);
+    pub(crate) fn offer_eviction(&self, transport: Transport) -> Arc<AtomicBool> {
+        let (flag, mut offers) = (Arc::default(), self.lock_offers());
+        let flags = match transport {
+            Transport::Udp => &mut offers.eviction_flags,
+            Transport::Tcp => &mut offers.half_closed_flags,
+        };
         flags.retain(|flag| flag.strong_count() > 0);
         flags.push(Arc::downgrade(&flag));
         flag
@@ -117,9 +123,26 @@ impl SharedToken {
             .is_some()
     }
 
-    /// Asks a silent session, of any listener, to make room for one on `port`. Returns whether there is one.
-    /// Until that has left, a repeated call selects it again.
+    /// Asks up to `session_count` half-closed sessions, of any listener, to make room on `port`. Returns whether
+    /// there is one. Until those have left, a repeated call selects them again.
+    pub(crate) fn evict_half_closed_sessions(&self, port: Port, session_count: usize) -> bool {
+        let set_flags = |offers: &PermitOffers| {
+            let flags = offers.half_closed_flags.iter().filter_map(Weak::upgrade);
+            let mut result = None;
+            for flag in flags.take(session_count) {
+                flag.store(true, Ordering::Relaxed);
+                result = Some(());
+            }
+            result
+        };
+        self.find_offer(port, set_flags).is_some()
+    }
+
+    /// The same for one session, which is a silent UDP session unless one is half-closed.
     pub(crate) fn request_eviction(&self, port: Port) -> bool {
+        if self.evict_half_closed_sessions(port, 1) {
+            return true;
+        }
         let flag = self.find_offer(port, |it| it.eviction_flags.iter().find_map(Weak::upgrade));
         flag.inspect(|flag| flag.store(true, Ordering::Relaxed)).is_some()
     }
@@ -161,7 +184,6 @@ fn select_entry(entries: &[Entry], port: Port) -> &Entry {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use understudy_client::Transport;
     use understudy_protocol::ids::MatchId;
 
     use super::*;

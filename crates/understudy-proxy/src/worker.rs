@@ -11,6 +11,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use understudy_client::{
     Clock, MAX_MESSAGE_BYTES, MAX_PACKET_BYTES, PacketBuffer, get_wildcard_address,
 };
+use understudy_network::send_queue::count_queued_connections;
 use understudy_network::udp::{
     BATCH_PACKET_COUNT, MAX_COALESCED_BYTES, ReceiveBatch, SendBatch, bind_socket,
     request_coalescing,
@@ -349,14 +350,17 @@ impl Worker {
                 Err(error) => return Err(error),
             },
         };
+        let (token, port) = (&listener.forwarding.token, listener.forwarding.port);
         // A client that closes and connects again is faster than the commit of its leave.
         let has_closing_session = listener.has_closing_session();
         if !listener.has_session_capacity()
             && now - accepted_at < MAX_ACCEPT_DELAY
-            && (self.table.make_room_for_tcp_client(now, index)
+            && let client_count = 1 + count_queued_connections(tcp_listener).unwrap_or(0)
+            && (self.table.make_room_for_tcp_client(now, index, client_count)
+                || token.evict_half_closed_sessions(port, client_count)
                 || has_closing_session
                 || (now - accepted_at < CLOSE_DETECTION_DELAY && listener.has_other_tcp_port())
-                || listener.forwarding.token.request_eviction(listener.forwarding.port))
+                || token.request_eviction(port))
         {
             listener.waiting_client = Some((stream, source, accepted_at));
             self.listener_timers.set_deadline(index, now + ACCEPT_RETRY_DELAY);
