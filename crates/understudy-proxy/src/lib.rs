@@ -3,6 +3,7 @@
 //! The proxy belongs on the player's side: its own traffic with local clients is not protected.
 
 mod catch_up;
+mod input_queue;
 mod input_schedule;
 mod listener;
 mod session;

@@ -62,6 +62,8 @@ pub(crate) struct UdpListener {
     pub(crate) sessions: HashMap<SocketAddr, usize>,
     /// The sum of the paced updates of its sessions. A session is removed only once it has none.
     pub(crate) queued_update_bytes: usize,
+    /// The same for their queued inputs.
+    pub(crate) queued_input_bytes: usize,
     pub(crate) next_eviction_at: HostTime,
     /// The latest datagram of each source that waits for a session. Beyond `MAX_SESSION_COUNT`, none is added.
     pub(crate) waiting_sources: HashMap<SocketAddr, HostTime>,
@@ -124,6 +126,7 @@ impl Listener {
                     socket,
                     sessions: HashMap::default(),
                     queued_update_bytes: 0,
+                    queued_input_bytes: 0,
                     next_eviction_at: HostTime(0),
                     waiting_sources: HashMap::default(),
                 };

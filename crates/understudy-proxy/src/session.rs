@@ -10,6 +10,7 @@ use understudy_protocol::sink::{PacketSink, UdpPath};
 use understudy_protocol::time::HostTime;
 
 use crate::catch_up::CatchUpPacer;
+use crate::input_queue::InputQueue;
 use crate::listener::UdpListener;
 use crate::table::EVICTION_SILENCE;
 use crate::tcp::{SEGMENT_BYTES, TcpPeer};
@@ -28,6 +29,7 @@ pub(crate) struct UdpPeer {
     pub(crate) last_input_at: HostTime,
     /// The address of this host to which the client sent its latest datagram.
     pub(crate) local_ip: Option<IpAddr>,
+    pub(crate) input_queue: InputQueue,
     pacer: CatchUpPacer,
     /// When the entry of an ended session is removed.
     removal_deadline: Option<HostTime>,
@@ -38,6 +40,7 @@ impl UdpPeer {
         Self {
             last_input_at: now,
             local_ip: None,
+            input_queue: InputQueue::default(),
             pacer: CatchUpPacer::new(now),
             removal_deadline: None,
         }
@@ -119,8 +122,8 @@ impl Session {
         }
     }
 
-    /// Moves data between the local client and the connection. Returns whether nothing that the
-    /// connection has received is left, or in the send queue of an ended session.
+    /// Moves data between the local client and the connection. Returns whether no input is queued, and nothing
+    /// that the connection has received is left, or in the send queue of an ended session.
     pub(crate) fn forward_data(
         &mut self,
         now: HostTime,
@@ -135,7 +138,7 @@ impl Session {
                     listener.input_schedule.record_sample(now, sample);
                 }
                 let path = UdpPath { remote_address: self.source, local_ip: peer.local_ip };
-                let UdpListener { batch, queued_update_bytes, .. } = listener;
+                let UdpListener { batch, queued_update_bytes, queued_input_bytes, .. } = listener;
                 let mut send_update = |payload: &[u8]| batch.send_on_path(path, payload);
                 while let Some(event) = connection.poll_event() {
                     if let Event::Update(payload) = event {
@@ -149,7 +152,7 @@ impl Session {
                 {
                     connection.close(now);
                 }
-                is_drained
+                peer.input_queue.flush_datagrams(now, connection, queued_input_bytes) && is_drained
             }
             (Peer::Tcp(peer), _) => {
                 peer.forward_data(now, connection, buffer).unwrap_or_else(|error| {

@@ -326,11 +326,15 @@ impl Worker {
             let source = path.remote_address;
             if let Some(session) = self.table.find_udp_session(now, (index, listener), source)
                 && let Peer::Udp(peer) = &mut session.peer
+                && let Some(udp_listener) = listener.get_udp_listener()
             {
                 peer.last_input_at = now;
                 peer.local_ip = path.local_ip;
-                // A full send buffer drops the datagram, as a full socket buffer would.
-                if let Err(error) = session.connection.send_input(payload) {
+                let (connection, total_bytes) =
+                    (&mut session.connection, &mut udp_listener.queued_input_bytes);
+                if let Err(error) =
+                    peer.input_queue.push_datagram(now, payload, connection, total_bytes)
+                {
                     tracing::debug!(client = %source, %error, "dropped a datagram of a local client");
                 }
             }
@@ -472,6 +476,29 @@ mod tests {
                 "{delay:?}"
             );
         }
+    }
+
+    #[test]
+    fn forwards_a_burst_of_datagrams_that_exceeds_the_window() {
+        const DATAGRAM_COUNT: u64 = 400;
+        let (now, listen_address) = (HostTime(0), ([127, 0, 0, 1], 0).into());
+        let token = SharedToken::new(create_token(1, 1, 2));
+        let (listener, address) =
+            Listener::bind_socket(Forwarding { listen_address, port: UDP_PORT, token }).unwrap();
+        let (mut worker, _waker) = Worker::new(vec![listener], Duration::MAX).unwrap();
+        let client = UdpSocket::bind(listen_address).unwrap();
+        for _ in 0..DATAGRAM_COUNT {
+            client.send_to(&[0; 1_000], address).unwrap();
+            while worker.receive_local_datagrams(now, 0).unwrap() == 0 {}
+        }
+        // A new connection stands for one whose window has opened.
+        let (connection, _) = worker.listeners[0].create_connection(now, address.ip()).unwrap();
+        let mut full_connection =
+            std::mem::replace(&mut worker.table.sessions[0].connection, connection);
+        worker.drive_session(now, 0);
+        let connections = [&mut full_connection, &mut worker.table.sessions[0].connection];
+        let input_counts = connections.map(|it| it.send_input(&[]).unwrap() - 1);
+        assert_eq!(input_counts.iter().sum::<u64>(), DATAGRAM_COUNT);
     }
 
     #[test]
