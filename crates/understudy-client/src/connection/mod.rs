@@ -32,8 +32,8 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The progress of [`Connection::close`].
 #[derive(Debug, Clone, Copy)]
 enum Closing {
-    /// Inputs are unacknowledged.
-    Lingering { deadline: HostTime },
+    /// Inputs are unacknowledged. If it `is_extensible`, `deadline` restarts whenever the primary receives more.
+    Lingering { deadline: HostTime, is_extensible: bool },
     /// The primary has not confirmed the leave.
     Leaving { next_attempt_at: HostTime, attempt_count: u32 },
 }
@@ -186,17 +186,20 @@ impl Connection {
     }
 
     /// Leaves the match once all inputs are acknowledged, or after 5 s. [`Event::Disconnected`]
-    /// follows.
+    /// follows. In relay mode, the 5 s restart while inputs are still arriving at the primary.
     pub fn close(&mut self, now: HostTime) {
-        self.closing.get_or_insert(Closing::Lingering { deadline: now + LINGER_TIMEOUT });
+        self.closing.get_or_insert(Closing::Lingering {
+            deadline: now + LINGER_TIMEOUT,
+            is_extensible: self.relay.is_some(),
+        });
     }
 
     /// Like [`Self::close`], but waits for acknowledgements only until `deadline`, even if it is already closing.
     pub fn close_with_deadline(&mut self, deadline: HostTime) {
-        if let Closing::Lingering { deadline: current } =
-            self.closing.get_or_insert(Closing::Lingering { deadline })
+        if let Closing::Lingering { deadline: current, is_extensible } =
+            self.closing.get_or_insert(Closing::Lingering { deadline, is_extensible: false })
         {
-            *current = deadline.min(*current);
+            (*current, *is_extensible) = (deadline.min(*current), false);
         }
     }
 

@@ -9,7 +9,7 @@ use understudy_protocol::player::{CloseReason, LocateAnswer, Route};
 use understudy_protocol::time::HostTime;
 
 use super::relay::RelayState;
-use super::{Connection, DisconnectReason, TimingSample};
+use super::{Closing, Connection, DisconnectReason, LINGER_TIMEOUT, TimingSample};
 
 impl Connection {
     /// Handles a UDP payload from `source`, and decrypts it in place.
@@ -106,8 +106,14 @@ impl Connection {
         self.discovery.reset_silence(self.now);
         self.discovery.record_acknowledgement(self.now, data.acknowledgement.packet_number);
         let stream_length = self.input_buffer.get_end_offset();
+        let previous_input_offset = self.inputs.get_received_offset();
         let round_trip_time =
             self.inputs.handle_acknowledgement(self.now, &data.acknowledgement, stream_length);
+        if let Some(Closing::Lingering { deadline, is_extensible: true }) = &mut self.closing
+            && self.inputs.get_received_offset() > previous_input_offset
+        {
+            *deadline = self.now + LINGER_TIMEOUT;
+        }
         if let Some(relay) = &mut self.relay {
             let input_deadline = data.flags.input_deadline;
             *relay = RelayState {

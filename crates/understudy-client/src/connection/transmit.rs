@@ -68,7 +68,7 @@ impl Connection {
             self.updates.get_acknowledgement_deadline(),
             self.inputs.get_retransmission_deadline(),
             self.closing.map(|closing| match closing {
-                Closing::Lingering { deadline } => deadline,
+                Closing::Lingering { deadline, .. } => deadline,
                 Closing::Leaving { next_attempt_at, .. } => next_attempt_at,
             }),
         ];
@@ -80,7 +80,11 @@ impl Connection {
     fn advance_closing(&mut self) -> bool {
         let is_acknowledged = self.acknowledged_input_count == self.input_count;
         let attempt_count = match self.closing {
-            Some(Closing::Lingering { deadline }) if is_acknowledged || deadline <= self.now => 0,
+            Some(Closing::Lingering { deadline, .. })
+                if is_acknowledged || deadline <= self.now =>
+            {
+                0
+            }
             Some(Closing::Leaving { next_attempt_at, attempt_count })
                 if next_attempt_at <= self.now =>
             {

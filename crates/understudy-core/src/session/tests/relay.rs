@@ -8,7 +8,7 @@ use understudy_protocol::sink::BASE_PACKET_BYTES;
 
 use super::game::Behavior;
 use super::network::Conditions;
-use super::world::{UDP_PORT, World, get_host_address};
+use super::world::{TCP_PORT, UDP_PORT, World, get_host_address};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(33);
 
@@ -41,6 +41,21 @@ fn relay_sends_bundles_only_to_the_primary_that_it_hears() {
     world.run_until(TICK_INTERVAL, |world| world.players[0].connection.get_epoch() == Epoch(2));
     assert_eq!(list_bundle_permissions(&world, 1), [true, false]);
     world.wait_for_delivery();
+}
+
+#[test]
+fn a_closing_relay_waits_while_its_inputs_are_arriving() {
+    let mut world = World::new(1, Conditions::PERFECT, Behavior::TICKING);
+    world.connect_players(TCP_PORT, 1);
+    world.network.conditions =
+        Conditions { one_way_delay: Duration::from_millis(400), ..Conditions::HOSTILE };
+    let (start, player) = (world.now, &mut world.players[0]);
+    player.connection.enable_relay_mode();
+    (0..16).for_each(|_| player.send_input(Some(vec![1; 16_000])).unwrap());
+    player.close(start);
+    world.run_until(Duration::from_secs(60), |world| world.players[0].disconnect_reason.is_some());
+    assert!(world.players[0].are_inputs_acknowledged());
+    assert!(world.now - start > Duration::from_secs(7), "{:?}", world.now - start);
 }
 
 #[test]
