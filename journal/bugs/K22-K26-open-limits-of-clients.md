@@ -21,7 +21,7 @@ A plain UDP client has no flow control and no retransmission. If it sends more t
 proxy sees them. So no fix is possible; a larger buffer only moves the limit and adds latency. No such input was acknowledged. A client that must lose nothing uses TCP or the
 client library, whose `send_input` reports a full buffer.
 
-**Test.** `cases/sessions/overloaded_proxy_drops_inputs.py`, which is expected to fail: ARRIVED of 20,000 datagrams arrive through a stopped proxy, and all through a running one.
+**Test.** `cases/sessions/overloaded_proxy_drops_inputs.py`, which is expected to fail: 3,640 of 20,000 datagrams arrive through a stopped proxy, and all through a running one.
 
 **The part that is fixed.** The proxy also dropped datagrams that it had read, if they did not fit the window of 256 KiB. So only 326 arrived in that case, and a running proxy
 lost 858 of 12,000 in bursts of 300. They now wait in a queue of the session. The test is `forwards_a_burst_of_datagrams_that_exceeds_the_window`.
