@@ -22,8 +22,7 @@ It retains that log for up to 15 s after the loss of a member. The rules of [TC1
 **Open: held output waits only 2 s.** A paused member cannot be told from a crashed one. A wait of 15 s would freeze a nondeterministic program for that long after each crash of its primary,
 against P5. `vote_on_output_waits_for_a_former_member_that_returns_after_5_s` is expected to fail.
 
-**Open: a second failover before a digest covers the damage.** It makes a copy of the damaged primary the backup. The members then agree, and commit output that no intact replica has.
-The failover cannot wait for a voter, for the same reason. `two_former_members_outvote_a_damaged_primary_and_its_copy` is expected to fail. A former primary whose log has forked cannot vote either.
+[YS3 and YS4](YS1-YS4-copies-of-a-damaged-primary.md) cover a second failover that makes a copy the backup, and a former primary whose log has forked.
 
 **Cost.** Up to 15 s of log after a failover, within the existing bound on its size, and one pass of digests when the member returns or the last spare is drained.
 For 15 s after a crash, in a match without an older spare, a drift in the output freezes it for 2 s more, or 1 s on repeats. A drift in memory delays its repair and a migration until those 15 s end.

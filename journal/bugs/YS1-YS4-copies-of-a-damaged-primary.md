@@ -15,7 +15,20 @@
 
 **Cost.** One pass of digests over the memory, on every replica, for each such copy.
 
-**Open.** A failover during that pass can still name the copy. It is the open case of [WV4](WV4-former-backup-as-a-voter.md), as these two are:
+## YS3: the repair itself makes the copy
 
-- YS3. The rack of the backup and of both spares pauses, so the repair itself makes the copy.
-- YS4. A partitioned primary has run further steps. It cannot undo them to follow the log of its damaged successor, so it cannot vote.
+The rack of the backup and of both spares paused for 2 s. All three returned intact, and were overwritten.
+
+**Cause.** Equal members counted as proof, although one was a later copy of the other.
+
+**Fix.** While two replicas are older than the backup, a comparison also needs the digest of one of them. If two of them agree on other memory, one becomes the backup, and the other confirms it in a vote.
+The simulator then showed that a returning spare was given up if it answered a delayed message of the previous epoch. That answer now counts only if it names a later epoch.
+
+**Tests.** `two_older_replicas_outvote_a_damaged_primary_and_the_copy_that_is_its_backup`, `two_former_members_outvote_a_damaged_primary_and_its_copy`.
+
+**Cost.** After the loss of two older replicas, a planned move to a new copy waits up to 15 s for them. A primary tracks five spares, not four.
+
+## Open
+
+One older replica cannot outvote two equal members, since it may be the damaged one. Such cases are [NC1](NC1-fault-of-the-primary.md). So is YS4, in which a partitioned primary has run further steps:
+it cannot undo them to follow the log of its damaged successor, so it cannot vote. YS2 remains for a takeover during the comparison, since a backup does not know the age of the spares.

@@ -12,6 +12,7 @@
 
 mod former_members;
 mod long_steps;
+mod older_spares;
 mod voters;
 
 use std::task::Poll;
@@ -25,6 +26,7 @@ use understudy_protocol::time::HostTime;
 
 pub(super) use self::former_members::FormerMember;
 pub(super) use self::long_steps::PrimaryLag;
+pub(super) use self::older_spares::SpareDispute;
 pub(super) use self::voters::MemberComparison;
 use super::Replica;
 use super::advance_context::AdvanceContext;

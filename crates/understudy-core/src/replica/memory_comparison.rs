@@ -138,6 +138,9 @@ impl Replica {
         }
         self.confirm_copy(now, plan);
         let undisputed_step = self.get_undisputed_step();
+        if self.find_spare_dispute().is_some() {
+            return;
+        }
         let Some(spare) = replica.and_then(|id| self.spares.find_by_replica(id)) else { return };
         let Holding::Following { replica, progress, snapshot_step, .. } = &mut spare.holding else {
             return;

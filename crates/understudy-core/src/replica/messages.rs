@@ -87,7 +87,10 @@ impl Replica {
                 self.spares.handle_gone(sender);
                 return Some(release);
             }
-            (PeerBody::Dismissed, Some(_)) if !is_claiming => self.spares.handle_gone(sender),
+            // A spare of this epoch also answers so to a delayed message of an earlier one.
+            (PeerBody::Dismissed, Some(_)) if !is_claiming && message.epoch > self.epoch => {
+                self.spares.handle_gone(sender)
+            }
             (PeerBody::Offer(mut offer), spare) if message.epoch <= self.epoch && !is_claiming => {
                 offer.is_attached &= !is_stale;
                 if spare.is_some() {

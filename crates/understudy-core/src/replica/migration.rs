@@ -1,13 +1,14 @@
 //! Planned moves. The primary first gets a replaying spare on the destination and verifies its memory,
 //! while the match plays. The move itself is then a change of roles.
 
-use understudy_protocol::ids::Step;
+use understudy_protocol::ids::{AgentId, Step};
 use understudy_protocol::peer::TransferCost;
 use understudy_protocol::records::{HostIdentity, ReconfigurationCause};
 use understudy_protocol::time::HostTime;
 
 use super::Replica;
 use super::advance_context::AdvanceContext;
+use super::drift_vote::SpareDispute;
 use super::environment::Environment;
 use super::memory_comparison::MemoryComparison;
 use super::rack_preference::is_separate_host;
@@ -32,6 +33,8 @@ enum MoveReason {
     Request(Role),
     /// The memory of the backup differs from that of the primary.
     MemoryDrift,
+    /// The backup has the damage of the primary, and the spare on the host of this agent is intact.
+    CopiedDamage(AgentId),
     /// The backup is in the rack of the primary.
     SharedRack,
 }
@@ -53,13 +56,15 @@ impl MigrationPlan {
     pub fn get_leaving_role(&self) -> Role {
         match self.reason {
             MoveReason::Request(role) => role,
-            MoveReason::MemoryDrift | MoveReason::SharedRack => Role::Backup,
+            MoveReason::MemoryDrift | MoveReason::CopiedDamage(_) | MoveReason::SharedRack => {
+                Role::Backup
+            }
         }
     }
 
     pub fn get_cause(&self) -> ReconfigurationCause {
         match self.reason {
-            MoveReason::MemoryDrift => ReconfigurationCause::Drift,
+            MoveReason::MemoryDrift | MoveReason::CopiedDamage(_) => ReconfigurationCause::Drift,
             MoveReason::Request(_) | MoveReason::SharedRack => ReconfigurationCause::Migration,
         }
     }
@@ -78,7 +83,9 @@ impl MigrationPlan {
 impl Replica {
     /// Returns the role of the member that can now leave, because its successor follows the log.
     pub(super) fn get_prepared_migration(&self) -> Option<Role> {
-        let plan = self.migration_plan.as_ref().filter(|plan| self.is_memory_verified(plan))?;
+        let plan = self.migration_plan.as_ref().filter(|plan| {
+            matches!(plan.reason, MoveReason::CopiedDamage(_)) || self.is_memory_verified(plan)
+        })?;
         let agent = plan.target.as_ref()?.agent;
         let is_only_candidate =
             self.spares.spares.iter().all(|spare| spare.is_second != (spare.host.agent == agent));
@@ -109,7 +116,11 @@ impl Replica {
     pub(super) fn plan_migration<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let RoleState::Primary(state) = &self.role else { return };
         let is_running = self.execution.metadata.status.exit_status.is_none();
-        let next_move = if let Some(request) = state.backup.get_replacement_request(context) {
+        let next_move = if is_running
+            && let Some(SpareDispute::Confirmed(agent)) = self.find_spare_dispute()
+        {
+            Some((MoveReason::CopiedDamage(agent), None))
+        } else if let Some(request) = state.backup.get_replacement_request(context) {
             Some((MoveReason::Request(Role::Backup), request.target_host.as_deref()))
         } else if is_running && self.should_replace_drifted_backup(context.now) {
             Some((MoveReason::MemoryDrift, None))
@@ -134,9 +145,16 @@ impl Replica {
         }
         let Some(mut plan) = self.migration_plan.take() else { return };
         let reason = plan.reason;
+        if let MoveReason::CopiedDamage(agent) = reason {
+            // The other spares stay for the vote, even in a match that keeps only one.
+            self.spares.spares.iter_mut().for_each(|it| it.is_second = it.host.agent != agent);
+        }
         plan.target.take_if(|host| !self.is_migration_target(context, reason, host));
         if plan.target.is_none() {
             plan.target = match reason {
+                MoveReason::CopiedDamage(agent) => {
+                    self.spares.find_by_host(agent).map(|spare| spare.host.clone())
+                }
                 MoveReason::SharedRack => self.choose_separate_host(context, &mut plan),
                 _ => self.choose_migration_target(context, &mut plan),
             };
@@ -161,6 +179,8 @@ impl Replica {
             // The hand-over that follows needs the host that it names.
             MoveReason::MemoryDrift => (self.migration_request.as_ref())
                 .is_none_or(|request| request.target_host.as_ref() != Some(&host.name)),
+            // No other host can get that memory, so even a draining one must serve.
+            MoveReason::CopiedDamage(_) => return true,
             MoveReason::SharedRack => host.rack != self.identity.host.rack,
         };
         // If the backup failed meanwhile, a spare on this host would put both members here.

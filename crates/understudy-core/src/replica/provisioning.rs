@@ -213,16 +213,20 @@ impl Replica {
     ) {
         let keeps_two = self.should_keep_second_spare();
         let Some(peer) = self.role.get_peer() else { return };
-        if keeps_two {
-            unnamed_spares.iter().for_each(|spare| self.spares.inherit_spare(now, spare));
-            if let RoleState::Backup(state) = &self.role
-                && let Some(location) =
-                    state.second_spare.as_ref().filter(|it| it.host.agent != backup_host.agent)
-            {
-                self.spares.add_location(now, location);
-                if let Some(spare) = self.spares.find_by_host(location.host.agent) {
-                    (spare.is_second, spare.was_placed_as_second) = (true, true);
-                }
+        for spare in unnamed_spares {
+            // One with other memory may confirm the new backup in a vote.
+            if keeps_two || spare.get_progress().is_some_and(|it| it.memory_drift_step.is_some()) {
+                self.spares.inherit_spare(now, spare);
+            }
+        }
+        if keeps_two
+            && let RoleState::Backup(state) = &self.role
+            && let Some(location) =
+                state.second_spare.as_ref().filter(|it| it.host.agent != backup_host.agent)
+        {
+            self.spares.add_location(now, location);
+            if let Some(spare) = self.spares.find_by_host(location.host.agent) {
+                (spare.is_second, spare.was_placed_as_second) = (true, true);
             }
         }
         // The replaced member offers itself once it has retired, but its pages outlast that replica.

@@ -157,6 +157,7 @@ impl Replica {
         // If the members agree, a spare with other memory is damaged, and would drift after a failover.
         if self.stage.is_stable()
             && self.role.get_backup_progress().is_some_and(|it| it.memory_drift_step.is_none())
+            && self.find_spare_dispute().is_none()
         {
             self.spares.reject_memory_drift(undisputed_step);
         }

@@ -15,9 +15,9 @@ use super::retained_log::RetainedLog;
 use super::timeouts::{EXCLUSION_TIME, LOG_RETENTION, STALL_TIMEOUT};
 use crate::detector::PeerHealth;
 
-/// The bound on spares: the two in use, a replacement, and a host that has returned. On overflow
+/// The bound on spares: the two in use, the two that they replace, and a former member. On overflow
 /// the oldest that is not ready is forgotten, and it then offers itself again.
-pub(super) const MAX_SPARE_COUNT: usize = 4;
+pub(super) const MAX_SPARE_COUNT: usize = 5;
 
 /// The bound on excluded hosts. The oldest is forgotten.
 const MAX_EXCLUDED_HOST_COUNT: usize = 16;

@@ -148,9 +148,8 @@ fn vote_on_output_waits_for_a_former_member_that_returns_after_5_s() {
     assert_intact_primary(&run_with_one_spare((4, 4), 4, &faults));
 }
 
-/// The open part of WV4: a second failover makes a copy the backup, so the members agree.
+/// A second failover makes a copy the backup, so the members agree.
 #[test]
-#[should_panic(expected = "the damaged state has won")]
 fn two_former_members_outvote_a_damaged_primary_and_its_copy() {
     let faults = [
         plan_fault(FAILOVER_TIME - 20, Primary, Fault::DamageMemory, 0),

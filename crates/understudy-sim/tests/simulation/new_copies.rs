@@ -1,6 +1,6 @@
 //! Copies that are taken from a primary whose damage no digest has covered yet.
 
-use understudy_sim::scenario::Target::{Backup, Primary, Spare};
+use understudy_sim::scenario::Target::{Backup, Host, Primary, Spare};
 use understudy_sim::scenario::{Fault, MEBIBYTE, SpareMode};
 
 use crate::plans::plan_fault;
@@ -22,5 +22,28 @@ fn damaged_primary_is_outvoted_before_a_later_failover_names_its_new_copy() {
             (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 128 * MEBIBYTE);
         });
         assert_each(&outcomes, |outcome| !outcome.is_primary_damaged);
+    }
+}
+
+#[test]
+fn two_older_replicas_outvote_a_damaged_primary_and_the_copy_that_is_its_backup() {
+    for rack_count in [2, 3] {
+        let mut faults = vec![
+            plan_fault(10_000, Primary, Fault::DamageMemory, 0),
+            plan_fault(10_010, Host(1), Fault::Pause, 3_000),
+            plan_fault(10_010, Host(2), Fault::Pause, 3_000),
+            plan_fault(10_010, Host(3), Fault::Pause, 3_000),
+            // The run lasts until a regular digest has covered the damage.
+            plan_fault(30_000, Spare, Fault::Pause, 1),
+        ];
+        // All replicas start on the first four hosts.
+        let restart = Fault::Restart { keeps_disk: true };
+        faults.extend((4..10).map(|host| plan_fault(0, Host(host), restart, 8_000)));
+        let outcomes = run_variants(10, &faults, |scenario| {
+            scenario.cluster.rack_count = rack_count;
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.memory_bytes) = (SpareMode::Auto, 64 * MEBIBYTE);
+        });
+        assert_each(&outcomes, |it| it.records[1].member_hosts[1] >= 4 && !it.is_primary_damaged);
     }
 }

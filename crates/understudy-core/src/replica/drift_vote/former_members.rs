@@ -85,8 +85,12 @@ impl Replica {
 
     /// Returns the least independence step of the former members that may still return.
     pub(super) fn find_former_member_step(&self) -> Option<Step> {
-        let step = self.get_former_members().iter().map(|member| member.independence_step).min()?;
-        Some(step.max(self.get_agreed_step()))
+        self.list_former_member_steps().min()
+    }
+
+    pub(super) fn list_former_member_steps(&self) -> impl Iterator<Item = Step> {
+        (self.get_former_members().iter())
+            .map(|member| member.independence_step.max(self.get_agreed_step()))
     }
 
     /// Returns whether a former member could still return as the only voter.

@@ -90,7 +90,7 @@ impl Replica {
 
     /// Returns whether the members may differ at `step` without a digest having shown it. A program that
     /// has exited computes no digest, and reads its memory no more.
-    fn is_comparison_outstanding(&self, step: Step) -> bool {
+    pub(super) fn is_comparison_outstanding(&self, step: Step) -> bool {
         self.execution.metadata.status.exit_status.is_none()
             && self.role.get_backup_progress().is_some_and(|backup| {
                 !backup.has_drifted() && backup.member_comparison.verified_step < step
@@ -105,8 +105,8 @@ impl Replica {
             && self.is_comparison_outstanding(step)
     }
 
-    /// Returns whether a replica that returns is needed as a voter: a vote is open, or each available spare
-    /// is a copy that may have damage of this primary.
+    /// Returns whether a replica that returns is needed as a voter: a vote is open, only one spare is older
+    /// than the backup, or each available spare is a copy that may have damage of this primary.
     pub(in crate::replica) fn needs_returning_voter(&self) -> bool {
         let oldest_step = (self.spares.spares.iter())
             .filter(|spare| spare.is_replaying() && spare.is_available())
@@ -118,6 +118,7 @@ impl Replica {
         metadata.spare_mode != SpareMode::Pages
             && (self.get_drift_verdict() == Some(Verdict::Pending)
                 || is_exit_unconfirmed
+                || self.list_older_spares().count() == 1
                 || self.is_comparison_outstanding(oldest_step.unwrap_or(Step(u64::MAX))))
     }
 
@@ -164,18 +165,23 @@ impl Replica {
             let successor =
                 (spares.iter().filter(|spare| !is_replaced(spare) && spare.is_replaying()))
                     .min_by_key(|spare| spare.get_snapshot_step());
-            let mut replaced = spares.iter().filter(|spare| is_replaced(spare));
-            let is_needed = |spare| successor.is_some_and(|it| self.is_needed_as_voter(spare, it));
-            if let Some(spare) = replaced.clone().find(|spare| !is_needed(spare)) {
+            let replaced = spares.iter().filter(|spare| is_replaced(spare));
+            // The step from which the members must be compared before `spare` may leave.
+            let find_required_step = |spare| {
+                let successor = successor.filter(|it| self.is_needed_as_voter(spare, it));
+                successor.map(Spare::get_snapshot_step).max(self.find_disputable_step(spare))
+            };
+            if let Some(spare) = replaced.clone().find(|spare| find_required_step(spare).is_none())
+            {
                 let (agent, sender) = (spare.host.agent, self.get_sender());
                 self.spares
                     .dismiss_spares(context.environment, sender, |it| it.host.agent == agent);
                 continue;
             }
             // A spare on a failed host costs nothing until it returns, and is usually forgotten first.
-            if replaced.any(|spare| !spare.has_host_failed())
-                && let Some(step) = successor.map(Spare::get_snapshot_step)
-            {
+            let steps =
+                replaced.filter(|spare| !spare.has_host_failed()).filter_map(find_required_step);
+            if let Some(step) = steps.max() {
                 self.require_comparison(context.now, step);
             }
             return;
@@ -222,6 +228,9 @@ impl Replica {
 
     /// Advances the pass of a primary whose backup is not known to differ.
     pub(in crate::replica) fn compare_members(&mut self, now: HostTime) {
+        let end_step = (self.role.get_backup_progress())
+            .and_then(|backup| backup.member_comparison.pass.as_ref()?.end_step);
+        let is_complete = end_step.is_some() && !self.needs_older_digest(end_step);
         let Some(backup) = self.role.get_backup_progress_mut().filter(|it| !it.has_drifted())
         else {
             return;
@@ -236,7 +245,7 @@ impl Replica {
             return;
         }
         pass.end_step = pass.end_step.or(execution.memory_digests.back().map(|(step, _)| *step));
-        if pass.end_step.is_some() && backup.memory_verified_step >= pass.end_step {
+        if is_complete && backup.memory_verified_step >= end_step {
             *comparison = MemberComparison { pass: None, verified_step: pass.start_step };
         } else if pass.is_urgent {
             backup.request_flush();
