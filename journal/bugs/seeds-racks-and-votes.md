@@ -20,6 +20,7 @@ In these seeds the check `SeparateRacks` was wrong, since the claimant could not
 | 43340, 62453 | Had long been dead, and the check panicked | `repair_in_one_rack_passes_over_a_spare_that_has_long_been_dead` |
 | 219947, 569459 | Had drifted, and the other spare had confirmed the claimant | `takeover_passes_over_a_spare_in_another_rack_that_has_drifted` |
 | 230608 | Was partitioned from the primary, which held the vote | `vote_passes_over_a_spare_in_another_rack_that_the_primary_cannot_hear` |
+| 831244 | Had been named by a claim of the other member | None |
 | 399107 | Was not ready yet, so the backup did not know of it | None |
 
 **Open.** In seed 466152, the process of a backup spins after it has won a vote. That cannot be told from a long step, so the match waits 15 s as in [TC1](TC1-timeouts-of-the-drift-vote.md).

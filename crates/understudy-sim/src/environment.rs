@@ -125,6 +125,11 @@ impl World {
             Action::ProbeWrite { max_age } => self.request_write_probe(slot, max_age),
             Action::SwapRecord { expected, record } => {
                 self.slots[slot].history.is_claiming = true;
+                if record.end.is_none() {
+                    self.slots[self.slots_by_replica[&record.backup.replica]]
+                        .history
+                        .claimant_slot = Some(slot);
+                }
                 self.record_result(self.check_claimed_racks(slot, &record));
                 self.reach_stage(slot, Stage::ClaimSent);
                 if self.has_defect(Defect::ForgedDismissal) {

@@ -206,6 +206,12 @@ impl Replica {
                     has_third_result = true
                 }
                 Some(false) => primary_step = primary_step.min(step),
+                // It is ahead of the backup, which may hang, and has the result of this primary.
+                None if matches!(*difference, Difference::Output(disputed_step, _)
+                    if progress.is_some_and(|it| it.has_confirmed(disputed_step))) =>
+                {
+                    primary_step = primary_step.min(step)
+                }
                 None if spare.is_responsive() => responsive_step = responsive_step.min(step),
                 None => silent_step = silent_step.min(step),
             }

@@ -25,6 +25,8 @@ const PLAYER_EVIDENCE: &str = "unreachable_for_players";
 /// The evidence for a takeover that needs the confirmation of a spare, since this backup may be damaged.
 pub(super) const LAG_EVIDENCE: &str = "primary_lagging";
 
+pub(super) const BACKUP_LAG_EVIDENCE: &str = "backup_lagging";
+
 /// A reason to replace the other member.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct ReplacementReason {
@@ -105,7 +107,7 @@ impl Replica {
         } else if self.is_log_interrupted(context) {
             Some("log_interrupted")
         } else if stall_deadline.is_some_and(|deadline| context.is_due(deadline)) {
-            Some("backup_lagging")
+            Some(BACKUP_LAG_EVIDENCE)
         } else if self.get_role() == Role::Backup
             && self.sessions.is_primary_unreachable(context.now)
             && context.is_due(self.epoch_started_at + self.player_report_delay)

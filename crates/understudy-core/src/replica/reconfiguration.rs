@@ -14,7 +14,7 @@ use understudy_protocol::time::HostTime;
 use super::Replica;
 use super::advance_context::AdvanceContext;
 use super::environment::{Action, Environment};
-use super::failure::{LAG_EVIDENCE, ReplacementReason};
+use super::failure::{BACKUP_LAG_EVIDENCE, LAG_EVIDENCE, ReplacementReason};
 use super::follower::FollowerProgress;
 use super::provisioning::Provisioning;
 use super::rack_preference::{RackPreference, Readiness, is_separate_host};
@@ -251,8 +251,11 @@ impl Replica {
             timeline.evidence = evidence;
             timeline.undelivered_step =
                 self.role.get_backup_progress().and_then(|it| it.find_undelivered_step(now));
-            timeline.overdue_step =
-                self.role.get_backup_progress().and_then(|it| it.find_unfinished_step(now));
+            timeline.overdue_step = self
+                .role
+                .get_backup_progress()
+                .and_then(|it| it.find_unfinished_step(now))
+                .filter(|_| evidence == Some(BACKUP_LAG_EVIDENCE));
             tracing::info!(name = self.descriptor.name, epoch = %self.epoch, ?cause, peer_host, evidence, "reconfiguring");
         } else if !reason.is_decided {
             (timeline.cause, timeline.decided_at) = (cause, None);

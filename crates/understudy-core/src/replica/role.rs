@@ -51,7 +51,7 @@ pub(super) struct PrimaryState {
     pub former_members: Vec<FormerMember>,
     /// Until when a drift counts as a repeat of the latest one, in whichever epoch that was repaired.
     pub drift_repeats_until: HostTime,
-    /// The last step of the previous backup, if that was replaced while it computed.
+    /// A step up to which the previous backup or a spare has computed for long.
     pub overdue_step: Option<Step>,
     /// The last step of the previous backup, if that answered and did not receive the log.
     pub undelivered_step: Option<Step>,

@@ -70,8 +70,11 @@ pub(super) const REPLACEMENT_REQUEST_LIFETIME: Duration = from_milliseconds(500)
 /// that players wait for, if it does not advance for this long.
 pub(super) const STALL_TIMEOUT: Duration = from_milliseconds(350);
 
-/// The further time for a member that computes, while no third replica shows that the step is short.
-pub(super) const COMPUTATION_TIMEOUT: Duration = LOG_RETENTION;
+/// The further time for a member that computes, while no third replica shows how long the step is.
+pub(super) const COMPUTATION_TIMEOUT: Duration = from_milliseconds(1_800);
+
+/// The same if a third replica has computed that step for long too.
+pub(super) const CONFIRMED_COMPUTATION_TIMEOUT: Duration = LOG_RETENTION;
 
 /// The same if the program has crashed on the other member, whose state would only end the match.
 pub(super) const CRASH_COMPUTATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -243,6 +246,7 @@ const _: () = {
         FORMER_MEMBER_VOTE_TIMEOUT.saturating_add(HANG_FREEZE_LIMIT),
         RESUMPTION_LIMIT
     ));
+    assert!(is_shorter(hang_detection.saturating_add(COMPUTATION_TIMEOUT), RESUMPTION_LIMIT));
     // The second attempt of a transfer is not refused.
     assert!(is_shorter(RETIREMENT_TIMEOUT, STALL_TIMEOUT));
     // A spare outlives the records that could bring it up to date.

@@ -125,6 +125,8 @@ pub(crate) struct ReplicaHistory {
     omitted_at: Option<Time>,
     /// Whether the replica has sent a claim, and has not read its outcome.
     pub is_claiming: bool,
+    /// The latest member whose claim has named this replica. It may then serve no other.
+    pub claimant_slot: Option<usize>,
     pub is_abort_requested: bool,
     /// When the replica was first asked to migrate.
     pub first_migration_at: Option<Time>,

@@ -80,6 +80,7 @@ impl World {
             replica.get_role() == Role::Spare && !replica.has_process_failed()
         }) && !spare.history.is_destroyed
             && self.hosts[spare.host].agent.is_some()
+            && spare.history.claimant_slot.is_none_or(|slot| slot == claimant_slot)
             && !is_disturbed(spare.host)
             && !is_disturbed(claimant.host)
             && !self.was_path_impaired([spare.host, claimant.host])

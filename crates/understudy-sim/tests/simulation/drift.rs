@@ -329,10 +329,10 @@ fn copy_of_a_damaged_primary_does_not_outvote_the_former_backup_that_has_returne
 /// The race of seed 280687. A backup that has sealed can no longer report that its process is blocked.
 #[test]
 fn backup_that_hangs_after_it_has_won_a_vote_does_not_seal() {
-    run_with_hang_after_vote(Fault::StopProcess);
+    run_with_hang_after_vote(Fault::StopProcess, 2_000);
 }
 
-fn run_with_hang_after_vote(hang: Fault) {
+fn run_with_hang_after_vote(hang: Fault, max_freeze_milliseconds: u64) {
     for delay in (0..50).step_by(5) {
         let faults = [
             plan_fault(START + delay, Primary, Fault::Drift, 0),
@@ -342,7 +342,7 @@ fn run_with_hang_after_vote(hang: Fault) {
             let plan = &mut scenario.matches[0];
             (plan.spare_mode, plan.wakes_on_input) = (SpareMode::Replay, true);
         });
-        assert_freeze(&outcomes, 2_000);
+        assert_freeze(&outcomes, max_freeze_milliseconds);
     }
 }
 
@@ -362,7 +362,7 @@ fn vote_waits_1_s_for_the_spare_of_a_migration_in_the_mode_pages() {
 #[test]
 #[should_panic(expected = "P5 is violated")]
 fn outvoted_primary_does_not_wait_for_a_backup_that_spins() {
-    run_with_hang_after_vote(Fault::SpinProcess);
+    run_with_hang_after_vote(Fault::SpinProcess, 3_000);
 }
 
 #[test]

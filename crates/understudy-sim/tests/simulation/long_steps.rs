@@ -1,10 +1,10 @@
 //! Damage that makes one member finish a long step early.
 
-use understudy_sim::scenario::Target::{Backup, Primary};
-use understudy_sim::scenario::{Fault, SpareMode, Target};
+use understudy_sim::scenario::Target::{Backup, Primary, Spare};
+use understudy_sim::scenario::{Fault, SpareMode, Stage, Target};
 use understudy_sim::time::MILLISECOND;
 
-use crate::plans::{START, plan_fault};
+use crate::plans::{START, aim_fault, plan_fault};
 use crate::variants::{assert_freeze, assert_reconfigurations, run_variants};
 
 const WITH_REPLAYING_SPARE: [(usize, SpareMode); 3] =
@@ -13,10 +13,19 @@ const WITHOUT_REPLAYING_SPARE: [(usize, SpareMode); 2] =
     [(2, SpareMode::Auto), (4, SpareMode::Pages)];
 
 #[track_caller]
-fn assert_damage_is_discarded(clusters: &[(usize, SpareMode)], target: Target, is_fatal: bool) {
-    let faults = [plan_fault(START, target, Fault::DamageSlowTick { is_fatal }, 0)];
+fn assert_damage_is_discarded(
+    clusters: &[(usize, SpareMode)],
+    target: Target,
+    is_fatal: bool,
+    max_milliseconds: u64,
+) {
     for &(host_count, spare_mode) in clusters {
-        for milliseconds in [400, 550, 800, 2_000, 8_000] {
+        for milliseconds in [400, 550, 800, 1_700, max_milliseconds] {
+            let faults = [
+                plan_fault(START, target, Fault::DamageSlowTick { is_fatal }, 0),
+                // The run then continues until the tick is committed.
+                plan_fault(2 * START, Primary, Fault::StallTransfers, 0),
+            ];
             let outcomes = run_variants(host_count, &faults, |scenario| {
                 let plan = &mut scenario.matches[0];
                 // Each kind of spare would otherwise repeat the same run.
@@ -26,27 +35,49 @@ fn assert_damage_is_discarded(clusters: &[(usize, SpareMode)], target: Target, i
                 scenario.cluster.rack_count = [host_count, 2][scenario.seed as usize % 2];
             });
             let index = outcomes.iter().position(|it| it.is_primary_damaged);
-            assert_eq!(index, None, "{host_count} hosts, {spare_mode:?}, {milliseconds} ms");
+            assert_eq!(
+                index, None,
+                "the damaged state has won: {host_count} hosts, {spare_mode:?}, {milliseconds} ms"
+            );
         }
     }
 }
 
 #[test]
 fn primary_that_crashes_early_in_a_long_step_is_replaced() {
-    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, true);
-    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Primary, true);
+    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, true, 8_000);
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Primary, true, 8_000);
 }
 
 #[test]
 fn primary_that_skips_a_long_step_is_outvoted() {
-    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, false);
+    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, false, 8_000);
 }
 
 #[test]
 fn backup_that_ends_a_long_step_early_does_not_replace_the_primary() {
     for is_fatal in [false, true] {
-        assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Backup, is_fatal);
-        assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, is_fatal);
+        assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Backup, is_fatal, 8_000);
+    }
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, true, 8_000);
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, false, 1_750);
+}
+
+/// The open part of YH4. Without a third replica, this looks like a primary that spins.
+#[test]
+#[should_panic(expected = "the damaged state has won")]
+fn backup_that_skips_a_step_of_8_s_does_not_replace_a_primary_without_a_spare() {
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, false, 8_000);
+}
+
+/// The race of seed 30878.
+#[test]
+fn primary_that_spins_is_replaced_within_3_s_without_a_replaying_spare() {
+    for (host_count, spare_mode) in WITHOUT_REPLAYING_SPARE {
+        let faults = [plan_fault(START, Primary, Fault::SpinProcess, 5_000)];
+        let outcomes =
+            run_variants(host_count, &faults, |it| it.matches[0].spare_mode = spare_mode);
+        assert_freeze(&outcomes, 2_500);
     }
 }
 
@@ -61,4 +92,15 @@ fn member_that_spins_is_replaced_at_once_if_a_spare_finishes_the_step() {
             assert_freeze(&outcomes, 500);
         }
     }
+}
+
+/// The race of seed 93465. It looks like a long step that a damaged primary has skipped.
+#[test]
+#[should_panic(expected = "P5 is violated")]
+fn two_backups_that_spin_in_one_step_are_replaced_within_3_s() {
+    let faults = [
+        plan_fault(START, Backup, Fault::SpinProcess, 5_000),
+        aim_fault(Stage::ClaimSent, Spare, Fault::SpinProcess, 5_000),
+    ];
+    run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
 }

@@ -12,8 +12,8 @@ use crate::replica::advance_context::AdvanceContext;
 use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
-    COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE,
-    SILENCE_TIMEOUT, STALL_TIMEOUT,
+    COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CONFIRMED_COMPUTATION_TIMEOUT,
+    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 
 /// The state of a primary whose backup has long finished its running step.
@@ -25,8 +25,12 @@ pub(in crate::replica) enum PrimaryLag {
     Stalled,
 }
 
-fn get_computation_timeout(has_peer_exited: bool) -> Duration {
-    if has_peer_exited { CRASH_COMPUTATION_TIMEOUT } else { COMPUTATION_TIMEOUT }
+fn get_computation_timeout(has_peer_exited: bool, is_confirmed: bool) -> Duration {
+    match (has_peer_exited, is_confirmed) {
+        (true, _) => CRASH_COMPUTATION_TIMEOUT,
+        (false, true) => CONFIRMED_COMPUTATION_TIMEOUT,
+        (false, false) => COMPUTATION_TIMEOUT,
+    }
 }
 
 impl Replica {
@@ -47,7 +51,7 @@ impl Replica {
         if !has_crashed && backup.get_executed_step() >= state.overdue_step {
             return Some(deadline);
         }
-        let last_deadline = deadline + get_computation_timeout(has_crashed);
+        let last_deadline = deadline + get_computation_timeout(has_crashed, true);
         Some((backup.computing_at + STALL_TIMEOUT).clamp(deadline, last_deadline))
     }
 
@@ -66,7 +70,23 @@ impl Replica {
         let allowance = backup.get_running_duration();
         let blocked_deadline = (deadline + allowance.min(MAX_BLOCKED_ALLOWANCE))
             .max(state.computing_at + COMPUTATION_VALIDITY);
-        let last_deadline = deadline + allowance + get_computation_timeout(answer.has_exited);
+        // The backup has given the step to a spare at the first request.
+        let end_offset = self.log.find_position(answer.executed_step)?.offset;
+        let is_computing = |spare: &Spare| {
+            let spare_answer = spare.get_progress().and_then(|it| it.get_acknowledgement());
+            spare.is_responsive()
+                && spare_answer.is_some_and(|it| {
+                    it.received_offset >= end_offset && it.executed_step < answer.executed_step
+                })
+        };
+        if context.is_due(deadline + allowance + STALL_TIMEOUT)
+            && self.spares.spares.iter().any(is_computing)
+        {
+            state.overdue_step = Some(answer.executed_step);
+        }
+        let is_confirmed = Some(executed_step) < state.overdue_step;
+        let last_deadline =
+            deadline + allowance + get_computation_timeout(answer.has_exited, is_confirmed);
         if context.is_due(blocked_deadline.min(last_deadline)) {
             return Some(PrimaryLag::Stalled);
         }
