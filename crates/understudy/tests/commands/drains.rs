@@ -170,6 +170,20 @@ fn the_retention_of_retired_hosts_applies_to_the_copies_of_their_results() {
     cluster.run_command("match files one --output-dir files");
 }
 
+#[test]
+fn a_drain_waits_only_once_for_a_holder_that_stops_during_its_copies() {
+    // With a wait of 5 s for each four of them, the drain would exceed its timeout.
+    const MATCH_COUNT: usize = 64;
+    // The drain reads the hosts before the stopped one counts as failed.
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 4s");
+    for index in 0..MATCH_COUNT {
+        cluster.start_match(&format!("match-{index}"), MEMBER_OPTIONS);
+        cluster.run_command(&format!("match stop match-{index}"));
+    }
+    cluster.signal_host("host-2", Signal::STOP);
+    cluster.run_command("host drain host-1 --timeout 70s");
+}
+
 /// K14: without a spare, output has one copy from the loss of a member's disk until its repair.
 #[test]
 #[should_panic(expected = "lacks the bytes from offset 0")]

@@ -4,10 +4,12 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_arbiter::ListOptions;
 use understudy_core::replica::ArtifactKind;
@@ -27,7 +29,7 @@ use super::sources::list_holders;
 use super::verification::verify_host_copy;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::extract::{JsonBody, PathName, UrlQuery};
-use crate::api::forward::LONG_PROBE_TIMEOUT;
+use crate::api::forward::{LONG_PROBE_TIMEOUT, SHORT_PROBE_TIMEOUT};
 use crate::api::host_table::{AgentCondition, HostTable};
 use crate::api::match_scan::MatchScan;
 use crate::api::records::MatchView;
@@ -229,8 +231,9 @@ impl ApiState {
                     .collect();
                 // Only a holder has the files, so its copies come first if the drain times out.
                 records.sort_by_key(|record| !self.is_listed_holder(record));
+                let hosts = Mutex::new(Arc::new(HostTable::clone(&batch.hosts)));
                 let hand_overs: Vec<_> = (records.into_iter())
-                    .map(|record| self.hand_over_match(record, &batch.hosts, COPY_COUNT))
+                    .map(|record| self.hand_over_and_refresh_hosts(record, &hosts))
                     .collect();
                 let results: Vec<_> =
                     stream::iter(hand_overs).buffer_unordered(COPY_CONCURRENCY).collect().await;
@@ -264,6 +267,23 @@ impl ApiState {
             errors.len()
         );
         Err(HandOverError { message, is_transient: errors.iter().any(|it| it.is_transient) })
+    }
+
+    /// Hands over the match of `record`. If that may have waited for a dead host, it reads `hosts` again, so
+    /// that later matches do not.
+    async fn hand_over_and_refresh_hosts(
+        &self,
+        record: &MatchRecord,
+        hosts: &Mutex<Arc<HostTable>>,
+    ) -> Result<(), HandOverError> {
+        let (used_hosts, started_at) = (hosts.lock().clone(), Instant::now());
+        let result = self.hand_over_match(record, &used_hosts, COPY_COUNT).await;
+        if started_at.elapsed() >= SHORT_PROBE_TIMEOUT
+            && let Ok(current_hosts) = self.read_all_hosts().await
+        {
+            *hosts.lock() = Arc::new(current_hosts);
+        }
+        result
     }
 
     fn is_listed_holder(&self, record: &MatchRecord) -> bool {
