@@ -77,6 +77,7 @@ async fn serve_until_drained(config: &AgentConfig) -> Result<()> {
     tokio::spawn(crate::api::run_repairs(api.clone()));
     tokio::spawn(crate::api::run_settlement(api.clone()));
     node.start_retention(api.clone(), config.limits.get_retention());
+    tokio::spawn(crate::api::restore_match_pointers(api.clone()));
     if has_predecessor {
         api.request_settlement();
     }

@@ -156,6 +156,13 @@ impl Arbiter {
         let scan = create_scan::<T>(T::KEY_PREFIX.to_owned(), Selection::Count);
         Ok(self.scan_keys(scan).await?.key_count)
     }
+
+    /// Makes the records of added shards visible again whose pointers a restore of shard 0 has removed.
+    pub async fn restore_pointers<T: StoredRecord>(&self) -> Result<(), ArbiterError> {
+        // The root has up to 16 keys for each one of a page.
+        let selection = Selection::Entries { limit: 512, changed_since: Revision(0) };
+        self.shards.restore_pointers(create_scan::<T>(T::KEY_PREFIX.to_owned(), selection)).await
+    }
 }
 
 /// Returns a scan from `start` to the last key of type `T`.

@@ -45,7 +45,7 @@ pub use self::downloads::run_repairs;
 use self::monitoring::MonitoringSamples;
 use self::probe_failures::ProbeFailures;
 pub use self::server::start_api_server;
-pub use self::settlement::run_settlement;
+pub use self::settlement::{restore_match_pointers, run_settlement};
 use self::upgrade_gate::UpgradeGate;
 use crate::expiry::ExpiryTracker;
 use crate::match_locks::MatchLocks;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use understudy_arbiter::ListOptions;
 use understudy_core::detector::PeerHealth;
 use understudy_operator::api::MatchState;
+use understudy_protocol::records::MatchRecord;
 
 use super::ApiState;
 use super::error::ApiResult;
@@ -60,6 +61,15 @@ async fn count_unrecorded_losses(state: &Arc<ApiState>) {
             Ok(match_count) => state.metrics.set_unrecorded_losses(match_count),
             Err(error) => tracing::warn!(error = %error.0, "cannot count the lost matches"),
         }
+    }
+}
+
+/// Finds the matches that a restore of shard 0 has hidden. A restart of all agents follows each restore.
+pub async fn restore_match_pointers(state: Arc<ApiState>) {
+    let arbiter = state.arbiter.create_advisory_client();
+    while let Err(error) = arbiter.restore_pointers::<MatchRecord>().await {
+        tracing::warn!(%error, "cannot search for matches that shard 0 lacks; retrying");
+        tokio::time::sleep(MAX_RETRY_DELAY).await;
     }
 }
 

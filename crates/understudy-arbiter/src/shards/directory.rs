@@ -9,9 +9,10 @@
 //!   absent, and then changes the pointer unless it was written again.
 //!
 //! So a creator that is paused between its two writes cannot finish after it has lost the pointer.
-//! A pointer without a record means that the key is absent. A listing deletes it.
+//! A pointer without a record means that the key is absent. A listing deletes it. Only a restore of the root
+//! leaves a record without a pointer; see [`crate::Arbiter::restore_pointers`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use understudy_protocol::ids::Revision;
 
@@ -132,6 +133,35 @@ impl Shards {
         Ok(is_absent)
     }
 
+    /// Writes a pointer for each key in `scan` that an added shard has and the root lacks.
+    pub(crate) async fn restore_pointers(&self, scan: Scan) -> Result<(), ArbiterError> {
+        self.update_stores(Call::new(Queue::Advisory), |_| true).await?;
+        let stores = self.stores.borrow().clone();
+        for (shard_index, store) in (0..).zip(stores).skip(1) {
+            let (mut start, mut has_more) = (scan.start.clone(), true);
+            while has_more {
+                store.yield_to_claims().await;
+                let page = store.scan_keys(Scan { start: start.clone(), ..scan.clone() }).await?;
+                let Some(last) = page.entries.last() else { break };
+                let end = format!("{}\0", last.key);
+                let selection = Selection::Entries { limit: u32::MAX, changed_since: Revision(0) };
+                let root_page =
+                    self.root.scan_keys(Scan { start, end: end.clone(), selection }).await?;
+                let root_keys: HashSet<_> =
+                    root_page.entries.iter().map(|entry| &entry.key).collect();
+                for Entry { key, .. } in
+                    page.entries.iter().filter(|it| !root_keys.contains(&it.key))
+                {
+                    let (call, pointer) =
+                        (Call::new(Queue::Background), encode_pointer(shard_index));
+                    self.root.write_key(call, key, Some(Revision(0)), Some(&pointer)).await?;
+                }
+                (start, has_more) = (end, page.has_more);
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the pointers among `entries`, which are a sorted page of the root, by their records.
     /// It reads one range from each shard that they name.
     pub(crate) async fn follow_pointers(
@@ -242,6 +272,26 @@ mod tests {
         assert!(list_matches().await.unwrap().records.is_empty());
         other.stop_member(0).unwrap();
         assert!(list_matches().await.unwrap().records.is_empty());
+    }
+
+    #[tokio::test]
+    async fn restores_missing_pointers_and_keeps_the_records_of_the_root() {
+        let (_clusters, arbiter) = start_shards().await;
+        let (shards, create_call) = (&arbiter.shards, || Call::new(Queue::Claims));
+        let store = shards.get_store(create_call(), 1).await.unwrap();
+        for key in ["a", "b", "c"] {
+            store.write_key(create_call(), key, None, Some(b"shard")).await.unwrap();
+        }
+        shards.root.write_key(create_call(), "b", None, Some(b"root")).await.unwrap();
+        let selection = Selection::Entries { limit: 2, changed_since: Revision(0) };
+        shards
+            .restore_pointers(Scan { start: "a".into(), end: "d".into(), selection })
+            .await
+            .unwrap();
+        for (key, expected) in [("a", "shard"), ("b", "root"), ("c", "shard")] {
+            let entry = shards.read_key(create_call(), 0, key).await.unwrap();
+            assert_eq!(entry.unwrap().value, expected.as_bytes());
+        }
     }
 
     #[tokio::test]
