@@ -471,7 +471,10 @@ impl Replica {
                 .map(|spare| spare.host.clone())
         });
         match host {
-            Some(host) => self.start_transfer(context, host, kind),
+            Some(host) => {
+                let host = self.avoid_draining_host(context, cause, host);
+                self.start_transfer(context, host, kind)
+            }
             None => {
                 self.spares.forgive_hosts(context.environment);
                 self.provisioning.next_attempt_at = context.now + FOREGROUND_RETRY_DELAY;
@@ -491,6 +494,23 @@ impl Replica {
     fn list_candidates(&self) -> impl Iterator<Item = &Spare> {
         (self.spares.spares.iter())
             .filter(|spare| !spare.is_second && spare.is_replaying() && spare.is_responsive())
+    }
+
+    /// Returns the host of the other member instead of a draining `host`, if `cause` shows that it still runs.
+    fn avoid_draining_host<E: Environment>(
+        &self,
+        context: &mut AdvanceContext<'_, E>,
+        cause: ReconfigurationCause,
+        host: HostIdentity,
+    ) -> HostIdentity {
+        let is_draining = |host: &HostIdentity| context.environment.is_draining(host.agent);
+        if matches!(cause, ReconfigurationCause::Drift | ReconfigurationCause::Preemption)
+            && is_draining(&host)
+            && self.get_peer().is_some_and(|peer| !is_draining(&peer.host))
+        {
+            return self.choose_peer_host(context).unwrap_or(host);
+        }
+        host
     }
 
     fn find_shortest_backlog(&self) -> Option<Duration> {

@@ -3,6 +3,8 @@
 //! It takes records only in the latest epoch that it knows, and only from a member that has checked
 //! its position. Until a claim names it, all such records are on both members, so it can serve either.
 
+use std::time::Duration;
+
 use understudy_protocol::ids::{Epoch, ReplicaId};
 use understudy_protocol::peer::{FollowerRole, Offer, PeerBody, PeerMessage};
 use understudy_protocol::records::{HostIdentity, Member, ReconfigurationCause};
@@ -22,6 +24,9 @@ use super::timeouts::{
 };
 use super::{Replica, ReplicaContext};
 use crate::detector::PeerHealth;
+
+/// The `ORPHAN_LIFETIME` on a draining host. It outlasts a routine pause of both members.
+const DRAINING_ORPHAN_LIFETIME: Duration = Duration::from_secs(5);
 
 /// An epoch has two members. A further leader replaces the oldest.
 const MAX_LEADER_COUNT: usize = 2;
@@ -277,7 +282,12 @@ impl Replica {
                 self.epoch == Epoch(0)
                     && self.arbiter.confirmed_at > Some(state.heard_at + ORPHAN_LIFETIME)
             }
-            false => !has_process || silence >= ORPHAN_LIFETIME,
+            false => {
+                !has_process
+                    || silence >= ORPHAN_LIFETIME
+                    || (silence >= DRAINING_ORPHAN_LIFETIME
+                        && context.environment.is_draining(self.identity.host.agent))
+            }
         };
         if is_abandoned {
             self.completion = Some(Completion::Retired);

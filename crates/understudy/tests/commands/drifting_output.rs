@@ -34,3 +34,16 @@ fn a_migration_to_a_named_host_moves_a_drifting_match() {
     cluster.run_command(&format!("match migrate one --to {host}"));
     wait_until(|| cluster.get_match("one")["primary"] != "host-1", TIMEOUT);
 }
+
+#[test]
+fn repairs_for_drift_do_not_use_a_drained_host() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/commands/drifting_output.c");
+    compile_source(&source, &[], &cluster.get_path("drifting")).unwrap();
+    cluster.run_command("host drain host-3");
+    cluster.run_command("match start --name one --udp 7000 -- ./drifting");
+    wait_until(|| cluster.get_match("one")["drift_count"].as_u64() >= Some(6), TIMEOUT);
+    let history = cluster.get_match("one")["history"].take();
+    let mut repairs = history.as_array().unwrap().iter().filter(|it| it["cause"] == "drift");
+    assert!(repairs.all(|report| report["backup"] != "host-3"), "{history}");
+}

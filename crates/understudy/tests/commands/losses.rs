@@ -173,3 +173,11 @@ fn keeps_the_output_of_a_lost_match_until_its_loss_is_recorded_and_has_expired()
     wait_until(|| !matches_path.join(&id).exists(), TIMEOUT);
     assert!(matches_path.join("20270101").exists());
 }
+
+#[test]
+fn a_drain_does_not_wait_for_the_lifetime_of_an_abandoned_spare() {
+    let cluster = TestCluster::start_cluster("--hosts 3 --failure-timeout 5s");
+    cluster.start_match("one", &format!("{MEMBER_OPTIONS} --spare replay"));
+    kill_members(&cluster);
+    cluster.expect_failure("host drain host-3 --timeout 45s", "its loss is not recorded yet");
+}
