@@ -18,7 +18,12 @@ fn start_drifting_match() -> (TestCluster, String) {
     let history = details["history"].as_array().unwrap();
     let find_last_use =
         |host: &String| history.iter().rposition(|report| get_text(&report["backup"]) == host);
-    let host = (2..=4).map(|number| format!("host-{number}")).min_by_key(find_last_use).unwrap();
+    // The history can lack the latest repair.
+    let host = (2..=4)
+        .map(|number| format!("host-{number}"))
+        .filter(|host| details["backup"] != *host)
+        .min_by_key(find_last_use)
+        .unwrap();
     (cluster, host)
 }
 
