@@ -7,7 +7,7 @@ use understudy_protocol::ids::{MatchId, Revision};
 use understudy_protocol::records::{ReconfigurationCause, ReconfigurationReport, StoredRecord};
 
 /// The bound on the history of a match. The oldest report is dropped.
-const MAX_HISTORY_LENGTH: usize = 16;
+pub(crate) const MAX_HISTORY_LENGTH: usize = 16;
 
 /// The latest reports, which stay in the status. A start and a first failover then need no archive.
 pub(crate) const MAX_STATUS_HISTORY_LENGTH: usize = 2;

@@ -101,6 +101,27 @@ fn a_download_asks_a_former_member_that_the_status_no_longer_names() {
 }
 
 #[test]
+fn a_restarted_host_that_has_left_the_history_hands_over_its_copy() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
+    cluster.start_match("one", MEMBER_OPTIONS);
+    let other_hosts = ["host-1", "host-3", "host-4"];
+    for host in other_hosts {
+        break_directory(&cluster, host);
+    }
+    wait_until(|| cluster.run_command("match logs one").contains("\n110\n"), TIMEOUT);
+    kill_hosts(&cluster, &["host-2"]);
+    cluster.wait_until_moved("one", "host-2");
+    while cluster.get_match("one")["history"].to_string().contains("host-2") {
+        cluster.run_command("match migrate one");
+    }
+    other_hosts.iter().for_each(|host| restore_directory(&cluster, host));
+    cluster.restart_dead_agents();
+    let read_output = || cluster.create_command("match logs one").output().unwrap().stdout;
+    wait_until(|| read_output().starts_with(b"0\n"), TIMEOUT);
+    assert_early_output(&cluster);
+}
+
+#[test]
 fn a_member_fills_its_gap_when_a_former_member_returns() {
     let cluster = start_with_single_copy();
     let output = cluster.run_command("match logs one");

@@ -359,7 +359,7 @@ impl ApiState {
 
     /// Asks other hosts for copies until `max_copy_count` have one. It succeeds with one, and after the
     /// removal of the match.
-    async fn hand_over_match(
+    pub(super) async fn hand_over_match(
         &self,
         record: &MatchRecord,
         hosts: &HostTable,

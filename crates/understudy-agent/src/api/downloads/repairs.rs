@@ -19,6 +19,7 @@ use crate::api::ApiState;
 use crate::api::error::{ApiResult, RequestError};
 use crate::api::records::MatchView;
 use crate::disk::FILE_TIMEOUT;
+use crate::match_history::MAX_HISTORY_LENGTH;
 use crate::match_store::StoredFiles;
 use crate::node::ReplicaArtifacts;
 
@@ -161,7 +162,17 @@ pub(super) async fn repair_ended_match(state: &Arc<ApiState>, id: MatchId, name:
         let is_member = record.end.is_none()
             && view.require_running().is_ok()
             && is_holder(&view, &state.host_name);
-        if is_member || !list_holders(record).any(|holder| *holder == state.host_name) {
+        let is_listed = list_holders(record).any(|holder| *holder == state.host_name);
+        // No search finds the copy of a host that has left the history while it was down.
+        if !is_listed && record.epoch.0 > MAX_HISTORY_LENGTH as u64 {
+            let hosts = match record.end {
+                None => view.hosts.clone(),
+                Some(_) => state.read_all_hosts().await?,
+            };
+            let result = state.hand_over_match(record, &hosts, 1).await;
+            return result.map_err(|error| RequestError::new(ErrorCode::HostUnavailable, error));
+        }
+        if is_member || !is_listed {
             return Ok(());
         }
         if record.end.is_none() {
