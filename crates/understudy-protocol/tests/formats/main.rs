@@ -131,6 +131,7 @@ fn the_interface_to_the_runtime_has_not_changed_under_its_version() {
 #[test]
 fn the_messages_between_agents_have_not_changed_under_their_version() {
     let type_paths = [
+        "agent/src/load.rs",
         "agent/src/transfer",
         "core/src",
         "network/src",
