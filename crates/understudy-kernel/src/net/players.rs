@@ -290,6 +290,12 @@ impl Context<'_> {
         let input_index = state.next_input_index;
         state.next_input_index = input_index.wrapping_add(1);
         if let Some(id) = state.connection {
+            if !payload.is_empty() && self.kernel.is_reset_by_input(id) {
+                // As after a close with unread input, the player still gets its whole stream.
+                self.kernel.record_undelivered_bytes(id);
+                self.close_player(player, false);
+                return self.kernel.reset_connection(id);
+            }
             if self.push_remote_bytes(id, RemoteSender::Player(player), payload).is_err() {
                 return self.discard_player_stream(id);
             }

@@ -28,6 +28,16 @@ impl Kernel {
         }
     }
 
+    /// Returns whether further bytes reset connection `id`, as on Linux once both its directions are shut down.
+    pub(super) fn is_reset_by_input(&self, id: FileId) -> bool {
+        let socket = self.get_socket(id);
+        socket.is_read_shut
+            && socket.is_write_shut
+            && !socket.is_lingering
+            && socket.is_tcp()
+            && self.machine_version >= MachineVersion::Third
+    }
+
     /// Returns whether the input of `socket` makes it readable.
     pub(super) fn has_enough_input(&self, socket: &Socket) -> bool {
         match self.get_receive_threshold(socket) {
@@ -241,6 +251,10 @@ impl Context<'_> {
         let (peer, count) = (socket.peer, source.get_length().min(free_length));
         let copied_count = self.drain_source(&mut source, count, |context, payload| {
             match peer {
+                Peer::Local(peer) if context.kernel.is_reset_by_input(peer) => {
+                    context.kernel.reset_connection(peer);
+                    context.kernel.reset_connection(id);
+                }
                 Peer::Local(peer) => {
                     // Before machine version 3, the program can observe the use of the store.
                     let uses_store = context.kernel.machine_version >= MachineVersion::Third;
@@ -265,6 +279,7 @@ impl Context<'_> {
         sent_count += copied_count;
         if sent_count == total_length
             || copied_count < count
+            || self.kernel.get_socket(id).peer == Peer::Reset
             || matches!(peer, Peer::None | Peer::Departed | Peer::Closed | Peer::Reset)
         {
             return Ok(sent_count);

@@ -138,6 +138,11 @@ impl Context<'_> {
             // A backend that waits to write may not read the rest of the data.
             return self.kernel.network.outbound.count_read_bytes(request, payload.len());
         }
+        if self.kernel.is_reset_by_input(id) {
+            self.kernel.record_undelivered_bytes(id);
+            self.close_stream(request, true);
+            return self.kernel.reset_connection(id);
+        }
         let final_bytes =
             if self.kernel.has_third_outbound_version() { MAX_FINAL_BYTES } else { 0 };
         let bytes = &self.kernel.get_socket(id).inbox.bytes;

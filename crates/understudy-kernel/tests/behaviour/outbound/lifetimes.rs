@@ -175,3 +175,34 @@ fn the_send_queue_keeps_its_length_after_a_reset() {
     machine.apply_event(Event::Leave { player: PLAYER });
     assert_eq!(read_queue_length(&mut machine, socket), 6);
 }
+
+#[test]
+fn bytes_that_follow_a_shutdown_of_both_directions_reset_the_connection() {
+    let mut fixture = Fixture::new();
+    let outbound = fixture.establish_connection(FIRST);
+    let (machine, player) = (&mut fixture.machine, PlayerIndex(2));
+    let listener = machine.bind_socket("0.0.0.0", TCP_PORT, 0);
+    machine.join_player(player, TCP_PORT);
+    let accepted = run_syscall!(machine, SYS_accept, listener, 0, 0);
+    let local_listener = machine.bind_socket("127.0.0.1", Port { number: 1, ..TCP_PORT }, 0);
+    let (client, _) = fixture.start_connection("127.0.0.1:1");
+    let local = run_syscall!(fixture.machine, SYS_accept, local_listener, 0, 0);
+    for (direction, payload) in [(SHUT_RD, b"kept"), (SHUT_WR, b"late")] {
+        for socket in [outbound, accepted, local] {
+            assert_eq!(run_syscall!(fixture.machine, SYS_shutdown, socket, direction), 0);
+        }
+        fixture.take_frames();
+        fixture.machine.send_input(player, payload);
+        if direction == SHUT_WR {
+            fixture.machine.assert_outputs(&[Output::Closed { player }]);
+        }
+        fixture.send_frame(GatewayFrame::Data(FIRST, payload));
+        assert_eq!(fixture.machine.write_bytes(client, payload), 4);
+    }
+    fixture.assert_frames(&[MatchFrame::Abort(FIRST)]);
+    for socket in [outbound, accepted, local] {
+        assert_eq!(fixture.machine.read_bytes(socket, 16).unwrap(), b"kept");
+        assert_eq!(fixture.machine.read_bytes(socket, 16), Err(negate_errno(ECONNRESET)));
+    }
+    assert_eq!(fixture.machine.write_bytes(client, b"next"), negate_errno(EPIPE));
+}
