@@ -23,6 +23,9 @@ const REDUCED_INPUT_WINDOW_BYTES: u64 = 4 << 10;
 /// Otherwise a program that waits for a whole request before it reads could get none.
 const MAX_RESERVED_WINDOW_COUNT: usize = 64;
 
+/// With their overhead, a full window of very short inputs would exceed this.
+const RESERVED_WINDOW_BYTES: u64 = 1 << 20;
+
 /// Decides whose inputs the primary may log.
 #[derive(Debug)]
 pub(super) struct InputWindows {
@@ -52,6 +55,7 @@ impl InputWindows {
             && (total_bytes < max_total_bytes
                 || link.identity.is_gateway()
                 || link.has_reserved_window
+                    && link.compute_unconsumed_bytes() < RESERVED_WINDOW_BYTES
                 || link.leave_reason.is_some()
                 || link.compute_unconsumed_bytes() < REDUCED_INPUT_WINDOW_BYTES)
     }

@@ -17,7 +17,8 @@ use super::reachability::UnreachableReport;
 use super::replicated::{FailedChecks, PlayerState, Progress, UpdatePrefix};
 
 /// Further inputs of a player stay in its receive buffer while this many are logged but their
-/// consumption is not committed. It is 2 s of the inputs of a whole match.
+/// consumption is not committed. It is 2 s of the inputs of a whole match. An accepted connection has only its
+/// window of bytes, since the program may wait for a whole request, however its client has split that.
 pub(super) const MAX_UNCONSUMED_INPUT_COUNT: u64 = 4096;
 
 /// A player is disconnected when more committed update bytes than this have not reached it. One step
@@ -317,8 +318,10 @@ impl Link {
 
     /// Returns whether the next frame has arrived, or is invalid, and the full window admits it.
     pub(super) fn can_log_input(&self) -> bool {
+        let has_count_limit = !self.is_accepted_connection() || self.identity.is_gateway();
+        let input_count = self.logged_input_count - self.committed.consumed_count;
         self.accepts_inputs()
-            && self.logged_input_count - self.committed.consumed_count < MAX_UNCONSUMED_INPUT_COUNT
+            && (input_count < MAX_UNCONSUMED_INPUT_COUNT || !has_count_limit)
             && self.inputs.get_read_offset() - self.committed.consumed_offset < STREAM_WINDOW_BYTES
             && self.inputs.peek_frame() != Ok(None)
     }

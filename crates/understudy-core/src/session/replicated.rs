@@ -102,7 +102,7 @@ pub(super) struct PlayerState {
     consumed_offset: u64,
     consumed_count: u64,
     /// The payload lengths of the logged inputs that are not consumed. The primary logs at most
-    /// `MAX_UNCONSUMED_INPUT_COUNT` of them, and usually so few that they are stored inline.
+    /// a window of them, and usually so few that they are stored inline.
     unconsumed_lengths: SmallVec<[u16; 8]>,
     pub(super) is_input_ended: bool,
     /// The updates whose acknowledgement is not logged. A player is disconnected at

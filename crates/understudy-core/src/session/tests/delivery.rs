@@ -92,6 +92,19 @@ fn bounds_the_inputs_of_a_program_that_does_not_read() {
 }
 
 #[test]
+fn an_accepted_connection_takes_any_number_of_short_segments() {
+    let behavior = Behavior { reads_inputs: false, ..Behavior::TICKING };
+    let mut world = World::new(5, Conditions::PERFECT, behavior);
+    world.connect_players(TCP_PORT, 1);
+    world.get_primary().game.players_to_accept = vec![Default::default()];
+    world.backup.game.players_to_accept = vec![Default::default()];
+    (0..20_000).for_each(|_| world.players[0].send_input(Some(vec![1; 10])).unwrap());
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.backup.game.count_unread_inputs(), 20_000);
+    world.replace_backup();
+}
+
+#[test]
 fn tcp_applies_back_pressure_and_half_close() {
     let mut world = World::new(6, Conditions::PERFECT, Behavior::ECHOING);
     world.connect_players(TCP_PORT, 1);
