@@ -78,12 +78,10 @@ impl Session {
     pub(crate) fn check_eviction(&mut self, now: HostTime) {
         let (transport, idle_start) = match &self.peer {
             Peer::Udp(peer) => (Transport::Udp, peer.last_input_at),
-            Peer::Tcp(peer) if !self.connection.accepts_inputs() => {
-                (Transport::Tcp, peer.get_idle_start(now))
-            }
+            Peer::Tcp(peer) => (Transport::Tcp, peer.get_departure_time(now, &self.connection)),
             // An evicted session keeps its offer until it has left, so that no other is asked.
             Peer::Detached if self.permit.is_some() => return,
-            _ => (Transport::Tcp, now),
+            Peer::Detached => (Transport::Tcp, now),
         };
         match self.permit.as_ref().filter(|_| now - idle_start >= EVICTION_SILENCE) {
             Some(permit) => {

@@ -164,8 +164,7 @@ impl SessionTable {
         // A detached session has no time, so it comes first.
         let closing_sessions = sessions.filter_map(|(key, session)| match &session.peer {
             Peer::Tcp(peer) if !peer.is_closing() => None,
-            Peer::Tcp(_) if session.connection.accepts_inputs() => Some((Some(now), key)),
-            Peer::Tcp(peer) => Some((Some(peer.get_idle_start(now)), key)),
+            Peer::Tcp(peer) => Some((Some(peer.get_departure_time(now, &session.connection)), key)),
             _ => Some((None, key)),
         });
         let mut closing_sessions = Vec::from_iter(closing_sessions);

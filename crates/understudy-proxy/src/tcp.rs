@@ -25,7 +25,7 @@ pub(crate) struct TcpPeer {
     stream: TcpStream,
     is_readable: bool,
     is_writable: bool,
-    /// Whether the client has shut down its direction, so that a short read is not the last.
+    /// Whether the client has shut down its direction.
     is_read_closed: bool,
     pending_bytes: Vec<u8>,
     has_joined: bool,
@@ -74,10 +74,20 @@ impl TcpPeer {
     }
 
     /// Returns the time since which no data has moved or waited for the client.
-    pub(crate) fn get_idle_start(&self, now: HostTime) -> HostTime {
+    fn get_idle_start(&self, now: HostTime) -> HostTime {
         let has_waiting_data = !self.pending_bytes.is_empty()
             || count_unacknowledged_bytes(&self.stream).is_ok_and(|byte_count| byte_count > 0);
         self.idle_start.filter(|_| !has_waiting_data).unwrap_or(now)
+    }
+
+    /// Returns the time since which a client that may have exited has been idle, or `now` for any other.
+    pub(crate) fn get_departure_time(&self, now: HostTime, connection: &Connection) -> HostTime {
+        match self.write_error {
+            // The client is gone, and the rest of its inputs waits for the window.
+            Some(_) => self.progress.map_or(now, |(_, changed_at)| changed_at),
+            None if connection.accepts_inputs() => now,
+            None => self.get_idle_start(now),
+        }
     }
 
     /// Moves data in both directions. Returns whether a close of the socket would lose no update.
@@ -165,10 +175,8 @@ impl TcpPeer {
                         None => connection.finish_input(),
                     }
                 }
-                Ok(length) => {
-                    self.is_readable = length == SEGMENT_BYTES || self.is_read_closed;
-                    connection.send_input(&buffer[..length])
-                }
+                // A short read does not show an empty socket, since Linux ends a read at an urgent byte.
+                Ok(length) => connection.send_input(&buffer[..length]),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.is_readable = false;
                     break;
@@ -324,6 +332,31 @@ mod tests {
         }
         // The second input follows that of the client, and no end of the stream.
         assert_eq!(connection.send_input(b"second"), Ok(2));
+    }
+
+    #[test]
+    fn forwards_the_bytes_that_follow_an_urgent_byte() {
+        let (mut client, mut peer, mut connection) = connect_peer();
+        client.write_all(b"before").unwrap();
+        SockRef::from(&client).send_out_of_band(b"!").unwrap();
+        client.write_all(b"after").unwrap();
+        while count_unacknowledged_bytes(&client).unwrap() > 0 {}
+        peer.is_readable = true;
+        peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        assert_eq!(connection.send_input(b"third"), Ok(3));
+    }
+
+    #[test]
+    fn a_reset_client_with_a_full_window_can_be_evicted() {
+        let (client, mut peer, mut connection) = connect_peer();
+        while connection.send_input(&[0; SEGMENT_BYTES]).is_ok() {}
+        SockRef::from(&client).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(client);
+        while peer.write_error.is_none() {
+            peer.pending_bytes.push(0);
+            peer.forward_data(NOW, &mut connection, &mut [0; SEGMENT_BYTES]).unwrap();
+        }
+        assert_eq!(peer.get_departure_time(NOW + STALL_TIMEOUT / 2, &connection), NOW);
     }
 
     /// Returns what a client reads after its session is dropped at the end of the match.
