@@ -109,7 +109,7 @@ async fn arbitrary_transfer_messages_leave_the_agent_working() {
         // Most exchanges start with a well-formed request for a transfer of any kind.
         let (epoch, kind) = (draw_integer(&mut random), random.u8(..5));
         let transfer = (descriptor.id, epoch, ReplicaId(random.u64(..)), kind, None::<ReplicaId>);
-        let process_load = (draw_integer(&mut random), None::<u32>);
+        let process_load = (draw_integer(&mut random), None::<u32>, 0u64);
         let request = (0u8, transfer, descriptor, draw_integer(&mut random), process_load);
         // The agent asks itself for an unknown runtime, and is refused.
         let hash = if epoch == 2 { ContentHash([0; 32]) } else { runtime_hash };
