@@ -180,6 +180,7 @@ impl World {
             Action::ReportReconfiguration(report) => {
                 let freeze = report.freeze_microseconds * MICROSECOND;
                 self.longest_reported_freeze = self.longest_reported_freeze.max(freeze);
+                self.report_count += 1;
                 self.reach_stage(slot, Stage::Resumed);
                 self.delay_status(host, slot);
             }

@@ -91,6 +91,8 @@ pub struct Outcome {
     pub longest_gap: Time,
     /// The longest freeze in the report of a reconfiguration.
     pub longest_reported_freeze: Time,
+    /// The number of those reports.
+    pub report_count: usize,
     /// The longest time for which a replica has outlived its membership.
     pub longest_retirement_delay: Time,
     /// The largest time by which the monotonic clock of the first match was behind the true time.
@@ -152,6 +154,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<Outcome, Violation> {
             .max()
             .unwrap_or(0),
         longest_reported_freeze: world.longest_reported_freeze,
+        report_count: world.report_count,
         longest_retirement_delay: (world.slots.iter())
             .filter_map(|slot| slot.history.get_retirement_delay())
             .max()

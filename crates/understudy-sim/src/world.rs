@@ -130,6 +130,7 @@ pub(crate) struct World {
     pub page_bytes: PageBytes,
     pub stored_records: Vec<StoredRecord>,
     pub longest_reported_freeze: Time,
+    pub report_count: usize,
     /// Each time that a detector has judged an agent as failed.
     pub failure_verdicts: Vec<(Time, AgentId)>,
     /// A hash of the times of all events.
@@ -170,6 +171,7 @@ impl World {
             page_bytes: PageBytes::default(),
             stored_records: Vec::new(),
             longest_reported_freeze: 0,
+            report_count: 0,
             failure_verdicts: Vec::new(),
             trace_digest: 0,
             effects: Vec::new(),

@@ -113,7 +113,7 @@ impl Replica {
         let expires_at = backup.get_usable_lease_expiry(self.clock_resumed_at);
         let lease = SendLease { epoch: self.epoch, expires_at };
         if lease.authorize_send(context.now).is_none() {
-            return self.sessions.needs_lease() || self.unfinished_report.is_some();
+            return self.sessions.needs_lease() || !self.unfinished_reports.is_empty();
         }
         let timer = self.execution.metadata.status.next_timer.filter(|_| self.execution.is_idle());
         let tick_at = timer.map(|timer| self.clock.get_due_time(timer));

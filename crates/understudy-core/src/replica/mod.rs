@@ -164,7 +164,7 @@ pub struct Replica {
     clock_resumed_at: HostTime,
 
     stage: Stage,
-    unfinished_report: Option<Box<UnfinishedReport>>,
+    unfinished_reports: Vec<UnfinishedReport>,
     arbiter: ArbiterAccess,
     /// Empty on a backup whose stage is stable, and on a spare.
     spares: SpareSet,
@@ -293,7 +293,7 @@ impl Replica {
             granted_lease_expiry: HostTime(0),
             clock_resumed_at: HostTime(0),
             stage: Stage::Stable,
-            unfinished_report: None,
+            unfinished_reports: Vec::new(),
             arbiter: ArbiterAccess::default(),
             spares: SpareSet::default(),
             provisioning: Provisioning::default(),

@@ -117,6 +117,9 @@ impl Stage {
     }
 }
 
+/// The bound on the reports of claims that were won within one freeze. On overflow the oldest is dropped.
+const MAX_UNFINISHED_REPORT_COUNT: usize = 16;
+
 /// The report of a won claim, until output resumes.
 #[derive(Debug)]
 pub(super) struct UnfinishedReport {
@@ -522,12 +525,15 @@ impl Replica {
             drift_step: drift_step.map(|step| step.0),
             replaced_host: self.get_peer().map(|peer| peer.host.name.clone()),
         };
-        self.unfinished_report = Some(Box::new(UnfinishedReport {
+        if self.unfinished_reports.len() == MAX_UNFINISHED_REPORT_COUNT {
+            self.unfinished_reports.remove(0);
+        }
+        self.unfinished_reports.push(UnfinishedReport {
             report,
             sealed_step: step,
             started_at: timeline.started_at,
             frozen_at: self.find_freeze_start(timeline),
-        }));
+        });
 
         self.player_report_delay = self.get_next_report_delay(now, timeline.evidence);
         self.drift_backoff = self.get_next_drift_backoff(now, timeline.cause);
@@ -616,21 +622,23 @@ impl Replica {
         if was_idle { blocked_at } else { self.committed_at }
     }
 
-    /// Reports the won claim, once output that the reconfiguration has held up has left.
+    /// Reports the won claims, once output that they have held up has left.
     pub(super) fn finish_report<E: Environment>(&mut self, context: &mut AdvanceContext<'_, E>) {
         let committed_step = self.execution.metadata.committed_step;
-        let Some(unfinished) = self.unfinished_report.take_if(|unfinished| {
+        if !self.unfinished_reports.last().is_some_and(|unfinished| {
             committed_step > unfinished.sealed_step
                 || committed_step == self.execution.submitted_step
-        }) else {
+        }) {
             return;
-        };
-        let UnfinishedReport { mut report, started_at, frozen_at, .. } = *unfinished;
-        report.completed_at = context.environment.get_wall_time();
-        report.resumed_microseconds = count_microseconds(context.now - started_at);
-        report.freeze_microseconds =
-            report.freeze_microseconds.max(count_microseconds(context.now - frozen_at));
-        self.send_to_peer(context.environment, PeerBody::Report(Box::new(report.clone())));
-        context.environment.perform_action(Action::ReportReconfiguration(report));
+        }
+        for unfinished in std::mem::take(&mut self.unfinished_reports) {
+            let UnfinishedReport { mut report, started_at, frozen_at, .. } = unfinished;
+            report.completed_at = context.environment.get_wall_time();
+            report.resumed_microseconds = count_microseconds(context.now - started_at);
+            report.freeze_microseconds =
+                report.freeze_microseconds.max(count_microseconds(context.now - frozen_at));
+            self.send_to_peer(context.environment, PeerBody::Report(Box::new(report.clone())));
+            context.environment.perform_action(Action::ReportReconfiguration(report));
+        }
     }
 }

@@ -1,10 +1,10 @@
 //! The freeze in the report of a reconfiguration.
 
-use understudy_sim::scenario::Fault;
 use understudy_sim::scenario::Target::{Backup, Primary};
+use understudy_sim::scenario::{Fault, Stage};
 use understudy_sim::time::MILLISECOND;
 
-use crate::plans::{START, plan_fault};
+use crate::plans::{START, aim_fault, plan_fault};
 use crate::variants::{assert_each, assert_reconfigurations, run_faults, run_variants};
 
 #[test]
@@ -30,4 +30,14 @@ fn reported_freeze_of_a_ticking_match_is_within_100_ms_of_the_gap_of_its_players
             });
         }
     }
+}
+
+#[test]
+fn epoch_that_ends_before_output_resumes_is_reported() {
+    let faults = [
+        plan_fault(START, Primary, Fault::Crash, 0),
+        aim_fault(Stage::ClaimStored, Backup, Fault::KillProcess, 0),
+    ];
+    let outcomes = run_variants(5, &faults, |_| {});
+    assert_each(&outcomes, |it| (it.records.len(), it.report_count) == (3, 3));
 }
