@@ -37,8 +37,8 @@ impl ApiState {
         stream::iter(probes).buffer_unordered(PROBE_CONCURRENCY).collect::<()>().await;
     }
 
-    /// Turns a timeout or a lack of capacity into `HostUnavailable` if this agent hears no other, although
-    /// several have liveness records. A client then tries another agent.
+    /// Turns a timeout or a lack of capacity into `HostUnavailable` if this agent does not hear several
+    /// hosts that have liveness records. A client then tries another agent.
     pub(super) async fn report_isolation<T>(&self, result: ApiResult<T>) -> ApiResult<T> {
         let error = match result {
             Err(error) if matches!(error.0.code, ErrorCode::Timeout | ErrorCode::NoCapacity) => {
@@ -47,17 +47,22 @@ impl ApiState {
             result => return result,
         };
         let membership = self.node.get_membership();
-        let hears_other_host = membership.list_hosts().iter().any(|host| {
-            host.record.identity.name != self.host_name
-                && host.health != PeerHealth::Failed
-                && membership.get_last_heard(host.record.identity.agent).is_some()
-        });
-        if !hears_other_host
+        let (failed_hosts, other_hosts): (Vec<_>, Vec<_>) =
+            membership.list_hosts().into_iter().partition(|host| host.health == PeerHealth::Failed);
+        let heard_count = (other_hosts.iter().map(|host| &host.record.identity))
+            .filter(|it| it.name == self.host_name || membership.get_last_heard(it.agent).is_some())
+            .count();
+        // Any two hosts may be those of the members. More capacity is likely only in a larger partition.
+        let min_count = if error.has_code(ErrorCode::Timeout) { 2 } else { heard_count.max(2) };
+        if failed_hosts.len() >= min_count
             && let Ok(hosts) = self.read_all_hosts().await
-            && hosts.0.values().filter(|host| host.condition == AgentCondition::Silent).count() > 1
+            && hosts.0.values().filter(|host| host.condition == AgentCondition::Silent).count()
+                >= min_count
         {
-            let message =
-                format!("host {} hears no other host: {}", self.host_name, error.0.message);
+            let message = format!(
+                "host {} may be partitioned from other hosts: {}",
+                self.host_name, error.0.message
+            );
             return Err(RequestError::new(ErrorCode::HostUnavailable, message));
         }
         Err(error)

@@ -1,6 +1,7 @@
 //! A match whose primary's host has lost the arbiter still obeys commands through other agents.
 
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::process::Signal;
@@ -10,7 +11,8 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use understudy_operator::ApiClient;
-use understudy_operator::api::{HostState, StartMatchRequest};
+use understudy_operator::api::{ErrorCode, HostState, StartMatchRequest};
+use understudy_protocol::records::HostLiveness;
 use understudy_testing::{enter_network_namespace, expect_success, wait_until, wait_until_async};
 
 use crate::api::load_admin_config;
@@ -142,4 +144,30 @@ async fn a_start_through_an_agent_that_hears_no_other_goes_to_the_next_agent() {
         ..StartMatchRequest::default()
     };
     client.prefer_agent(host.api_address).start_match(&request).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_agent_that_hears_another_but_no_member_lets_the_client_retry_a_signal() {
+    let cluster = TestCluster::start_cluster("--hosts 4 --failure-timeout 2s");
+    cluster.start_match("one", "--primary-host host-1 --backup-host host-2");
+    let arbiter = cluster.connect_arbiter().await;
+    // A stopped host with a liveness record looks like one in another partition.
+    let hosts = ["host-1", "host-2"];
+    hosts.iter().for_each(|host| cluster.signal_host(host, Signal::STOP));
+    let renew_records = async {
+        loop {
+            for host in hosts {
+                let record = arbiter.get_record::<HostLiveness>(host).await.unwrap().unwrap();
+                arbiter.put_record(host, &record.value).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let client = ApiClient::new(&load_admin_config(&cluster)).unwrap();
+    let client = client.select_agent(client.list_hosts().await.unwrap()[3].api_address);
+    let error = tokio::select! {
+        result = client.signal_match("one", Signal::WINCH.as_raw() as u8, "key") => result.unwrap_err(),
+        never = renew_records => never,
+    };
+    assert_eq!(error.get_code(), Some(ErrorCode::HostUnavailable), "{error}");
 }
