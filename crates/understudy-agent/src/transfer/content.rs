@@ -19,7 +19,7 @@ use understudy_core::detector::PeerHealth;
 use understudy_core::replica::{TRANSFER_PROGRESS_INTERVAL, TransferKind};
 use understudy_network::link::{Link, LinkMonitor, Priority};
 use understudy_protocol::codec::decode_value;
-use understudy_protocol::files::{ContentReference, SYSTEM_INDEX_PATH};
+use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 use understudy_protocol::records::HostIdentity;
 use understudy_supervisor::{Progress, TreePart};
@@ -157,11 +157,11 @@ impl ContentSource {
         // Equal system files give an equal index, but a scan takes longer than a download.
         if result.is_err()
             && self.priority == Priority::Staging
-            && content.path == SYSTEM_INDEX_PATH
+            && let Some(trees) = content.list_indexed_trees()
         {
             let host = self.host.clone();
             let index = run_file_operation(FILE_TIMEOUT, move |progress| {
-                host.system_scanner.capture_index(&[], &host.content_cache, progress)
+                host.system_scanner.capture_index(&trees, &host.content_cache, progress)
             });
             if index.await.is_ok_and(|index| index == *content) {
                 return Ok(());

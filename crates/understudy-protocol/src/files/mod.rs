@@ -6,6 +6,8 @@
 pub mod index;
 pub mod pack;
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -65,7 +67,8 @@ pub enum FileResult {
     SystemIndex(ContentReference),
 }
 
-/// The path in the reference of [`FileResult::SystemIndex`]. That of all other content is absolute or empty.
+/// The start of the path in the reference of [`FileResult::SystemIndex`]. Each read path that the index
+/// covers follows it after a NUL. The path of all other content is absolute or empty.
 pub const SYSTEM_INDEX_PATH: &[u8] = b"system index";
 
 impl FileResult {
@@ -247,6 +250,18 @@ pub struct ContentReference {
 }
 
 impl ContentReference {
+    /// Returns the path in the reference of a system index that also covers `trees`.
+    pub fn encode_system_index_path(trees: &[PathBuf]) -> Vec<u8> {
+        let trees = trees.iter().map(|tree| tree.as_os_str().as_encoded_bytes());
+        [SYSTEM_INDEX_PATH].into_iter().chain(trees).collect::<Vec<_>>().join(&0)
+    }
+
+    /// Returns the read paths that this covers, if it is a system index.
+    pub fn list_indexed_trees(&self) -> Option<Vec<PathBuf>> {
+        let trees = self.path.strip_prefix(SYSTEM_INDEX_PATH)?.split(|&byte| byte == 0).skip(1);
+        Some(trees.map(|tree| String::from_utf8_lossy(tree).into_owned().into()).collect())
+    }
+
     /// Returns whether this is the [`index`] of the directory at `path`, which then ends with a slash.
     /// It stands for the content of all files in that tree too.
     pub fn is_tree(&self) -> bool {

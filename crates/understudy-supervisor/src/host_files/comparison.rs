@@ -57,7 +57,8 @@ impl SystemBaseline {
         contents: &[ContentReference],
         match_name: String,
     ) -> Option<Self> {
-        let index = contents.iter().find(|content| content.path == SYSTEM_INDEX_PATH)?.clone();
+        let index =
+            contents.iter().find(|content| content.path.starts_with(SYSTEM_INDEX_PATH))?.clone();
         let files = contents.iter().filter(|it| it.path.starts_with(b"/") && !it.is_tree());
         let declared_paths = program.read_paths.iter().chain([&program.program]);
         Some(Self {

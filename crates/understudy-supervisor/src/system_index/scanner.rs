@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use understudy_protocol::files::{ContentReference, SYSTEM_INDEX_PATH};
+use understudy_protocol::files::ContentReference;
 use understudy_protocol::ids::ContentHash;
 
 use super::walk::{ContentFingerprints, Scan, Walk};
@@ -117,7 +117,7 @@ impl SystemScanner {
         let index = ContentReference {
             hash: ContentHash(blake3::hash(bytes).into()),
             size: bytes.len() as u64,
-            path: SYSTEM_INDEX_PATH.into(),
+            path: ContentReference::encode_system_index_path(declared_trees),
         };
         if !cache.verify_content(&index, requested_at, progress)? {
             let mut writer = cache.begin_insert(&index)?;
