@@ -3,6 +3,8 @@
 //! The host that lacks content pulls it. One acquisition serves all matches that need the same content,
 //! and outlives a transfer that is cancelled.
 
+mod verification;
+
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::pin::pin;
@@ -79,7 +81,7 @@ pub(super) async fn wait_for_contents(
     }
 }
 
-/// Acquires the content of `offer`, and replies to it. It needs no disk if this host holds all of it.
+/// Acquires the content of `offer`, and replies to it. A repair needs no disk if this host holds all of it.
 pub(super) async fn accept_contents(
     host: &Arc<Host>,
     link: &mut Link,
@@ -90,13 +92,21 @@ pub(super) async fn accept_contents(
     let is_urgent = kind == TransferKind::Foreground;
     let priority = if is_urgent { Priority::Seeding } else { Priority::Staging };
     let source = ContentSource { host: host.clone(), source: offer.source, priority };
+    // Players wait for a repair, and the pages of a spare are refreshed many times.
+    let verifies_first = !is_urgent && kind != TransferKind::Staging;
     let mut acquisition = pin!(async {
+        if verifies_first {
+            source.verify_contents(offer.contents.clone()).await?;
+        }
         for content in offer.contents.iter() {
             if kind == TransferKind::SecondSpare && !host.content_cache.contains_content(content) {
                 require_second_spare_space(host, source.count_missing_bytes(content).await?)
                     .await?;
             }
             source.acquire_content(content).await?;
+        }
+        if !verifies_first {
+            source.spawn_verification(offer.contents.clone());
         }
         anyhow::Ok(())
     });
@@ -118,7 +128,9 @@ pub(crate) async fn fetch_content(
 ) -> anyhow::Result<()> {
     let source =
         ContentSource { host: host.clone(), source: source.clone(), priority: Priority::Seeding };
-    source.acquire_content(&content).await
+    source.acquire_content(&content).await?;
+    source.spawn_verification(Arc::new(vec![content]));
+    Ok(())
 }
 
 /// Answers `Request::FetchContent`.

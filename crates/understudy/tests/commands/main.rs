@@ -7,6 +7,7 @@ mod browser;
 mod classes;
 mod cluster;
 mod configuration;
+mod damaged_cache;
 mod damaged_primary;
 mod drains;
 mod drifting_output;
