@@ -19,8 +19,8 @@ use crate::shard::{SlotView, collect_from_replicas};
 /// The time after which a request to be replaced is withdrawn.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The time for which a migration waits for the next repair for drift to free its target. It covers the
-/// longest delay before such a repair, and the snapshot.
+/// The time for which a migration waits for the next repair for drift or preemption to free its target. It
+/// covers the longest delay before such a repair, and the snapshot.
 const DRIFT_REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The time for which the move of a backup to a named host may delay the drain of its primary.
@@ -77,6 +77,27 @@ async fn start_moves<F: Future<Output = ()> + Send + 'static>(
     moves.buffer_unordered(DRAIN_CONCURRENCY).count().await;
 }
 
+/// Returns once the other member is on `target_host`, and no repair is expected to move it. `query_peer`
+/// returns the host of that member, and the cause of the current epoch.
+async fn wait_until_superseded<F>(
+    target_host: Option<String>,
+    query_peer: impl Fn() -> F,
+) -> CommandError
+where
+    F: Future<Output = Option<(String, Option<ReconfigurationCause>)>>,
+{
+    let mut target_free_at = Instant::now();
+    loop {
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        match query_peer().await.filter(|(name, _)| target_host.as_ref() == Some(name)) {
+            None => target_free_at = Instant::now(),
+            Some((_, Some(ReconfigurationCause::Drift | ReconfigurationCause::Preemption)))
+                if target_free_at.elapsed() < DRIFT_REPAIR_TIMEOUT => {}
+            Some(_) => return CommandError::MigrationSuperseded,
+        }
+    }
+}
+
 impl Node {
     /// Moves the member of the match away from this host, and returns when it has left. A primary hands
     /// over to its backup. The new backup goes to `target_host`, if that is given.
@@ -87,10 +108,9 @@ impl Node {
     ) -> Result<(), CommandError> {
         let (host, target) = (self.host.clone(), target_host.clone());
         // A failover can put the other member on the target, and the request would then block others.
-        let withdrawal = async move {
-            let mut target_free_at = Instant::now();
-            loop {
-                tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        let withdrawal = wait_until_superseded(target, move || {
+            let host = host.clone();
+            async move {
                 let peer = host.get_mailbox(id).visit_replicas(Some(id), |slots| {
                     let mut peers = slots.filter_map(|slot| {
                         let cause = slot.replica.get_record().map(|record| record.cause);
@@ -98,14 +118,9 @@ impl Node {
                     });
                     peers.next()
                 });
-                match peer.await.filter(|(name, _)| target.as_ref() == Some(name)) {
-                    None => target_free_at = Instant::now(),
-                    Some((_, Some(ReconfigurationCause::Drift)))
-                        if target_free_at.elapsed() < DRIFT_REPAIR_TIMEOUT => {}
-                    Some(_) => return CommandError::MigrationSuperseded,
-                }
+                peer.await
             }
-        };
+        });
         let (node, has_target) = (self.clone(), target_host.is_some());
         let withdrawal = async move {
             tokio::select! {
@@ -271,6 +286,20 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_migration_waits_for_its_target_after_a_repair_that_the_program_has_caused() {
+        for (cause, expected) in [
+            (ReconfigurationCause::Drift, DRIFT_REPAIR_TIMEOUT),
+            (ReconfigurationCause::Preemption, DRIFT_REPAIR_TIMEOUT),
+            (ReconfigurationCause::BackupLost, DRAIN_POLL_INTERVAL),
+        ] {
+            let started_at = Instant::now();
+            let query_peer = || std::future::ready(Some(("target".into(), Some(cause))));
+            wait_until_superseded(Some("target".into()), query_peer).await;
+            assert_eq!(started_at.elapsed(), expected, "{cause:?}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_drain_spaces_its_moves_within_a_bounded_time() {
