@@ -94,7 +94,8 @@ pub struct PlacementRequest {
     pub purpose: Purpose,
     /// The memory that the host must have free.
     pub memory_bytes: u64,
-    /// Racks to use only if no host elsewhere has room, such as those of the members.
+    /// Racks to use only if no host elsewhere has room, such as those of the members. Among them, a backup
+    /// or spare prefers the rack that is listed least often.
     pub avoid_racks: Vec<String>,
     /// Agents that are never chosen, such as the other member or one that has just refused.
     pub exclude_agents: Vec<AgentId>,
@@ -276,7 +277,7 @@ impl Placement {
 
     fn is_ideal_host(&self, host: &Host, request: &PlacementRequest) -> bool {
         self.list_last_resorts(host, request) == [false; _]
-            && self.list_drawbacks(host, request) == [false; _]
+            && self.list_drawbacks(host, request) == (false, 0, false)
     }
 
     /// Returns the reasons to use `host` only if no other has room, most serious first.
@@ -299,12 +300,12 @@ impl Placement {
 
     /// Returns the lesser reasons to prefer even a host outside the cell, most serious first. A repair
     /// must not wait for abandoned choices to expire, so they never exclude a host.
-    fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> [bool; 3] {
-        [
+    fn list_drawbacks(&self, host: &Host, request: &PlacementRequest) -> (bool, usize, bool) {
+        (
             !host.has_room(host.get_expected_load(), request.purpose, request.memory_bytes),
-            request.avoid_racks.contains(&host.record.identity.rack),
+            request.avoid_racks.iter().filter(|rack| **rack == host.record.identity.rack).count(),
             host.rack_key == self.get_local_host().rack_key,
-        ]
+        )
     }
 
     /// Returns whether over a third of the partners are avoided, so that the others would be

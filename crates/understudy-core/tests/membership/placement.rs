@@ -227,3 +227,15 @@ fn leaves_the_cell_only_when_it_has_no_room() {
     assert!(!choices.is_empty());
     assert!(choices.iter().all(|&host| !fleet.is_partner(0, host) && host % 20 != 0));
 }
+
+#[test]
+fn second_spare_goes_to_the_rack_with_the_fewest_replicas_of_its_match() {
+    let mut fleet = Fleet::new(create_records(6, 2), 1);
+    assert_eq!(list_choices(&mut fleet, Purpose::Spare, &[0, 1]), [3, 5]);
+    assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 3]), [2, 4]);
+    assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [3, 5]);
+    assert_eq!(fleet.choose_other_host(0, Purpose::SecondSpare, &[0, 1, 3], &[2, 4]), Some(5));
+
+    let mut fleet = Fleet::new(create_records(6, 3), 1);
+    assert_eq!(list_choices(&mut fleet, Purpose::SecondSpare, &[0, 1, 2]), [4, 5]);
+}
