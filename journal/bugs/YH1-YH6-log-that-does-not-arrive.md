@@ -10,4 +10,4 @@ A primary whose link dropped long packets froze its match for as long as that la
 
 **Open.** The log stream has no congestion control. A match that is larger than its backlog, and has no further host, still waits for the log at the rate of the link.
 
-**Cost.** Such a failover sends the changed pages. The size of a match is known only to 4 MiB, so that can be more bytes than the log.
+**Cost.** Such a failover reads the size of the process, and sends the changed pages.

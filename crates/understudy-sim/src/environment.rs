@@ -36,6 +36,7 @@ pub(crate) struct SlotEnvironment<'a> {
     pub agent: &'a mut Agent,
     pub effects: &'a mut Vec<Effect>,
     pub is_process_blocked: bool,
+    pub process_bytes: u64,
     /// The agent that `Defect::FalseVerdict` reports as failed.
     pub misjudged_agent: Option<AgentId>,
 }
@@ -100,6 +101,10 @@ impl Environment for SlotEnvironment<'_> {
 
     fn submit_record(&mut self, record: &[u8]) {
         self.effects.push(Effect::Record(record.to_vec()));
+    }
+
+    fn measure_process_bytes(&self) -> Option<u64> {
+        Some(self.process_bytes)
     }
 
     fn is_process_blocked(&self) -> bool {

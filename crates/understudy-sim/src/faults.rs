@@ -159,6 +159,10 @@ impl World {
                 process.stopped_until = process.stopped_until.max(ends_at);
                 process.blocked_until = process.blocked_until.max(ends_at);
             }
+            (Fault::GrowMemory(size_bytes), _) => {
+                let plan = &mut self.matches[match_index].plan;
+                (plan.memory_bytes, plan.changing_bytes) = (size_bytes, size_bytes);
+            }
             (Fault::SpinProcess, Some(slot)) => {
                 let process = &mut self.slots[slot].process;
                 process.stopped_until = process.stopped_until.max(ends_at);

@@ -351,6 +351,7 @@ impl World {
             agent,
             effects: &mut effects,
             is_process_blocked: self.now < state.process.blocked_until,
+            process_bytes: self.matches[state.match_index].plan.memory_bytes,
             misjudged_agent,
         };
         let role = replica.get_role();

@@ -36,6 +36,7 @@ pub use error::{ProcessError, SnapshotError};
 pub use export::{ExportDelay, unpack_archive};
 pub use host_files::HostFiles;
 pub use launcher::{Launcher, MatchProcess};
+pub use memory_monitor::read_private_bytes;
 pub use page_buffer::{BufferedSnapshot, PageBuffer, count_manifest_bytes};
 pub use progress::Progress;
 pub use runtime_executable::{RuntimeExecutable, RuntimeTable};

@@ -98,7 +98,7 @@ impl MemoryMonitor {
 }
 
 /// Returns the anonymous memory of a process, resident or swapped, and its page tables.
-pub(crate) fn read_private_bytes(process_id: u32) -> io::Result<usize> {
+pub fn read_private_bytes(process_id: u32) -> io::Result<usize> {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
     let kibibytes = status.lines().filter_map(|line| {
         let value =

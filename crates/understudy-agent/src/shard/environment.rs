@@ -151,6 +151,11 @@ impl Environment for ShardEnvironment<'_> {
         }
     }
 
+    fn measure_process_bytes(&self) -> Option<u64> {
+        let process_id = self.steps.as_ref()?.get_process_id();
+        understudy_supervisor::read_private_bytes(process_id).ok().map(|count| count as u64)
+    }
+
     fn is_process_blocked(&self) -> bool {
         let process_id = self.steps.as_ref().map(|steps| steps.get_process_id());
         // An interruptible sleep may mean that the process has just finished its step.

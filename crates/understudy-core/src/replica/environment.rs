@@ -49,6 +49,8 @@ pub trait Environment: PacketSink {
     fn submit_record(&mut self, record: &[u8]);
     /// Returns whether the match process is stopped, or waits in the kernel. It may take a syscall.
     fn is_process_blocked(&self) -> bool;
+    /// Returns the private memory of the match process. It may take a syscall.
+    fn measure_process_bytes(&self) -> Option<u64>;
     /// Writes committed bytes of an artifact. They are the same on every replica.
     fn write_artifact(&mut self, kind: ArtifactKind, offset: u64, bytes: &[u8]);
     /// Starts an infrequent operation.

@@ -232,7 +232,9 @@ impl FollowerProgress {
     /// Returns the time until the follower has `log`, at the rate of this catch-up. It is zero until that is known.
     pub fn estimate_delivery_time(&self, now: HostTime, log: &RetainedLog) -> Duration {
         let (started_at, start_offset) = self.catch_up_start;
-        if !self.sender.is_window_limited() || now - started_at < DELIVERY_MEASUREMENT_TIME {
+        if !self.sender.is_window_limited()
+            || self.answered_at - started_at < DELIVERY_MEASUREMENT_TIME
+        {
             return Duration::ZERO;
         }
         let delivered_bytes = (self.sender.get_acknowledged_offset() - start_offset).max(1);
@@ -327,6 +329,10 @@ impl FollowerProgress {
             let sample = (now - requested_at).saturating_sub(acknowledgement.response_delay);
             self.round_trip_time.add_sample(sample);
             self.peak_round_trip_time = sample.max(self.peak_round_trip_time * 7 / 8);
+        }
+        // A pause of the follower says nothing about the rate of the path.
+        if now - self.answered_at >= STALL_TIMEOUT {
+            self.catch_up_start = (now, self.sender.get_acknowledged_offset());
         }
         (self.answered_request_at, self.answered_at) = (requested_at, now);
         let was_window_limited = self.sender.is_window_limited();

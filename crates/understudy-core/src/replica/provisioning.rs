@@ -438,7 +438,7 @@ impl Replica {
     ) {
         let snapshot_time = self.estimate_snapshot_time();
         let is_short = |backlog| backlog <= snapshot_time.min(MAX_FAILOVER_BACKLOG);
-        self.abandon_slow_catch_ups(context.now);
+        self.abandon_slow_catch_ups(context.now, context.environment);
         if !self.find_shortest_catch_up(context.now).is_some_and(is_short) {
             self.promote_second_spare(context.now);
         }
@@ -485,7 +485,11 @@ impl Replica {
 
     /// Asks the second spare if the first cannot confirm this replica. A copy would be no evidence.
     pub(super) fn provide_confirming_spare(&mut self, now: HostTime) {
-        self.spares.spares.iter_mut().for_each(|it| it.has_lagged_with_primary |= it.has_stalled);
+        for spare in &mut self.spares.spares {
+            let answer = spare.get_progress().and_then(|it| it.get_acknowledgement());
+            spare.was_blocked |= answer.is_some_and(|it| it.is_blocked);
+            spare.has_lagged_with_primary |= spare.has_stalled && !spare.was_blocked;
+        }
         if self.find_shortest_backlog().is_none() {
             self.promote_second_spare(now);
         }
@@ -528,13 +532,15 @@ impl Replica {
     }
 
     /// Stops the log to each spare that receives it slowly, and lacks more bytes than a snapshot has.
-    fn abandon_slow_catch_ups(&mut self, now: HostTime) {
-        // The estimate is rounded up to whole slices.
-        let size_bytes = self.estimate_size().saturating_sub(SLICE_BYTES).max(SLICE_BYTES / 4);
+    fn abandon_slow_catch_ups(&mut self, now: HostTime, environment: &impl Environment) {
+        // The estimate follows growth slowly, so it only saves the measurement of a large match.
+        let size_bytes = self.estimate_size().saturating_sub(SLICE_BYTES);
         for spare in &mut self.spares.spares {
             if spare.get_progress().is_some_and(|progress| {
-                progress.count_missing_bytes(&self.log) > size_bytes
+                let missing_bytes = progress.count_missing_bytes(&self.log);
+                missing_bytes > size_bytes
                     && progress.estimate_delivery_time(now, &self.log) > MAX_FAILOVER_BACKLOG
+                    && environment.measure_process_bytes().is_some_and(|it| it < missing_bytes)
             }) && spare.is_responsive()
             {
                 spare.keep_only_pages();

@@ -70,6 +70,8 @@ pub(super) struct Spare {
     pub has_stalled: bool,
     /// Whether it has stalled in a step in which the primary lags too. It then does not confirm the backup.
     pub has_lagged_with_primary: bool,
+    /// Whether its process was blocked in that step. Its time then says nothing about the step.
+    pub was_blocked: bool,
     /// Until when its pages are not used, because their former member is about to offer itself.
     pub offer_deadline: Option<HostTime>,
     /// Whether another spare is preferred. A reconfiguration then neither pins nor names this one.
@@ -243,6 +245,7 @@ impl SpareSet {
             is_ready: false,
             unresponsive_since: None,
             has_stalled: false,
+            was_blocked: false,
             has_lagged_with_primary: false,
             offer_deadline: None,
             is_second,

@@ -97,6 +97,10 @@ impl Environment for Effects {
         is_needed
     }
 
+    fn measure_process_bytes(&self) -> Option<u64> {
+        None
+    }
+
     fn is_process_blocked(&self) -> bool {
         false
     }

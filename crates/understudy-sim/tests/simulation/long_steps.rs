@@ -104,3 +104,24 @@ fn two_backups_that_spin_in_one_step_are_replaced_within_3_s() {
     ];
     run_variants(4, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
 }
+
+#[test]
+fn spare_that_was_stopped_confirms_the_backup_of_a_spinning_primary() {
+    let faults = [
+        plan_fault(START, Primary, Fault::SpinProcess, 5_000),
+        plan_fault(START + 300, Spare, Fault::StopProcess, 700),
+    ];
+    let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
+    assert_freeze(&outcomes, 1_200);
+}
+
+#[test]
+fn primary_that_lags_in_each_step_is_replaced_without_a_replaying_spare() {
+    for (host_count, spare_mode) in WITHOUT_REPLAYING_SPARE {
+        let faults = [0, 1_020]
+            .map(|delay| plan_fault(START + delay, Target::Host(0), Fault::SpinProcess, 1_000));
+        let outcomes =
+            run_variants(host_count, &faults, |it| it.matches[0].spare_mode = spare_mode);
+        assert!(outcomes.iter().all(|it| it.reconfiguration_count > 0));
+    }
+}

@@ -219,6 +219,7 @@ fn failover_sends_a_snapshot_that_is_smaller_than_the_missing_log() {
         let outcomes = run_variants(3, &faults, |scenario| {
             let plan = &mut scenario.matches[0];
             (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+            plan.memory_bytes = MEBIBYTE;
         });
         assert_freeze(&outcomes, 800);
     }
@@ -234,4 +235,35 @@ fn primary_whose_log_reaches_no_follower_is_replaced() {
         });
         assert_freeze(&outcomes, 2_200);
     }
+}
+
+#[test]
+fn failover_keeps_the_log_if_the_match_has_just_outgrown_it() {
+    for target in [Primary, Backup] {
+        let faults = [
+            plan_fault(START, Spare, Fault::LimitMessageRate(MEBIBYTE * 3 / 4), 0),
+            plan_fault(START, Spare, Fault::Pause, 12_000),
+            plan_fault(START + 12_000, Primary, Fault::GrowMemory(512 * MEBIBYTE), 0),
+            plan_fault(START + 12_100, target, Fault::Crash, 0),
+        ];
+        let outcomes = run_variants(3, &faults, |scenario| {
+            let plan = &mut scenario.matches[0];
+            (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+        });
+        assert_freeze(&outcomes, 3_000);
+    }
+}
+
+#[test]
+fn pause_of_a_spare_during_a_failover_does_not_count_as_a_slow_link() {
+    let faults = [
+        plan_fault(START, Spare, Fault::Pause, 12_000),
+        plan_fault(START + 11_000, Backup, Fault::Crash, 0),
+    ];
+    let outcomes = run_variants(3, &faults, |scenario| {
+        let plan = &mut scenario.matches[0];
+        (plan.spare_mode, plan.padding_bytes) = (SpareMode::Replay, 6_000);
+        plan.memory_bytes = MEBIBYTE;
+    });
+    assert!(outcomes.iter().all(|it| it.page_bytes.foreground == 0));
 }
