@@ -26,4 +26,5 @@ A second reader, a model, found that the second spare had taken one replaying sp
 and two fleet tests run both ways. With one spare under pauses, the check of 3 s is expected to fail (K3).
 
 The test of verdicts under pauses runs only with two spares. With one, its bound of 260 ms on the median fails: 452 ms for the second loss. Over seeds 0 to 7, that bound failed in 0 of 16 losses before
-the second spare, in 2 now with one spare, and in 1 with two. The median depends on which host is paused at the loss. Whether one spare has become slower was not established.
+the second spare, in 2 now with one spare, and in 1 with two. The median depends on which host is paused at the loss. Over seeds 24 to 71, the median exceeded 260 ms in 3 of 96 losses on f525bdb,
+and in 11 of 96 on 7bd72fa with one spare. Ten of these 11 affected at most 101 matches. The cause of the difference was not established.

@@ -11,9 +11,10 @@ The match ended with that SIGSEGV, or released the wrong output. A primary that 
 | YH4 | Any later step of the backup counted as proof that the primary hung | If the primary computes, the backup needs a spare that has replayed that step in time | `backup_that_ends_a_long_step_early_does_not_replace_the_primary` |
 | YH5 | The hung primary competed with its sealed backup after 300 ms, and its claim needed no long step | It waits 1.2 s and twice the time of the step | `hung_primary_does_not_compete_with_a_backup_whose_spare_runs_a_long_step` |
 
-**Open.** Without a replaying spare, a backup that skips a step of over 2.1 s without a crash looks like the healthy partner of a primary that spins.
-A wait of 15 s was tried, and broke the 3 s in about one seed of the simulator in 13,000. `backup_that_skips_a_step_of_8_s_does_not_replace_a_primary_without_a_spare` is expected to fail.
+**Open.** Without a replaying spare, a backup that skips a long step without a crash looks like the healthy partner of a primary that spins.
+A wait of 15 s was tried, and broke the 3 s in about one seed of the simulator in 13,000. One of 1.8 s let a primary in an endless loop overwrite its backup (YV5).
+`backup_that_skips_a_long_step_does_not_replace_a_primary_without_a_spare` is expected to fail.
 
-**Cost.** Without a replaying spare, a primary that spins or lacks CPU is replaced after 2.2 s, and not after 350 ms.
+**Cost.** While no spare answers, a primary that spins or lacks CPU is replaced after 2.2 s, and not after 350 ms.
 If two replicas spin in one step, that looks like a long step, and the match waits up to 15 s. Some seeds of the simulator fail for that, as does `two_backups_that_spin_in_one_step_are_replaced_within_3_s`.
 `member_that_spins_is_replaced_at_once_if_a_spare_finishes_the_step` checks the usual case. `ReplaceMe` has a new field.

@@ -591,7 +591,6 @@ impl Replica {
             },
             overdue_step: timeline.overdue_step,
             undelivered_step: timeline.undelivered_step,
-            late_step: None,
             computing_at: now,
             predecessor: match &self.role {
                 RoleState::Backup(state) => Some(state.primary.member.replica),

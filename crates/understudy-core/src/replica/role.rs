@@ -55,8 +55,6 @@ pub(super) struct PrimaryState {
     pub overdue_step: Option<Step>,
     /// The last step of the previous backup, if that answered and did not receive the log.
     pub undelivered_step: Option<Step>,
-    /// The latest step that the local process has finished long after the backup, and when it lagged.
-    pub late_step: Option<(Step, HostTime)>,
     /// When the local process was last not blocked.
     pub computing_at: HostTime,
     /// The primary that this replica has replaced, which can return its lease.

@@ -70,7 +70,7 @@ pub(super) const REPLACEMENT_REQUEST_LIFETIME: Duration = from_milliseconds(500)
 /// that players wait for, if it does not advance for this long.
 pub(super) const STALL_TIMEOUT: Duration = from_milliseconds(350);
 
-/// The further time for a member that computes, while no third replica shows how long the step is.
+/// The further time for a primary that computes, while its spares have not shown how long the step is.
 pub(super) const COMPUTATION_TIMEOUT: Duration = from_milliseconds(1_800);
 
 /// The same if a third replica has computed that step for long too.

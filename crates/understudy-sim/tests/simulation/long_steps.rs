@@ -13,14 +13,9 @@ const WITHOUT_REPLAYING_SPARE: [(usize, SpareMode); 2] =
     [(2, SpareMode::Auto), (4, SpareMode::Pages)];
 
 #[track_caller]
-fn assert_damage_is_discarded(
-    clusters: &[(usize, SpareMode)],
-    target: Target,
-    is_fatal: bool,
-    max_milliseconds: u64,
-) {
+fn assert_damage_is_discarded(clusters: &[(usize, SpareMode)], target: Target, is_fatal: bool) {
     for &(host_count, spare_mode) in clusters {
-        for milliseconds in [400, 550, 800, 1_700, max_milliseconds] {
+        for milliseconds in [400, 550, 800, 1_700, 8_000] {
             let faults = [
                 plan_fault(START, target, Fault::DamageSlowTick { is_fatal }, 0),
                 // The run then continues until the tick is committed.
@@ -45,39 +40,38 @@ fn assert_damage_is_discarded(
 
 #[test]
 fn primary_that_crashes_early_in_a_long_step_is_replaced() {
-    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, true, 8_000);
-    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Primary, true, 8_000);
+    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, true);
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Primary, true);
 }
 
 #[test]
 fn primary_that_skips_a_long_step_is_outvoted() {
-    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, false, 8_000);
+    assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Primary, false);
 }
 
 #[test]
 fn backup_that_ends_a_long_step_early_does_not_replace_the_primary() {
     for is_fatal in [false, true] {
-        assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Backup, is_fatal, 8_000);
+        assert_damage_is_discarded(&WITH_REPLAYING_SPARE, Backup, is_fatal);
     }
-    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, true, 8_000);
-    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, false, 1_750);
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, true);
 }
 
 /// The open part of YH4. Without a third replica, this looks like a primary that spins.
 #[test]
 #[should_panic(expected = "the damaged state has won")]
-fn backup_that_skips_a_step_of_8_s_does_not_replace_a_primary_without_a_spare() {
-    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, false, 8_000);
+fn backup_that_skips_a_long_step_does_not_replace_a_primary_without_a_spare() {
+    assert_damage_is_discarded(&WITHOUT_REPLAYING_SPARE, Backup, false);
 }
 
 /// The race of seed 30878.
 #[test]
-fn primary_that_spins_is_replaced_within_3_s_without_a_replaying_spare() {
+fn primary_that_spins_is_replaced_at_once_without_a_replaying_spare() {
     for (host_count, spare_mode) in WITHOUT_REPLAYING_SPARE {
         let faults = [plan_fault(START, Primary, Fault::SpinProcess, 5_000)];
         let outcomes =
             run_variants(host_count, &faults, |it| it.matches[0].spare_mode = spare_mode);
-        assert_freeze(&outcomes, 2_500);
+        assert_freeze(&outcomes, 600);
     }
 }
 
@@ -113,15 +107,4 @@ fn spare_that_was_stopped_confirms_the_backup_of_a_spinning_primary() {
     ];
     let outcomes = run_variants(3, &faults, |it| it.matches[0].spare_mode = SpareMode::Replay);
     assert_freeze(&outcomes, 1_200);
-}
-
-#[test]
-fn primary_that_lags_in_each_step_is_replaced_without_a_replaying_spare() {
-    for (host_count, spare_mode) in WITHOUT_REPLAYING_SPARE {
-        let faults = [0, 1_020]
-            .map(|delay| plan_fault(START + delay, Target::Host(0), Fault::SpinProcess, 1_000));
-        let outcomes =
-            run_variants(host_count, &faults, |it| it.matches[0].spare_mode = spare_mode);
-        assert!(outcomes.iter().all(|it| it.reconfiguration_count > 0));
-    }
 }

@@ -13,8 +13,7 @@ use crate::replica::role::RoleState;
 use crate::replica::spare::Spare;
 use crate::replica::timeouts::{
     COMPUTATION_TIMEOUT, COMPUTATION_VALIDITY, CONFIRMED_COMPUTATION_TIMEOUT,
-    CRASH_COMPUTATION_TIMEOUT, LOG_RETENTION, MAX_BLOCKED_ALLOWANCE, SILENCE_TIMEOUT,
-    STALL_TIMEOUT,
+    CRASH_COMPUTATION_TIMEOUT, MAX_BLOCKED_ALLOWANCE, SILENCE_TIMEOUT, STALL_TIMEOUT,
 };
 
 /// The state of a primary whose backup has long finished its running step.
@@ -94,15 +93,9 @@ impl Replica {
         if !context.is_due(deadline + allowance) {
             return None;
         }
-        // Equal results of an earlier late step show that this host is slow, and not that the backup is damaged.
-        let is_slow = state.late_step.is_some_and(|(step, lagged_at)| {
-            step <= backup.verified_step && context.now - lagged_at < LOG_RETENTION
-        });
-        if is_slow && !answer.has_exited && !self.spares.spares.iter().any(Spare::is_replaying) {
-            return Some(PrimaryLag::Stalled);
-        }
-        state.late_step = Some((executed_step.get_next(), context.now));
-        Some(PrimaryLag::Computing)
+        // No third replica can show how long the step is, and a loop or a lack of CPU here is the likelier cause.
+        let should_wait = answer.has_exited || self.spares.spares.iter().any(Spare::is_replaying);
+        Some(if should_wait { PrimaryLag::Computing } else { PrimaryLag::Stalled })
     }
 
     /// Returns whether `spare` has run the steps of this backup in time, and with the same result.
