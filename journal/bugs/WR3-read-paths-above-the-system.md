@@ -18,4 +18,4 @@
 `content_without_metadata_must_have_the_size_that_the_program_has_seen`, and `the_read_path_root_gives_no_mix_of_two_versions` on a cluster.
 
 **Cost.** The first start with such a path on an agent takes a scan of its own, 1.4 s here. After a failover, a file of `/etc` that is specific to a host gives `ESTALE` at its first open.
-So does every new path outside the index if a file that the match holds has changed since, even on all hosts.
+So does each first read outside the index if a file that the match has opened has changed since, even on all hosts; see [YA2](YA2-deployment-blocks-new-files.md).

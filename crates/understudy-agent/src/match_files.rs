@@ -11,6 +11,7 @@ use understudy_core::replica::{Replica, ReplicaEvent};
 use understudy_protocol::files::{ContentReference, FileRequest, FileResult};
 use understudy_protocol::ids::Epoch;
 use understudy_protocol::program::ProgramSpec;
+use understudy_protocol::time::WallTime;
 use understudy_supervisor::{HostFiles, Progress};
 
 use crate::disk::{FILE_TIMEOUT, URGENT_FILE_TIMEOUT, start_file_operation, wait_with_progress};
@@ -33,6 +34,7 @@ struct State {
 
 pub(crate) struct MatchFiles {
     name: String,
+    created_at: WallTime,
     is_recorded: bool,
     /// The content that the match got from earlier primaries.
     earlier_contents: Arc<Vec<ContentReference>>,
@@ -48,6 +50,7 @@ impl MatchFiles {
         Self {
             earlier_contents: replica.get_prerequisites().contents,
             name: descriptor.name.clone(),
+            created_at: descriptor.created_at,
             is_recorded: descriptor.is_recorded,
             host_files: Arc::default(),
             state: Mutex::new(State { should_capture, results: VecDeque::new(), lookup: None }),
@@ -98,12 +101,12 @@ impl MatchFiles {
         let (host_files, is_recorded) = (self.host_files.clone(), self.is_recorded);
         let (earlier_contents, name) = (self.earlier_contents.clone(), self.name.clone());
         let progress = Arc::<Progress>::default();
-        let resolved_request = request.clone();
+        let (resolved_request, created_at) = (request.clone(), self.created_at);
         let results = start_file_operation(progress.clone(), move |progress| {
             let host_files = host_files.get_or_init(|| {
                 let mut host_files =
                     HostFiles::new(&program, host.content_cache.clone(), &host.hidden_paths);
-                host_files.set_baseline(&program, &earlier_contents, name);
+                host_files.set_baseline(&program, &earlier_contents, name, created_at);
                 host_files
             });
             if should_capture {

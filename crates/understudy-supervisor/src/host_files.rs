@@ -24,6 +24,7 @@ use understudy_protocol::files::{
 };
 use understudy_protocol::log::MAX_RECORD_BYTES;
 use understudy_protocol::program::ProgramSpec;
+use understudy_protocol::time::WallTime;
 
 use self::comparison::{Comparison, SystemBaseline};
 use crate::tree_capture::capture_tree;
@@ -92,8 +93,9 @@ impl HostFiles {
         program: &ProgramSpec,
         contents: &[ContentReference],
         match_name: String,
+        started_at: WallTime,
     ) {
-        self.baseline = SystemBaseline::new(program, contents, match_name);
+        self.baseline = SystemBaseline::new(program, contents, match_name, started_at);
     }
 
     /// Returns the result that answers the very first request of the match.

@@ -6,14 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use understudy_protocol::files::{
     ContentReference, FileKind, FileMetadata, FileRequest, FileResult, InodeMetadata,
     SYSTEM_INDEX_PATH, VIRTUAL_DIRECTORIES,
 };
 use understudy_protocol::program::ProgramSpec;
+use understudy_protocol::time::WallTime;
 
 use super::{HostFiles, convert_path, get_path_errno};
 use crate::Progress;
@@ -43,6 +46,7 @@ const MISSING_FILE: FileMetadata = FileMetadata {
 pub(super) struct SystemBaseline {
     pub index: ContentReference,
     match_name: String,
+    started_at: WallTime,
     /// The files from earlier primaries that have not been found equal on this host.
     unverified_files: Mutex<Vec<ContentReference>>,
     /// The executable and the read paths, which only the first primary needs to have.
@@ -56,6 +60,7 @@ impl SystemBaseline {
         program: &ProgramSpec,
         contents: &[ContentReference],
         match_name: String,
+        started_at: WallTime,
     ) -> Option<Self> {
         let index =
             contents.iter().find(|content| content.path.starts_with(SYSTEM_INDEX_PATH))?.clone();
@@ -64,11 +69,20 @@ impl SystemBaseline {
         Some(Self {
             index,
             match_name,
+            started_at,
             unverified_files: Mutex::new(files.cloned().collect()),
             declared_paths: declared_paths.map(PathBuf::from).collect(),
             reported_paths: Mutex::default(),
         })
     }
+}
+
+/// What a later primary refuses outside the index, because it has another version of a file that the match holds.
+enum Conflict {
+    /// Lookups and listings succeed, so that the match can create files.
+    Contents,
+    /// The hosts differed before the match started, so even a missing name is in doubt.
+    Everything,
 }
 
 fn create_stale_result(request: &FileRequest) -> FileResult {
@@ -91,8 +105,8 @@ impl<'a> Comparison<'a> {
         Ok(Self { index, files, baseline })
     }
 
-    /// Returns the refusal of a `request` that the index does not cover, if the match holds a file outside
-    /// the system trees of which this host has another version.
+    /// Returns the refusal of a `request` that the index does not cover, if a file that the match holds
+    /// outside the system trees conflicts with it.
     pub fn check_request(
         &self,
         request: &FileRequest,
@@ -102,30 +116,53 @@ impl<'a> Comparison<'a> {
             return Ok(None);
         }
         let mut files = self.baseline.unverified_files.lock().expect("lock is not poisoned");
-        while let Some(file) = files.last() {
-            let path = convert_path(&file.path);
-            if !HOST_IDENTITY_PATHS.iter().any(|identity| path == *identity)
-                && !self.files.visibility.is_in_system_tree(path)
-                && self.has_other_version(file, progress)?
-            {
-                self.report_difference(path, "ESTALE for all paths outside the system index");
-                return Ok(Some(create_stale_result(request)));
+        for index in (0..files.len()).rev() {
+            match (self.find_conflict(&files[index], progress)?, request) {
+                (None, _) => drop(files.swap_remove(index)),
+                (Some(Conflict::Everything), _) | (_, FileRequest::Content(_)) => {
+                    let path = convert_path(&files[index].path);
+                    self.report_difference(path, "ESTALE outside the system index");
+                    return Ok(Some(create_stale_result(request)));
+                }
+                (Some(Conflict::Contents), _) => {}
             }
-            files.pop();
         }
         Ok(None)
     }
 
-    fn has_other_version(&self, file: &ContentReference, progress: &Progress) -> io::Result<bool> {
+    fn find_conflict(
+        &self,
+        file: &ContentReference,
+        progress: &Progress,
+    ) -> io::Result<Option<Conflict>> {
+        let path = convert_path(&file.path);
+        if HOST_IDENTITY_PATHS.iter().any(|identity| path == *identity)
+            || self.files.visibility.is_in_system_tree(path)
+        {
+            return Ok(None);
+        }
         progress.record_advance();
-        let result = self.files.open_path(&file.path).and_then(|(_, metadata)| {
-            Ok(metadata.size != file.size
-                || self.files.import_content(&file.path, progress)?.0 != *file)
+        let is_equal = self.files.open_path(&file.path).and_then(|(_, metadata)| {
+            Ok(metadata.size == file.size
+                && self.files.import_content(&file.path, progress)?.0 == *file)
         });
-        result.or_else(|error| {
-            let path = convert_path(&file.path);
-            let is_declared = self.baseline.declared_paths.iter().any(|it| it == path);
-            Ok(get_path_errno(error)? != libc::ENOENT || !is_declared)
+        let is_missing = match is_equal {
+            Ok(true) => return Ok(None),
+            Ok(false) => false,
+            Err(error) => get_path_errno(error)? == libc::ENOENT,
+        };
+        // The time of a removal is at most that of the nearest directory.
+        let metadata = path.ancestors().find_map(|path| path.symlink_metadata().ok());
+        let is_changed_since_start = metadata.is_some_and(|metadata| {
+            let change_time =
+                Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+            WallTime(0) + change_time >= self.baseline.started_at
+        });
+        let is_declared = self.baseline.declared_paths.iter().any(|declared| declared == path);
+        Ok(match (is_changed_since_start, is_declared) {
+            (false, false) => Some(Conflict::Everything),
+            (true, true) => None,
+            _ => (!is_missing).then_some(Conflict::Contents),
         })
     }
 

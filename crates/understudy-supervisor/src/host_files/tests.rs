@@ -17,6 +17,8 @@ const STALE: FileResult = FileResult::Error(libc::ESTALE);
 struct Host {
     root: TempDir,
     directory: &'static str,
+    /// By default, each change counts as a difference that preceded the match.
+    started_at: WallTime,
     cache: Arc<ContentCache>,
     scanner: SystemScanner,
 }
@@ -34,6 +36,7 @@ impl Host {
             scanner: SystemScanner::with_system_paths(vec![root.path().join("usr")], limits),
             root,
             directory: "usr/package",
+            started_at: WallTime(u64::MAX),
         }
     }
 
@@ -71,7 +74,7 @@ impl Host {
             baseline: None,
         };
         let program = ProgramSpec::new(self.get_path("server").to_str().unwrap(), Vec::new());
-        files.set_baseline(&program, contents, "duel".into());
+        files.set_baseline(&program, contents, "duel".into(), self.started_at);
         files
     }
 
@@ -349,6 +352,32 @@ fn paths_outside_the_index_are_stale_while_an_opened_file_differs() {
         assert_eq!(host.is_stale(&files, "absent"), None);
         assert_eq!(host.list_entries(&files).unwrap().len(), 2);
     }
+}
+
+#[test]
+fn a_deployment_during_a_match_refuses_at_most_contents() {
+    let host = Host { started_at: WallTime(0), ..Host::new().leave_system_tree() };
+    let names = ["opened", "removed", "server"];
+    names.iter().chain(&["unopened"]).for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+    let [first_files, second_files] = [(); 2].map(|()| host.start_root_reader(&names));
+    host.write_file("server", "b", UPGRADE_TIME);
+    fs::remove_file(host.get_path("removed")).unwrap();
+    assert!(host.can_open(&first_files, "unopened"));
+
+    host.write_file("opened", "b", UPGRADE_TIME);
+    // The creation of a file needs these two answers.
+    assert_eq!(host.is_stale(&second_files, "absent"), None);
+    assert_eq!(host.list_entries(&second_files).unwrap().len(), 3);
+    assert!(!host.can_open(&second_files, "unopened"));
+}
+
+#[test]
+fn another_executable_from_before_the_match_refuses_only_contents() {
+    let host = Host::new().leave_system_tree();
+    ["server", "unopened"].iter().for_each(|name| host.write_file(name, "a", PACKAGE_TIME));
+    let files = host.start_root_reader(&["server"]);
+    host.write_file("server", "b", UPGRADE_TIME);
+    assert!(host.list_entries(&files).is_some() && !host.can_open(&files, "unopened"));
 }
 
 #[test]
