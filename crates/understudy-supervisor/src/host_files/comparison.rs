@@ -20,6 +20,7 @@ use understudy_protocol::time::WallTime;
 
 use super::{HostFiles, convert_path, get_path_errno};
 use crate::Progress;
+use crate::content_cache::FileVersion;
 use crate::system_index::SystemIndex;
 use crate::visibility::Access;
 
@@ -48,7 +49,7 @@ pub(super) struct SystemBaseline {
     match_name: String,
     started_at: WallTime,
     /// The files from earlier primaries that have not been found equal on this host.
-    unverified_files: Mutex<Vec<ContentReference>>,
+    unverified_files: Mutex<Vec<HeldFile>>,
     /// The executable and the read paths, which only the first primary needs to have.
     declared_paths: Vec<PathBuf>,
     reported_paths: Mutex<BTreeSet<PathBuf>>,
@@ -70,7 +71,9 @@ impl SystemBaseline {
             index,
             match_name,
             started_at,
-            unverified_files: Mutex::new(files.cloned().collect()),
+            unverified_files: Mutex::new(
+                files.map(|it| HeldFile { content: it.clone(), conflict: None }).collect(),
+            ),
             declared_paths: declared_paths.map(PathBuf::from).collect(),
             reported_paths: Mutex::default(),
         })
@@ -78,11 +81,19 @@ impl SystemBaseline {
 }
 
 /// What a later primary refuses outside the index, because it has another version of a file that the match holds.
+#[derive(Debug, Clone, Copy)]
 enum Conflict {
     /// Lookups and listings succeed, so that the match can create files.
     Contents,
     /// The hosts differed before the match started, so even a missing name is in doubt.
     Everything,
+}
+
+#[derive(Debug)]
+struct HeldFile {
+    content: ContentReference,
+    /// The result of the latest comparison, with the version that this host had then.
+    conflict: Option<(Conflict, Option<FileVersion>)>,
 }
 
 fn create_stale_result(request: &FileRequest) -> FileResult {
@@ -117,10 +128,15 @@ impl<'a> Comparison<'a> {
         }
         let mut files = self.baseline.unverified_files.lock().expect("lock is not poisoned");
         for index in (0..files.len()).rev() {
-            match (self.find_conflict(&files[index], progress)?, request) {
+            let HeldFile { content, conflict } = &mut files[index];
+            let path = convert_path(&content.path);
+            let version = path.symlink_metadata().ok().as_ref().map(FileVersion::new);
+            if conflict.is_none_or(|(_, known_version)| known_version != version) {
+                *conflict = self.find_conflict(content, progress)?.map(|it| (it, version));
+            }
+            match (conflict.map(|it| it.0), request) {
                 (None, _) => drop(files.swap_remove(index)),
                 (Some(Conflict::Everything), _) | (_, FileRequest::Content(_)) => {
-                    let path = convert_path(&files[index].path);
                     self.report_difference(path, "ESTALE outside the system index");
                     return Ok(Some(create_stale_result(request)));
                 }

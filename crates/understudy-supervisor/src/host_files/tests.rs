@@ -381,6 +381,21 @@ fn another_executable_from_before_the_match_refuses_only_contents() {
 }
 
 #[test]
+fn a_differing_file_is_read_once_for_each_version() {
+    let host = Host::new().leave_system_tree();
+    host.write_file("opened", "a", PACKAGE_TIME);
+    let files = host.start_root_reader(&["opened"]);
+    host.write_file("opened", "b", PACKAGE_TIME);
+    let comparison = Comparison::new(&files, files.baseline.as_ref().unwrap()).unwrap();
+    let request = FileRequest::Content(host.encode_path("unopened"));
+    let check_request = || comparison.check_request(&request, &Progress::default()).unwrap();
+    assert_eq!(check_request(), Some(STALE));
+    // Another import would fail.
+    fs::remove_dir_all(host.cache.get_directory()).unwrap();
+    assert_eq!(check_request(), Some(STALE));
+}
+
+#[test]
 fn a_known_path_outside_the_index_is_stale_if_this_host_lacks_it() {
     let host = Host::new().leave_system_tree();
     let files = host.start_root_reader(&[]);
