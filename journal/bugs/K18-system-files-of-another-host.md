@@ -8,6 +8,7 @@
 - **Bounds.** A directory beyond the limits of the scan, or one that cannot be read, is marked as omitted and gives `ESTALE` after a failover. It never refuses a start.
 - **Rejected.** Copying all system directories at the start takes gigabytes. Hashing them at the first start takes minutes, so a background thread does that.
 - **Recent files.** A start hashes the 5,000 files with the latest change times, up to 128 MiB. Local changes are among those, even if they keep the size and the modification time.
+  Equal hosts can thus have different indexes until they have hashed everything, so one that fails to download an index may be unable to build it.
 - **What remains.** Until the background thread has reached it, an older file with an equal size and time passes as equal. Only the first primary can read its version, so a fix must hash
   everything before the start. That was tried, by lifting both limits: with 7.9 GB of system files the first start of an agent took 33 s from the disk and 7.5 s from the page cache, instead of 1.7 s.
   `a_system_file_with_an_equal_size_and_time_is_stale_beyond_the_hash_limit_of_a_start` is expected to fail.

@@ -10,4 +10,6 @@ A lead of that test was that `ESTALE` outlasted a move to a host with the right 
 
 `inotify` was rejected: 17,000 watches for each agent take a limit that other programs share, and they miss a write through another hard link.
 
-**Cost.** With 150,000 entries on a loaded machine, a start took 0.51 to 0.72 s in a development build, against 0.32 to 0.40 s in the release build before. A program that polls a stale file causes a request in each step.
+**Cost.** With 150,000 entries on a loaded machine, a start took 0.51 to 0.72 s in a development build, against 0.32 to 0.40 s in the release build before.
+The CPU time of the agent for a single start rose from 0.20 to 0.95 s. 150 concurrent starts on one agent share their scans: they took 10.8 s and 15.9 s of CPU time, against 11.7 s and 13.5 s.
+A program that polls a stale file causes a request in each step.
