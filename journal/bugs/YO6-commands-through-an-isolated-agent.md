@@ -5,7 +5,7 @@
 **Cause.** The client tried another agent only if the first had lost the arbiter. It also sent each retry to the same agent.
 
 **Fix.** It tries a second agent after `host_unavailable`, and starts a retry with a third. An agent that does not hear several hosts with liveness records gives that code instead of `no_capacity` or `timeout`.
-The first fix required that it heard no host at all, so a further test (YA4) still failed with two hosts in one partition.
+The first fix required that it heard no host at all, so a further test (YA4) still failed with two hosts in one partition. The client tries up to five agents that report a partition.
 
 **Tests.** `a_start_through_an_agent_that_hears_no_other_goes_to_the_next_agent`, `an_agent_that_hears_another_but_no_member_lets_the_client_retry_a_signal`.
 

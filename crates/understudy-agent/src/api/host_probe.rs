@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use understudy_core::detector::PeerHealth;
-use understudy_operator::api::ErrorCode;
+use understudy_operator::api::{ErrorCode, PARTITION_NOTICE};
 use understudy_protocol::records::HostRecord;
 
 use super::ApiState;
@@ -59,10 +59,8 @@ impl ApiState {
             && hosts.0.values().filter(|host| host.condition == AgentCondition::Silent).count()
                 >= min_count
         {
-            let message = format!(
-                "host {} may be partitioned from other hosts: {}",
-                self.host_name, error.0.message
-            );
+            let message =
+                format!("host {} {PARTITION_NOTICE}: {}", self.host_name, error.0.message);
             return Err(RequestError::new(ErrorCode::HostUnavailable, message));
         }
         Err(error)

@@ -52,3 +52,6 @@ pub fn validate_name(description: &str, name: &str) -> Result<(), String> {
          '-', '_' or '.', starting with a letter or digit"
     ))
 }
+
+/// The part of a `host_unavailable` message by which an agent says that the fault is probably its own.
+pub const PARTITION_NOTICE: &str = "may be partitioned from other hosts";

@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 
 use super::ClientError;
 use super::transport::{ApiRequest, Transport};
-use crate::api::ErrorCode;
+use crate::api::{ErrorCode, PARTITION_NOTICE};
 
 /// The time that an agent may leave a health probe unanswered before the request also goes to
 /// the next agent. The earlier attempt continues, so a wrong suspicion costs one duplicate.
@@ -21,8 +21,15 @@ const ABANDON_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of agents that must fail to reach the arbiter or a host, or refuse the token, before the request
 /// fails. One such agent may be partitioned from the rest of the cluster, or have another token.
 const MAX_AGENT_ERROR_COUNT: usize = 2;
+/// The same number if agents report a partition, which a whole rack may share.
+const MAX_PARTITION_ERROR_COUNT: usize = 5;
 /// The number of unreachable agents that an error message lists.
 const MAX_REPORTED_FAILURE_COUNT: usize = 4;
+
+fn should_try_next_agent(errors: &[ClientError]) -> bool {
+    let other_errors = errors.iter().filter(|error| !error.to_string().contains(PARTITION_NOTICE));
+    other_errors.count() < MAX_AGENT_ERROR_COUNT && errors.len() < MAX_PARTITION_ERROR_COUNT
+}
 
 /// The agents of a cluster, of which the one that answered last is tried first.
 pub(super) struct EndpointSet {
@@ -102,7 +109,7 @@ impl EndpointSet {
                     ) =>
                 {
                     agent_errors.push(error);
-                    if agent_errors.len() == MAX_AGENT_ERROR_COUNT {
+                    if !should_try_next_agent(&agent_errors) {
                         // These agents may share a partition, so a retry starts with another.
                         self.preferred_index
                             .store((index + 1) % self.addresses.len(), Ordering::Relaxed);
@@ -119,5 +126,22 @@ impl EndpointSet {
         // The error of an agent that has accepted the token says more.
         agent_errors.sort_by_key(|error| error.get_code() != Some(ErrorCode::Unauthorized));
         Err(agent_errors.pop().unwrap_or_else(|| ClientError::Unreachable(failures.join("; "))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tries_further_agents_only_while_they_report_a_partition() {
+        let count_attempts = |message: &str| {
+            let mut errors = Vec::new();
+            while should_try_next_agent(&errors) {
+                errors.push(ErrorCode::HostUnavailable.create_error(message).into());
+            }
+            errors.len()
+        };
+        assert_eq!(["host a is down", PARTITION_NOTICE].map(count_attempts), [2, 5]);
     }
 }
