@@ -4,4 +4,6 @@
 
 **Cause.** Listeners took random ephemeral ports from Linux. Two on different addresses could get the same one, or a client that of its listener, so a connection reached another socket than in the virtual kernel.
 
-**Fix.** Each listener gets a port of its own below the ephemeral range. The operations and assertions are the same. With a ninth of the ephemeral ports, 3 of 160 runs failed before, and none after.
+**Fix.** After each operation the test examines the sockets of Linux for such a collision, whatever the results, and then repeats the sequence with the same seed. A difference without a collision fails at once.
+
+**Rejected.** Giving each listener a port of its own below the ephemeral range also removed the failures. But no listener bound port 0 then, and all ports from 8,000 up compared equal, as a second reader, a model, pointed out.

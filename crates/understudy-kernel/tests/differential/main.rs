@@ -24,6 +24,7 @@ use understudy_testing::enter_wrapper;
 
 const DEFAULT_SEED_COUNT: u64 = 400;
 const OPERATION_COUNT: usize = 300;
+const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// The descriptors that operations use. Higher ones are closed at once.
 const DESCRIPTORS: Range<i64> = 3..11;
@@ -82,7 +83,9 @@ fn prepare_directories(machine: &mut Machine, directory: &std::path::Path) {
     assert_eq!(run_syscall!(machine, SYS_chdir, c"/game".as_ptr()), 0);
 }
 
-fn compare_sequence(seed: u64, operations: &[Operation]) {
+/// Returns false if the sequence must be repeated, because ports of Linux have collided. Each result up to
+/// that point is compared, and any difference panics.
+fn compare_sequence(seed: u64, operations: &[Operation]) -> bool {
     let mut machine = Machine::new(&ProgramSpec {
         read_paths: vec!["/game".into()],
         ..ProgramSpec::new("/game/server", Vec::new())
@@ -98,6 +101,9 @@ fn compare_sequence(seed: u64, operations: &[Operation]) {
             run_syscall!(system, SYS_close_range, DESCRIPTORS.end, u32::MAX, 0);
             description
         });
+        if sockets::has_port_collision(&mut Linux) {
+            break;
+        }
         assert!(
             expected == actual,
             "{}\nseed {seed}, operation {index}:\n  Linux: {expected}\nvirtual: {actual}",
@@ -119,6 +125,7 @@ fn compare_sequence(seed: u64, operations: &[Operation]) {
             .unwrap()
             .success()
     );
+    history.len() == OPERATION_COUNT
 }
 
 fn compare_kernels(operations: &[Operation]) {
@@ -129,7 +136,10 @@ fn compare_kernels(operations: &[Operation]) {
     run_syscall!(Linux, SYS_close_range, DESCRIPTORS.start, u32::MAX, 0);
     let seed_count =
         std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    (0..seed_count).for_each(|seed| compare_sequence(seed, operations));
+    for seed in 0..seed_count {
+        let is_complete = (0..MAX_ATTEMPT_COUNT).any(|_| compare_sequence(seed, operations));
+        assert!(is_complete, "seed {seed}: ports collided in {MAX_ATTEMPT_COUNT} attempts");
+    }
 }
 
 #[test]

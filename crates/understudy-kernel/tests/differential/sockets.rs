@@ -1,9 +1,7 @@
 //! Operations on non-blocking loopback and Unix sockets. Transfers never fill a buffer.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use libc::*;
@@ -11,19 +9,11 @@ use libc::*;
 use crate::support::system::System;
 use crate::{DESCRIPTORS, choose_value, generate_bytes, summarize_bytes};
 
-/// They end where the ephemeral ports begin.
-const LISTENER_PORTS: Range<u16> = 8_000..32_768;
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
-/// Returns an unused port. Linux keeps the port of a closed connection reserved, and a random one of its
-/// choice can equal that of another listener, or of the socket that connects.
-fn allocate_listener_port() -> u16 {
-    static PORT_COUNT: AtomicUsize = AtomicUsize::new(0);
-    LISTENER_PORTS.start + (PORT_COUNT.fetch_add(1, Relaxed) % LISTENER_PORTS.len()) as u16
-}
-
-/// Replaces the port of a listener or an ephemeral one, which differs between the kernels.
+/// Replaces an ephemeral port, which differs between the kernels.
 fn normalize_address(address: Option<SocketAddr>) -> Option<SocketAddr> {
-    address.map(|address| SocketAddr::new(address.ip(), address.port().min(LISTENER_PORTS.start)))
+    address.map(|address| SocketAddr::new(address.ip(), address.port().min(FIRST_EPHEMERAL_PORT)))
 }
 
 fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -> (i64, i32) {
@@ -40,6 +30,33 @@ fn get_option(system: &mut dyn System, descriptor: i64, level: i32, name: i32) -
         ),
         value,
     )
+}
+
+/// Returns whether a listener shares its ephemeral port with another listener, or a TCP socket with its peer.
+/// Linux chooses these ports at random, and a connection may then reach another socket than intended.
+pub fn has_port_collision(system: &mut dyn System) -> bool {
+    let mut listener_cookies = HashMap::new();
+    DESCRIPTORS.into_iter().any(|descriptor| {
+        if get_option(system, descriptor, SOL_SOCKET, SO_PROTOCOL).1 != IPPROTO_TCP {
+            return false;
+        }
+        let [port, peer_port] = [SYS_getsockname, SYS_getpeername]
+            .map(|number| system.query_address(number, descriptor).1.map(|address| address.port()));
+        // Duplicates of a descriptor have the same cookie.
+        let (mut cookie, mut length) = (0u64, 8);
+        run_syscall!(
+            system,
+            SYS_getsockopt,
+            descriptor,
+            SOL_SOCKET,
+            SO_COOKIE,
+            &raw mut cookie,
+            &raw mut length
+        );
+        let is_listener = get_option(system, descriptor, SOL_SOCKET, SO_ACCEPTCONN).1 == 1;
+        port == peer_port
+            || (is_listener && *listener_cookies.entry(port).or_insert(cookie) != cookie)
+    })
 }
 
 fn create_ip_socket(system: &mut dyn System, random: &mut Rng, kind: i32) -> (i64, String) {
@@ -99,6 +116,7 @@ pub fn create_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
     description
 }
 
+/// Listens on an ephemeral port, since Linux keeps the port of a closed connection reserved.
 pub fn address_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
     let descriptor = random.i64(DESCRIPTORS);
     let listeners: Vec<i64> = DESCRIPTORS
@@ -109,15 +127,14 @@ pub fn address_tcp_socket(system: &mut dyn System, random: &mut Rng) -> String {
         .1
         .is_some_and(|address| address.port() == 0);
     if listeners.is_empty() || random.u8(..12) == 0 && is_unbound {
-        let ip = choose_address(system, random, descriptor, 0).ip();
+        let address = choose_address(system, random, descriptor, 0);
         let results = is_unbound.then(|| {
-            let address = SocketAddr::new(ip, allocate_listener_port());
             [
                 system.apply_address(SYS_bind, descriptor, address),
                 run_syscall!(system, SYS_listen, descriptor, 128),
             ]
         });
-        return format!("bind and listen({descriptor}, {ip}) = {results:?}");
+        return format!("bind and listen({descriptor}, {address}) = {results:?}");
     }
     let listener = choose_value(random, &listeners);
     if !is_unbound && random.u8(..4) != 0 {
